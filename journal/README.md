@@ -16,7 +16,7 @@ an object server's *segment* a log file, and `shoal check` is `shoal-check`. 906
 | Its closes | [what one costs](closes.md), [data waits for an invitation](invitations.md), [turns at the object servers](crowds.md), [bytes off the metadata servers](packing.md), [packs after all](packs.md) |
 | Load | [classes, fair queueing and credit](credit.md), [floods of changes](floods.md) |
 | Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [write locks](write-locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [known answers and shared questions](known-answers.md), [what an eviction takes](eviction.md), [file locks by the hundred thousand](file-locks.md) |
-| Ways in | [the mount](mount.md), [the page cache and old kernels](old-kernels.md), [readers in the page cache](readers.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md), [local users](local-users.md), [ACLs](acls.md) |
+| Ways in | [the mount](mount.md), [its departures in names](departures.md), [the page cache and old kernels](old-kernels.md), [readers in the page cache](readers.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md), [local users](local-users.md), [ACLs](acls.md) |
 | Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md), [comparing digests](divergence.md), [a full disk](full-metadata.md) |
 | Failover | [noticing the dead](connections.md), [timeouts](timeouts.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [links that half work](partial-faults.md), [slow metadata servers](slow-metadata-servers.md) |
 | Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |

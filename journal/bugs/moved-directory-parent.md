@@ -1,6 +1,6 @@
 # After another client moved a directory, `..` led to its old parent
 
-Rank 1. Breaks P2, P41. Partly fixed.
+Rank 1. Breaks P2, P41. Given up.
 
 **How it showed.** A process worked in `old/job`, and another mount moved that to `new/job`. `../result` then read and removed the
 file of `old`. Two processes of the node held the directory's `flock`, a sound rename gave `EINVAL`, and `getcwd` told the old
@@ -15,16 +15,26 @@ done the step gives `ESTALE`. A daemon that cannot read kernel stacks does so fo
 the new name does the same, so a `flock` holds. Each user has a turn of their own at this, so nobody can hold up another's.
 
 For `getcwd` the kernel makes no request. So the daemon *watches* its node's working directories and all above them (`watches.rs`), by a cache lock that
-covers nothing. Whoever has renamed a directory has those locks recalled before the call returns, and a watcher answers once its kernel has moved the inode.
+covers nothing. A mount that has renamed or removed a directory has those locks recalled before the call returns, and a watcher answers once its kernel has moved the inode.
 
-What is left is a node that does not answer within its lease of 1.1 s: it is paused, starved or cut off, or its own calls hold the kernel's locks.
-`getcwd` tells the old place there until it has caught up. No FUSE file system can prevent that, short of having renames wait for ever:
-`getcwd` (`fs/d_path.c`) reads only the kernel's tree, calls no method of the file system's, and heeds no timeout. The same goes between the rename's commit and
-its return. Below level 3, and in a `chdir` that the daemon could not see, it catches up within 0.5 s and 5 s. `..` is right in all of these cases.
+A watcher moves no directory that its own kernel is about to rename: it waits for the parent's lock first. Otherwise the kernel's move would come last, and go unnoticed.
+
+**Given up** is `getcwd` on a node that does not answer within its lease of 1.1 s: it is paused, starved or cut off, or its own calls hold the kernel's locks. It tells the old place until the node has caught up.
+`..` is right there too. The proof, from `fs/d_path.c`:
+
+- `getcwd` calls `d_unlinked` and `prepend_path`. They read `d_parent`, `d_name` and the mounts, under RCU. No method of the file system's is called, not even `d_dname`, and no timeout is read. So it cannot be made to wait,
+  and its answer changes only if somebody on that node changes the tree.
+- A node that is cut off cannot tell whether its directory has been moved. If not, the old place is the one right answer. If so, that is wrong. Its only other answer is `ENOENT`, by dropping the name,
+  which is wrong in both cases and detaches all that is mounted below (`d_invalidate`).
+- So the rename would have to wait for that node for ever, which P7 forbids.
+
+A move or removal that sends no alert shows within 5 s: one by a mount that dies just then, by a mount of release 0.2 or the Rust library, and a preloaded `shoal rm -r`. So does any under a `chdir` that a daemon without kernel stacks could not see.
+Below level 3 it takes 0.5 s.
 
 **Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`, `the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options`,
 `the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,
-`getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
+`getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `getcwd_fails_in_a_directory_that_another_mount_has_removed`,
+`a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
 Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
 
 **Cost.** `single_user` no longer makes paths quicker. On a mount that is not root's each step now costs as much as a `stat`, and a call that meets a move under the
@@ -32,5 +42,5 @@ kernel's locks waits 1 s. Each step looks the directory's own name up, nearly al
 for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
 relative paths give `ESTALE`.
 
-A directory's rename takes one more request, and waits for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself. A `chdir` takes one for each directory above it that is not yet watched, and needs their shards.
+A directory's rename or removal takes one more request, and waits for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself. A `chdir` takes one for each directory above it that is not yet watched, and needs their shards.
 A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries.

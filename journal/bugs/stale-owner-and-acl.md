@@ -13,7 +13,8 @@ the setting of an ACL. A sticky bit that has been taken off shows within 5 s.
 
 Left: a descriptor's first second, one that root has opened and handed on, and a node's watches beyond 2,048. To watch from the `open` on would double the
 requests of every import from a shared tree, and is not built. A node that does not answer within its lease cannot be helped: `setattr_prepare` compares
-the caller with the owner that the kernel holds, before `fuse_do_setattr` asks anything.
+the caller with the owner that the kernel holds, before `fuse_do_setattr` asks anything. Only a mount without `default_permissions` skips that (`ATTR_FORCE`),
+and there a step to `..` makes no request.
 
 **Test.** `a_descriptor_shows_the_acl_that_another_mount_has_set`, `one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descriptor`.
 Expected to fail: `a_new_owner_may_change_the_mode_through_a_descriptor_that_has_just_been_opened`.

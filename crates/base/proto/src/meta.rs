@@ -226,7 +226,7 @@ pub enum Query {
     Announce { file: FileId, version: u64, waited_ms: u16 },
     /// From level 3 on. To the inode's shard. Answer: `Done`, with a `Watch` lock.
     Watch(FileId),
-    /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved or has a new owner. Answer: `Done`,
+    /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved, gone or got a new owner. Answer: `Done`,
     /// once they are back or have lapsed.
     Alert(FileId),
     /// From level 3 on. Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
@@ -240,6 +240,9 @@ pub enum Query {
     /// From level 3 on. Whether the quotas would take a commit of so many bytes, which end by `end`.
     /// Answer: `Room`, or `EDQUOT`.
     Room { capability: Capability, bytes: u64, end: u64 },
+    /// From level 3 on. This shard's stripe of a directory that was removed within the readers' grace, as it was
+    /// then. Answer: `Xattrs`, or `ESTALE` if there is none.
+    Remains(FileId),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -658,6 +661,7 @@ impl Body {
                 | Query::Hold { .. }
                 | Query::AwaitEnd(_)
                 | Query::KeepLocks
+                | Query::Remains(_)
                 | Query::Reported(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",

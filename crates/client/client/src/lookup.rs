@@ -66,6 +66,32 @@ impl Client {
         Err(Errno::Stale)
     }
 
+    /// Whether both names have stood for `file` at one instant of this call. They have if they are found
+    /// between two looks at its change time that agree, as each link, unlink and rename moves that.
+    pub async fn are_links(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        names: [(FileId, &Name); 2],
+    ) -> bool {
+        let look = async || {
+            let attr = self.node(caller, file, Intent::Walk).await.ok()?.attr;
+            (attr.kind != Kind::Directory && attr.links > 1).then_some(attr.changed)
+        };
+        for _ in 0..RACES {
+            let Some(before) = look().await else { break };
+            for (dir, name) in names {
+                if !self.lookup(caller, dir, name).await.is_ok_and(|it| it.file == file) {
+                    return false;
+                }
+            }
+            if look().await == Some(before) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// What `lstat` gives for the path of `names` from `dir`, for as long as the proof holds. `None`
     /// unless the cache knows that, and will know when it changes.
     pub fn prove(
@@ -182,6 +208,26 @@ impl Client {
             return Ok((attr.access, BTreeMap::new()));
         }
         unpack!(self.query(file.shard(), caller, Query::Xattrs(file)).await?, Xattrs { attr, xattrs } => (attr.access, xattrs))
+    }
+
+    /// A removed directory as it was at its end, and its extended attributes. `ESTALE` if it has not
+    /// been removed, or was so longer ago than the readers' grace, or below level 3.
+    pub async fn remains(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+    ) -> Result<(Attr, BTreeMap<Bytes, Bytes>), Errno> {
+        if self.map().level.active < Level::SAFEGUARDS {
+            return Err(Errno::Stale);
+        }
+        let ask = |shard| async move {
+            let answer = self.query(shard, caller, Query::Remains(dir)).await?;
+            unpack!(answer, Xattrs { attr, xattrs } => (attr, xattrs))
+        };
+        let (mut attr, xattrs) = ask(dir.shard()).await?;
+        let others = try_join_all(attr.stripes.shards(dir).skip(1).map(ask)).await?;
+        attr.merge_stripes(others.iter().map(|(stripe, _)| stripe));
+        Ok((attr, xattrs))
     }
 
     /// Turns the attributes from an inode's shard into those that a program should see.

@@ -17,8 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Client;
 use crate::session_state::SessionState;
 
-/// How often a watcher looks without an alert. None comes of a removal, nor from a client that dies
-/// just after its change.
+/// How often a watcher looks without an alert. None comes from a client that dies just after its change.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
@@ -92,7 +91,7 @@ impl Client {
         false
     }
 
-    /// For one who has just moved `file` or given it a new owner. That stands, whether or not this works.
+    /// For one who has just moved or removed `file`, or given it a new owner. That stands, whether or not this works.
     pub async fn alert(&self, file: FileId) {
         if self.has_alerts() {
             let root = Caller::root();

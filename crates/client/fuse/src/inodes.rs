@@ -5,19 +5,23 @@
 //! fails the call with `ESTALE` if it cannot get the locks for that at once. So there it gets another
 //! number, an *alias*, until `moved` has had the first one follow.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::INodeNo;
 use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
-use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, ShardId, Timestamp};
+use shoal_proto::{Access, Attr, Caller, Entry, FileId, HashMap, Kind, Name, ShardId, Timestamp};
 
 use crate::walks::Found;
 
 /// A name in one of the kernel's directories.
 pub type Place = (INodeNo, Name);
+
+pub type Xattrs = BTreeMap<Bytes, Bytes>;
 
 pub struct Inodes {
     held: HashMap<FileId, Held>,
@@ -34,6 +38,8 @@ struct Held {
     numbers: Vec<Number>,
     /// What we last told of it. Its shard forgets that some time after its removal.
     last: Option<Box<Attr>>,
+    /// Set once `last` is a removed directory's own end. Only this node changes either from then on.
+    xattrs: Option<Xattrs>,
     /// The hash of a file's place, unless the kernel may have it in several.
     only_place: Option<u64>,
     kept: Option<Kept>,
@@ -41,7 +47,7 @@ struct Held {
     age: Duration,
 }
 
-/// A regular file that no lookup has found for `time` at least.
+/// What is no directory, and no lookup has found for `time` at least.
 pub struct Idle {
     pub inode: INodeNo,
     pub time: Duration,
@@ -315,7 +321,10 @@ impl Inodes {
 
     /// To be called once in each `period`.
     pub fn age_files(&mut self, period: Duration) -> Vec<Idle> {
-        let files = self.held.iter_mut().filter(|(_, it)| it.is_file());
+        let files = self
+            .held
+            .iter_mut()
+            .filter(|(_, it)| it.last.as_ref().is_some_and(|it| it.kind != Kind::Directory));
         let age = |(file, held): (&FileId, &mut Held)| {
             let time = held.age;
             held.age += period;
@@ -329,15 +338,40 @@ impl Inodes {
     }
 
     pub fn remember(&mut self, attr: &Attr) {
-        if let Some(held) = self.held.get_mut(&attr.file) {
+        if let Some(held) = self.held.get_mut(&attr.file).filter(|it| it.xattrs.is_none()) {
             held.compare(&attr.access);
             held.last = Some(attr.clone().into());
         }
     }
 
+    /// The owner of a directory whose remains we lack.
+    pub fn lacks_remains(&self, dir: FileId) -> Option<Caller> {
+        let last = self.held.get(&dir).filter(|it| it.xattrs.is_none())?.last.as_ref()?;
+        (last.kind == Kind::Directory).then(|| Caller::new(last.access.uid, last.access.gid))
+    }
+
+    pub fn remember_remains(&mut self, attr: &Attr, xattrs: Xattrs) {
+        self.remember(attr);
+        self.held.get_mut(&attr.file).map(|held| held.xattrs.get_or_insert(xattrs));
+    }
+
+    /// For an inode that its shard no longer has.
+    pub fn with_last<T>(
+        &mut self,
+        file: FileId,
+        act: impl FnOnce(&mut Attr, &mut Xattrs) -> T,
+    ) -> Option<T> {
+        let held = self.held.get_mut(&file)?;
+        let mut last = held.last.clone()?;
+        let result = act(&mut last, held.xattrs.as_mut().unwrap_or(&mut Xattrs::new()));
+        held.compare(&last.access);
+        held.last = Some(last);
+        Some(result)
+    }
+
     /// For a directory, of which no more than this is asked on the way through.
     pub fn remember_access(&mut self, dir: FileId, access: &Access) {
-        let Some(held) = self.held.get_mut(&dir) else { return };
+        let Some(held) = self.held.get_mut(&dir).filter(|it| it.xattrs.is_none()) else { return };
         let entry = Entry { file: dir, kind: Kind::Directory };
         let bare = || Attr::new(entry, access.clone(), dir, Timestamp::default()).into();
         held.compare(access);

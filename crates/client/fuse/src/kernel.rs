@@ -563,10 +563,7 @@ impl Filesystem for Kernel {
         }
         match xattrs::name(name) {
             Ok(name) => self.names.serve_walker(request, reply, move |volume, walker| async move {
-                let value = volume
-                    .xattr(&walker.caller, walker.thread, volume.file(inode), &name, room)
-                    .await;
-                volume.unless_removed(&walker, inode, value).await?.ok_or(Errno::NoAttribute)
+                volume.xattr(&walker, inode, &name, room).await
             }),
             Err(error) => reply.send(Err(error)),
         }
@@ -574,11 +571,7 @@ impl Filesystem for Kernel {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            let names = volume.xattr_names(&walker.caller, walker.thread, volume.file(inode)).await;
-            xattrs::fit(
-                volume.unless_removed(&walker, inode, names).await?.unwrap_or_default(),
-                room,
-            )
+            xattrs::fit(volume.xattr_names(&walker, inode).await?, room)
         });
     }
 

@@ -14,6 +14,14 @@ pub struct OpenDirectory {
     _charge: Charge,
 }
 
+impl Volume {
+    /// Each with its opener, but for those that are being read.
+    pub fn open_directories(&self) -> impl Iterator<Item = (Caller, FileId)> {
+        let all = self.directories.all().into_iter();
+        all.filter_map(|(_, it)| it.try_lock().ok().map(|it| (it.opener.clone(), it.dir)))
+    }
+}
+
 impl OpenDirectory {
     pub async fn open(volume: &Volume, opener: Caller, dir: FileId) -> Result<Self, Errno> {
         let user = volume.users.get(opener.uid);
@@ -23,10 +31,6 @@ impl OpenDirectory {
             Ok(()) | Err(Errno::Stale) => Ok(Self { dir, opener, memory, listing: None, _charge }),
             Err(errno) => Err(errno),
         }
-    }
-
-    pub fn opening(&self) -> (Caller, FileId) {
-        (self.opener.clone(), self.dir)
     }
 
     /// Offers the names from `position` on, each with the position after it, until `add` says that it

@@ -90,6 +90,7 @@ impl Volume {
             Err(errno) => errno == Errno::Stale,
         };
         if is_lost {
+            let _asked_again = self.last_of(self.file(inode)).await;
             let (inodes, kernel) = (self.inodes.clone(), self.page_cache().clone());
             let drop_name = move || {
                 let place = inodes.lock().evict(inode);

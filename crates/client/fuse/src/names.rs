@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, INodeNo};
 use futures_util::future::join_all;
-use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
+use shoal_proto::meta::{NewNode, RenameMode, SetAttr, SetTime};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
 use crate::convert;
@@ -15,7 +15,10 @@ use crate::permissions::guarded;
 use crate::removed::{Walker, unless_gone};
 use crate::threads::Purpose;
 use crate::volume::Volume;
-use crate::walks::{Found, Retry, Trail};
+use crate::walks::{Found, Relink, Retry, Trail};
+
+/// The source of a `link`, its target, and 40 symlinks on the way to each, all looked up twice.
+const MOST_NAMES: usize = 164;
 
 impl Volume {
     pub async fn lookup(
@@ -47,6 +50,15 @@ impl Volume {
         }
         .await;
         let found = shown.as_ref().ok();
+        if let (Some(Retry::Link(relink)), Some(&(entry, _))) = (&mut trail.retry, found)
+            && entry.kind != Kind::Directory
+        {
+            // If this is an `open` or a `stat`, the `link` has ended in a lookup.
+            match relink.names.len() < MOST_NAMES && !self.has_path(thread).await {
+                true => relink.names.push((dir, name.clone(), entry)),
+                false => relink.names.clear(),
+            }
+        }
         trail.extend(dir, name, found.map(|&(entry, ref it)| Found { entry, inode: it.attr.ino }));
         self.walks.record(thread, trail);
         shown.map(|(_, shown)| shown)
@@ -63,8 +75,12 @@ impl Volume {
         let (dir, name) = (self.file(place.0), &place.1);
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
         // Had another client made the same rename in between, both would be told that they had
-        // moved the file. So the kernel is shown two inodes, and the shard decides.
-        let is_twin = trail.has_twin(dir, name, entry.file);
+        // moved the file. So unless both names are there, the kernel is shown two inodes, and the shard decides.
+        let are_links = |twin| self.client().are_links(caller, entry.file, [twin, (dir, name)]);
+        let is_twin = match trail.twin(dir, name, entry.file) {
+            Some(twin) => !Box::pin(are_links(twin)).await,
+            None => false,
+        };
         let needs_alias = is_twin || (entry.kind == Kind::Directory && trail.is_displacing(name));
         let mut access = None;
         if entry.kind == Kind::Directory {
@@ -150,10 +166,15 @@ impl Volume {
         };
         let attr = match unless_gone(stat.await)? {
             Some(attr) if attr.links > 0 => return Ok(self.inode(&attr)),
-            attr => attr.or_else(|| self.inodes.lock().last(file)),
+            attr => attr,
         };
         // No path leads to an inode without links, so show it as it was just before.
         let had_a_name = self.had_a_name(walker, inode).await?;
+        let attr = match attr {
+            None if had_a_name => self.inodes.lock().last(file),
+            None => self.last_of(file).await?,
+            attr => attr,
+        };
         let links = attr.as_ref().filter(|_| had_a_name).map_or(0, |attr| attr.links.max(1));
         attr.iter().for_each(|attr| self.inodes.lock().remember(attr));
         Ok(nameless(file, attr, links))
@@ -175,8 +196,8 @@ impl Volume {
         {
             set.uid = Some(access.uid);
         }
-        let SetAttr { mode, uid, gid, size, .. } = set;
         let called = tokio::time::Instant::now();
+        let SetAttr { mode, uid, gid, size, accessed, modified, .. } = set;
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
             Some(handle) if size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
@@ -201,16 +222,17 @@ impl Volume {
             }
             return Ok(changed);
         }
-        // What has been removed can be changed, as in Linux. That shows on this node alone.
-        let mut inodes = self.inodes.lock();
-        let mut last = inodes.last(file);
-        if let Some(last) = &mut last {
+        let now = self.client().session().env().wall();
+        let time = |set| if let SetTime::To(time) = set { time } else { now };
+        let change = |last: &mut Attr, _: &mut _| {
             let access = &mut last.access;
             access.mode = mode.unwrap_or(access.mode);
             (access.uid, access.gid) = (uid.unwrap_or(access.uid), gid.unwrap_or(access.gid));
-            inodes.remember(last);
-        }
-        Ok(nameless(file, last, 0))
+            last.accessed = accessed.map_or(last.accessed, time);
+            (last.modified, last.changed) = (modified.map_or(last.modified, time), now);
+            last.clone()
+        };
+        Ok(nameless(file, self.with_last(file, change).await?, 0))
     }
 
     pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
@@ -234,6 +256,7 @@ impl Volume {
         self.displace(walker, &place, remove).await?;
         let found = walker.trail.found_at(dir, &place.1);
         self.inodes.lock().removed(&place, found);
+        self.alert_watchers([found, None]).await;
         Ok(())
     }
 
@@ -258,27 +281,43 @@ impl Volume {
             (walker.trail.found_at(dir, &from.1), walker.trail.found_at(to_dir, &to.1));
         let is_exchange = mode == RenameMode::Exchange;
         self.inodes.lock().renamed((from, source), (to, target), is_exchange);
-        let moved = source.into_iter().chain(target.filter(|_| is_exchange)).map(|it| it.entry);
-        join_all(
-            moved.filter(|it| it.kind == Kind::Directory).map(|it| self.client().alert(it.file)),
-        )
-        .await;
+        self.alert_watchers([source, target]).await;
         Ok(())
     }
 
-    /// The kernel names the source by its inode. If another client has replaced that since its lookup, it
-    /// is made to look again.
-    pub async fn link(&self, walker: &Walker, file: FileId, place: Place) -> Result<Inode, Errno> {
-        match self.add_name(&walker.caller, file, place).await {
-            Err(Errno::NotFound | Errno::Stale) if !walker.trail.is_second_try() => {
-                Err(self.walks.retry(walker.thread, Retry::Plain))
-            }
-            Err(Errno::Stale) => Err(Errno::NotFound),
-            linked => linked,
-        }
+    /// For the directories among these, which have been moved or removed.
+    async fn alert_watchers(&self, found: [Option<Found>; 2]) {
+        let dirs = found.into_iter().flatten().filter(|it| it.entry.kind == Kind::Directory);
+        join_all(dirs.map(|it| self.client().alert(it.entry.file))).await;
     }
 
-    async fn add_name(&self, caller: &Caller, file: FileId, place: Place) -> Result<Inode, Errno> {
+    /// The kernel names the source by its inode. If another client has replaced that since its lookup, it
+    /// is made to look again. A source that is held, and was not named, is the same on that second try.
+    pub async fn link(&self, walker: &Walker, file: FileId, place: Place) -> Result<Inode, Errno> {
+        let (caller, thread) = (&walker.caller, walker.thread);
+        let is_gone = |result: &_| matches!(result, Err(Errno::NotFound | Errno::Stale));
+        let mut linked = self.add_name(caller, file, &place).await;
+        if !is_gone(&linked) {
+            return linked;
+        }
+        let Some(relink) = walker.trail.relink().filter(|it| it.target == place) else {
+            let relink = Relink { target: place, first: file, names: Vec::new() };
+            return Err(self.walks.retry(thread, Retry::Link(relink.into())));
+        };
+        // There is no third, so we link what has the name now. The kernel takes any inode of the same kind.
+        let named = relink.names.iter().rfind(|it| it.2.file == file && file != relink.first);
+        let (dir, name, mut tried) = named.cloned().ok_or(Errno::NotFound)?;
+        while is_gone(&linked) {
+            let next = self.client().lookup(caller, dir, &name).await?;
+            if next == tried || next.kind != tried.kind {
+                return Err(Errno::NotFound);
+            }
+            (linked, tried) = (self.add_name(caller, next.file, &place).await, next);
+        }
+        linked
+    }
+
+    async fn add_name(&self, caller: &Caller, file: FileId, place: &Place) -> Result<Inode, Errno> {
         // Asked first, since once the link is made no failure may be reported.
         let mut attr = self.client().stat(caller, file).await?;
         if is_protected(&attr, caller) {
@@ -286,7 +325,7 @@ impl Volume {
         }
         self.client().link(caller, file, self.file(place.0), &place.1).await?;
         attr.links += 1;
-        Ok(Inode { attr_for: Duration::ZERO, ..self.placed(&attr, place) })
+        Ok(Inode { attr_for: Duration::ZERO, ..self.placed(&attr, place.clone()) })
     }
 
     /// For a reply that has these attributes.
@@ -304,10 +343,13 @@ fn nameless(file: FileId, last: Option<Attr>, links: u32) -> Inode {
     Inode::fleeting(attr)
 }
 
-/// Under `fs.protected_hardlinks` only its owner may link a file that one cannot read and write.
-/// The kernel applies the rest of that rule, but leaves modes to us.
+/// Under `fs.protected_hardlinks` only its owner may link what is not a plain file that one can read and write.
+/// The kernel has checked no more than the inode that it found.
 fn is_protected(attr: &Attr, caller: &Caller) -> bool {
     let is_on = || fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n");
-    let may_use = attr.access.check(attr.kind, caller, Rights::READ | Rights::WRITE).is_ok();
+    let mode = attr.access.mode;
+    let may_use = attr.kind == Kind::File
+        && Access::after_write(mode, true) == mode
+        && attr.access.check(attr.kind, caller, Rights::READ | Rights::WRITE).is_ok();
     !caller.owns(&attr.access) && !may_use && is_on()
 }

@@ -22,6 +22,7 @@ use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
 use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
+use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
@@ -37,6 +38,7 @@ use crate::files::OpenFile;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
+use crate::moved::own_mounts;
 use crate::originals::PAGE_BYTES;
 use crate::read_calls::Board;
 use crate::volume::Volume;
@@ -119,7 +121,7 @@ impl PageCache {
     pub async fn prune(&self, inodes: Vec<INodeNo>) -> io::Result<()> {
         const FUSE_NOTIFY_PRUNE: u32 = 9;
         let channel = self.channel.clone().ok_or(io::ErrorKind::Unsupported)?;
-        let send = move |inodes: &[INodeNo]| {
+        let send = move |inodes: &[INodeNo]| -> io::Result<()> {
             // A `fuse_out_header` and a `fuse_notify_prune_out`.
             let count = inodes.len() as u32;
             let head =
@@ -128,7 +130,15 @@ impl PageCache {
             let message = Vec::from_iter(head.into_iter().flatten().chain(numbers));
             Ok(rustix::io::write(&channel, &message).map(drop)?)
         };
-        spawn_blocking(move || inodes.chunks(PAGE_ITEMS).try_for_each(send)).await?
+        // Before Linux 6.18 only a remount does that, for all names at once. This one changes nothing else.
+        let device = self.device;
+        let remount = move |refusal| {
+            let (top, _) = own_mounts(device).next().ok_or(refusal)?;
+            let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
+            Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
+        };
+        spawn_blocking(move || inodes.chunks(PAGE_ITEMS).try_for_each(send).or_else(remount))
+            .await?
     }
 
     /// Has the kernel take a name for removed, until it looks it up again. It waits for the directory's lock.

@@ -51,7 +51,7 @@ impl Volume {
         let found = match self.handoffs.attributes(walker.thread, &walker.caller, file) {
             Some(attr) => Inode::fleeting(attr),
             None if purpose == Purpose::Unknown => Box::pin(self.stat(&walker, inode)).await?,
-            None => Inode::fleeting(self.guard(&walker, inode, purpose).await?),
+            None => Inode::fleeting(self.guard(&walker.caller, inode).await?),
         };
         // A file that is being fetched is checked as it was when it was opened.
         let is_fetched = || self.handoffs.attributes(walker.thread, &walker.caller, file).is_some();
@@ -61,29 +61,21 @@ impl Volume {
         }
         if !matches!(purpose, Purpose::Access | Purpose::Chdir) {
             // It comes between the requests of one call, and must not hide them from each other.
-            self.walks.record(walker.thread, walker.trail.checking(file));
+            self.walks.record(walker.thread, walker.trail);
         }
         Ok(found)
     }
 
     /// What a check goes by, also if the inode has been removed.
-    async fn guard(
-        &self,
-        walker: &Walker,
-        inode: INodeNo,
-        why: Purpose,
-    ) -> Result<FileAttr, Errno> {
-        let (file, attr) = (self.file(inode), self.owner_and_mode(&walker.caller, inode).await);
-        let attr = match why {
-            Purpose::Access | Purpose::Chdir => {
-                Box::pin(self.unless_removed(walker, inode, attr)).await?
-            }
-            _ => unless_gone(attr)?,
+    async fn guard(&self, caller: &Caller, inode: INodeNo) -> Result<FileAttr, Errno> {
+        let file = self.file(inode);
+        let attr = match unless_gone(self.owner_and_mode(caller, inode).await)? {
+            Some(attr) => attr,
+            None => match self.last_of(file).await? {
+                Some(last) => convert::attributes(&last),
+                None => guarded(file, None, caller),
+            },
         };
-        let attr = attr.unwrap_or_else(|| match self.inodes.lock().last(file) {
-            Some(last) => convert::attributes(&last),
-            None => guarded(file, None, &walker.caller),
-        });
         // Or the kernel would refuse a `link` by itself, and not look for its source again.
         Ok(FileAttr { nlink: attr.nlink.max(1), ..attr })
     }
@@ -122,13 +114,11 @@ impl Volume {
             true => client.directory_access(caller, file).await,
             false => client.committed(caller, file).await.map(|attr| attr.access),
         };
-        let access = if walker.trail.is_checking(file) {
-            self.walks.record(walker.thread, walker.trail);
-            unless_gone(access)?
-        } else {
-            self.unless_removed(&walker, inode, access).await?
+        let access = match unless_gone(access)? {
+            None => self.last_of(file).await?.map(|last| last.access),
+            access => access,
         };
-        let access = access.or_else(|| Some(self.inodes.lock().last(file)?.access));
+        self.walks.record(walker.thread, walker.trail);
         // Or it would answer `fgetxattr` by itself from now on.
         if self.kernel_cache.is_zero() {
             self.page_cache().forget_acls(inode);

@@ -1,16 +1,27 @@
 //! Requests about what has been removed.
 //!
-//! Shards keep nothing of a directory, and a file only for a while. Then they answer `ESTALE`. But the
+//! Shards keep a file only for a while, and of a directory only its *remains*. Then they answer `ESTALE`. But the
 //! kernel may still have the inode: as somebody's working directory, behind a descriptor, or between the
 //! lookup and the rest of one call. It takes `ESTALE` as a hint to walk the path again, but only if
-//! there is one, and only once. Any other call is answered from what we last told of the inode.
+//! there is one, and only once. Any other call is answered from the last that we have learnt of the inode.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::INodeNo;
-use shoal_proto::{Caller, Errno, FileId, Kind};
+use futures_util::future::join_all;
+use shoal_proto::timeouts::{READER_GRACE, fit};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, HashSet, Kind};
+use tokio::time::{sleep, timeout};
 
-use crate::inodes::Place;
+use crate::inodes::{Place, Xattrs};
 use crate::volume::Volume;
 use crate::walks::{Retry, Trail};
+
+/// How often we ask whether a directory that stays open has been removed.
+const OPEN_PERIOD: Duration = Duration::from_secs(10);
+
+const _: () = assert!(fit(&[OPEN_PERIOD, OPEN_PERIOD, OPEN_PERIOD], READER_GRACE));
 
 /// The thread behind a request, and how it came to the inode.
 pub struct Walker {
@@ -28,18 +39,54 @@ pub fn unless_gone<T>(result: Result<T, Errno>) -> Result<Option<T>, Errno> {
 }
 
 impl Volume {
-    /// As [`unless_gone`], but a call by name is made to walk again.
-    pub async fn unless_removed<T>(
+    /// The last that can be learnt of an inode that its shard no longer has.
+    pub async fn last_of(&self, file: FileId) -> Result<Option<Attr>, Errno> {
+        self.with_last(file, |last, _| last.clone()).await
+    }
+
+    /// What has been removed can be changed, as in Linux. That shows on this node alone.
+    pub async fn with_last<T>(
+        &self,
+        file: FileId,
+        act: impl FnOnce(&mut Attr, &mut Xattrs) -> T,
+    ) -> Result<Option<T>, Errno> {
+        let owner = self.inodes.lock().lacks_remains(file);
+        if let Some(owner) = owner {
+            let is_squashed = self.client().session().is_root_squashed();
+            let asker = if is_squashed { owner } else { Caller::root() };
+            let remains = unless_gone(Box::pin(self.client().remains(&asker, file)).await)?;
+            if let Some((attr, xattrs)) = remains {
+                self.inodes.lock().remember_remains(&attr, xattrs);
+            }
+        }
+        Ok(self.inodes.lock().with_last(file, act))
+    }
+
+    /// Fetches the remains of open directories while the shards have them.
+    pub async fn outlive_open_directories(self: Arc<Self>) {
+        let mut before = HashSet::default();
+        loop {
+            let open = HashSet::from_iter(self.open_directories().map(|(_, dir)| dir));
+            let asked = join_all(open.intersection(&before).map(|dir| self.last_of(*dir)));
+            let _asked_again = tokio::join!(timeout(OPEN_PERIOD, asked), sleep(OPEN_PERIOD));
+            before = open;
+        }
+    }
+
+    /// As `access_and_xattrs` of the client, also for what has been removed.
+    pub async fn all_xattrs(
         &self,
         walker: &Walker,
         inode: INodeNo,
-        result: Result<T, Errno>,
-    ) -> Result<Option<T>, Errno> {
-        let answer = unless_gone(result)?;
-        if answer.is_none() {
-            self.had_a_name(walker, inode).await?;
+    ) -> Result<(Access, Xattrs), Errno> {
+        let file = self.file(inode);
+        if let Some(all) = unless_gone(self.client().access_and_xattrs(&walker.caller, file).await)?
+        {
+            return Ok(all);
         }
-        Ok(answer)
+        self.had_a_name(walker, inode).await?;
+        let last = self.with_last(file, |last, xattrs| (last.access.clone(), xattrs.clone()));
+        last.await?.ok_or(Errno::NoAttribute)
     }
 
     /// For an inode that has no name any more: whether this very call has found it by one. The first
@@ -86,8 +133,6 @@ impl Volume {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use shoal_proto::{Entry, Name};
 
     use super::*;

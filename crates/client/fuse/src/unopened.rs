@@ -30,7 +30,7 @@ const _: () =
     assert!(fit(&[SWEEP_PERIOD, SWEEP_PERIOD, FORGETTING, OPEN_REPORT_PERIOD], READER_GRACE));
 
 impl Volume {
-    /// Ends if the kernel cannot drop names that way, as before Linux 6.18.
+    /// Does nothing while we cannot have the kernel drop names, as before Linux 6.18 without `CAP_SYS_ADMIN`.
     pub async fn keep_unopened_files(self: Arc<Self>) {
         let volume = Arc::downgrade(&self);
         self.client().search_in_each_census(Box::new(move |shard, open| {
@@ -42,14 +42,16 @@ impl Volume {
             next += SWEEP_PERIOD;
             sleep_until(next).await;
             let mut idle = self.inodes.lock().age_files(SWEEP_PERIOD);
-            idle.retain(|it| it.time > self.kernel_cache && self.mappings.get(it.inode).is_none());
+            idle.retain(|it| !it.time.is_zero() && self.mappings.get(it.inode).is_none());
             let has_pages = |inode| self.page_cache().is_stale(inode, Freshness::Current);
             let due = idle
                 .iter()
                 .filter(|it| it.is_kept || it.time > PAGES_LIFETIME || !has_pages(it.inode));
             let due = HashSet::from_iter(due.map(|it| it.inode));
-            if let Err(error) = self.page_cache().prune(due.iter().copied().collect()).await {
-                return tracing::info!(%error, "a file that is held but not open will not outlive its unlink elsewhere");
+            let numbers = due.iter().flat_map(|it| self.inodes.lock().numbers_of(FileId(it.0)));
+            if let Err(error) = self.page_cache().prune(numbers.collect()).await {
+                tracing::debug!(%error, "a file that is held but not open will not outlive its unlink elsewhere");
+                continue;
             }
             sleep(FORGETTING).await;
             let mut files =

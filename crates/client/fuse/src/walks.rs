@@ -11,6 +11,8 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use shoal_proto::{Attr, Entry, Errno, FileId, Name};
 
+use crate::inodes::Place;
+
 /// Above this many, the oldest trail is dropped. Its thread has presumably exited.
 const MOST_TRAILS: usize = 1 << 16;
 /// How many of the latest trails may be of threads that queue for a directory.
@@ -30,6 +32,16 @@ pub enum Retry {
     Displace(Name),
     /// A create found this in its way, which the kernel can be told only by a lookup.
     Create(FileId, Name, Box<Attr>),
+    Link(Box<Relink>),
+}
+
+/// A `link` whose source has lost its last name.
+pub struct Relink {
+    pub target: Place,
+    /// The source on its first try.
+    pub first: FileId,
+    /// What the second try has looked up, but for directories.
+    pub names: Vec<(FileId, Name, Entry)>,
 }
 
 /// What a lookup has shown the kernel.
@@ -54,8 +66,6 @@ pub struct Trail {
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
     pub retry: Option<Retry>,
-    /// The inode whose permissions the kernel has begun to check since the last lookup.
-    checked: Option<FileId>,
 }
 
 impl Walks {
@@ -97,34 +107,29 @@ impl Walks {
 impl Trail {
     /// Another kind of [`Retry`] is left from an earlier call, whose second try ended in a lookup.
     pub fn is_second_try(&self) -> bool {
-        matches!(self.retry, Some(Retry::Plain))
+        matches!(self.retry, Some(Retry::Plain | Retry::Link(_)))
+    }
+
+    pub fn relink(&self) -> Option<&Relink> {
+        if let Some(Retry::Link(relink)) = &self.retry { Some(relink) } else { None }
     }
 
     pub fn is_displacing(&self, name: &Name) -> bool {
         matches!(&self.retry, Some(Retry::Displace(displaced)) if displaced == name)
     }
 
-    pub fn checking(self, file: FileId) -> Self {
-        Self { checked: Some(file), ..self }
-    }
-
-    pub fn is_checking(&self, file: FileId) -> bool {
-        self.checked == Some(file)
-    }
-
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
     pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<Found>) {
-        self.checked = None;
         let last = self.last.replace(Step { dir, name: name.clone(), found });
         if last.as_ref().is_some_and(|last| !last.is_of(dir, name)) {
             self.earlier = last;
         }
     }
 
-    /// Whether the name that was looked up before this one stood for `file` too.
-    pub fn has_twin(&self, dir: FileId, name: &Name, file: FileId) -> bool {
-        let other = self.steps().find(|step| !step.is_of(dir, name));
-        other.and_then(|step| step.found).is_some_and(|found| found.entry.file == file)
+    /// The name that was looked up before this one, if it stood for `file` too.
+    pub fn twin(&self, dir: FileId, name: &Name, file: FileId) -> Option<(FileId, &Name)> {
+        let other = self.steps().find(|step| !step.is_of(dir, name))?;
+        (other.found?.entry.file == file).then_some((other.dir, &other.name))
     }
 
     /// What the kernel has for this name in the call that is under way. Other threads may have been
@@ -183,9 +188,9 @@ mod tests {
             (&target, Some(FileId(8))),
         ];
         for (name, file) in steps {
-            assert!(!file.is_some_and(|file| trail.has_twin(FileId::ROOT, name, file)));
+            assert_eq!(file.and_then(|file| trail.twin(FileId::ROOT, name, file)), None);
             trail.extend(FileId::ROOT, name, file.and_then(found));
         }
-        assert!(trail.has_twin(FileId::ROOT, &target, moved));
+        assert_eq!(trail.twin(FileId::ROOT, &target, moved), Some((FileId::ROOT, &source)));
     }
 }

@@ -145,15 +145,10 @@ impl Volume {
     /// The open files and directories to which a `chown` would give their openers new rights.
     fn opened_by_strangers(&self) -> Vec<(Caller, FileId)> {
         let files = self.files.all().into_iter().map(|(_, it)| (it.file.caller(), it.file.id()));
-        let directories = self
-            .directories
-            .all()
-            .into_iter()
-            .filter_map(|(_, it)| Some(it.try_lock().ok()?.opening()));
         let is_owner =
             |uid, file| self.inodes.lock().last(file).is_none_or(|it| it.access.uid == uid);
         files
-            .chain(directories)
+            .chain(self.open_directories())
             .filter(|(opener, file)| !opener.is_root() && !is_owner(opener.uid, *file))
             .collect()
     }

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
+use fuser::INodeNo;
 use rustix::thread::CapabilitySet;
 use shoal_bypass::message::{SYNC_XATTR, XATTR as BYPASS_XATTR};
 use shoal_proto::data::Layout;
@@ -14,11 +15,15 @@ use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 use crate::acl;
 use crate::caller::{for_quotas, is_confined_root};
 use crate::dispatch::Fitted;
+use crate::inodes::Xattrs;
+use crate::removed::{Walker, unless_gone};
 use crate::volume::Volume;
 
 const USER: &[u8] = b"user.";
 /// The kernel lets only root get and set these, but leaves their listing to us.
 const TRUSTED: &[u8] = b"trusted.";
+/// How much we keep for a removed directory. It is what ext4 has room for.
+const REMOVED_BYTES: usize = 4096;
 
 // These let `shoal`'s commands work with the caller's own rights and no key. They are never listed,
 // so that programs which copy attributes leave them alone.
@@ -68,14 +73,14 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
 impl Volume {
     pub async fn xattr(
         &self,
-        caller: &Caller,
-        thread: u32,
-        file: FileId,
+        walker: &Walker,
+        inode: INodeNo,
         name: &[u8],
         room: u32,
     ) -> Result<Fitted, Errno> {
+        let (caller, thread, file) = (&walker.caller, walker.thread, self.file(inode));
         if name.starts_with(USER) {
-            self.client().access(caller, file, Rights::READ).await?;
+            unless_gone(self.client().access(caller, file, Rights::READ).await)?;
         }
         let value = match str::from_utf8(name) {
             Ok(LAYOUT_XATTR) => self.client().stat(caller, file).await?.layout.to_string().into(),
@@ -95,13 +100,7 @@ impl Volume {
             Ok(SYNC_XATTR) => self.sync_all().await.and(Ok(Bytes::new()))?,
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
             Ok(PROBLEMS_XATTR) => codec::encode(&self.client().problems().await?).into(),
-            _ => self
-                .client()
-                .xattrs(caller, file)
-                .await?
-                .get(name)
-                .ok_or(Errno::NoAttribute)?
-                .clone(),
+            _ => self.all_xattrs(walker, inode).await?.1.remove(name).ok_or(Errno::NoAttribute)?,
         };
         fit(value, room)
     }
@@ -118,8 +117,11 @@ impl Volume {
     ) -> Result<(), Errno> {
         if let Some(kind) = acl::kind(&name) {
             let list = value.map(|bytes| acl::decode(&bytes)).transpose()?.flatten();
-            let set = SetAttr { acl: Some((kind, list)), ..SetAttr::default() };
-            return self.client().set_attr(caller, file, set).await.map(drop);
+            let set = SetAttr { acl: Some((kind, list.clone())), ..SetAttr::default() };
+            if unless_gone(self.client().set_attr(caller, file, set).await)?.is_none() {
+                self.with_last(file, |last, _| last.access.set_acl(kind, list)).await?;
+            }
+            return Ok(());
         }
         // The kernel does not know what these take.
         match str::from_utf8(&name) {
@@ -160,17 +162,31 @@ impl Volume {
                 self.client().set_limit(caller, set.ok_or(Errno::Invalid)?).await
             }
             Ok(DISKS_XATTR | PROBLEMS_XATTR | SYNC_XATTR) => Err(Errno::Unsupported),
-            _ => self.client().set_xattr(caller, file, name, value, mode).await,
+            _ => {
+                let set = self.client().set_xattr(caller, file, name.clone(), value.clone(), mode);
+                if unless_gone(set.await)?.is_some() {
+                    return Ok(());
+                }
+                let set = |_: &mut _, all: &mut Xattrs| {
+                    let held: usize = all.iter().map(|it| it.0.len() + it.1.len()).sum();
+                    match (value, mode, all.contains_key(&name)) {
+                        (_, XattrMode::Replace, false) => Err(Errno::NoAttribute),
+                        (_, XattrMode::Create, true) => Err(Errno::Exists),
+                        (None, ..) => Ok(_ = all.remove(&name)),
+                        (Some(value), ..) if held + value.len() > REMOVED_BYTES => {
+                            Err(Errno::NoSpace)
+                        }
+                        (Some(value), ..) => Ok(_ = all.insert(name, value)),
+                    }
+                };
+                self.with_last(file, set).await?.unwrap_or(Ok(()))
+            }
         }
     }
 
-    pub async fn xattr_names(
-        &self,
-        caller: &Caller,
-        thread: u32,
-        file: FileId,
-    ) -> Result<Bytes, Errno> {
-        let (access, all) = self.client().access_and_xattrs(caller, file).await?;
+    pub async fn xattr_names(&self, walker: &Walker, inode: INodeNo) -> Result<Bytes, Errno> {
+        let (caller, thread) = (&walker.caller, walker.thread);
+        let (access, all) = self.all_xattrs(walker, inode).await?;
         let is_admin =
             || caller.is_root() && !is_confined_root(caller, thread, CapabilitySet::SYS_ADMIN);
         let visible = all.keys().filter(|name| !name.starts_with(TRUSTED) || is_admin());

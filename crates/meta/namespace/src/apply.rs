@@ -378,7 +378,7 @@ impl Writer<'_> {
                 }
                 self.make(Inode::new(attr, Bytes::new()));
             }
-            Step::RemoveStripe(dir) => self.remove(self.existing(dir)),
+            Step::RemoveStripe(dir) => self.remove_stripe(dir),
             Step::Swept(objects) => objects.iter().for_each(|id| GARBAGE.delete(self.store, id)),
             Step::BarCompactions(epoch) => {
                 let earlier = COMPACTION_BAR.get(self.store, &()).unwrap_or(0);
@@ -594,7 +594,24 @@ impl Writer<'_> {
             assert_eq!(inode.attr.links, 0, "inode {file} was reaped while it had a name");
             UNLINKED.delete(self.store, &file);
             self.remove(inode);
+        } else if self.view().remains(file).is_some() {
+            UNLINKED.delete(self.store, &file);
+            REMAINS.delete(self.store, &file);
         }
+    }
+
+    fn remove_stripe(&mut self, dir: FileId) {
+        let inode = self.existing(dir);
+        if self.shard.ledger.standing().has_joined {
+            // They count against no quota, so they must be few.
+            let xattrs = (inode.attr.xattrs > 0).then(|| self.view().xattrs(dir));
+            let xattrs = xattrs.filter(|xattrs| xattr_charge(xattrs) == 0);
+            let attr = Attr { changed: self.now, ..inode.attr.clone() };
+            REMAINS.put(self.store, &dir, &(attr, xattrs.unwrap_or_default()));
+            UNLINKED.put(self.store, &dir, &dir);
+            self.discards.unlinked.push(dir);
+        }
+        self.remove(inode);
     }
 
     fn remove(&mut self, mut inode: Inode) {

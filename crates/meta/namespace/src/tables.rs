@@ -11,7 +11,7 @@ use shoal_proto::data::{Extent, Object, ObjectId};
 use shoal_proto::lock::{FencingToken, Generation, HeldLock, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::quota::{Account, Amount};
-use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
+use shoal_proto::{Attr, Entry, FileId, Name, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
@@ -39,6 +39,9 @@ pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Tabl
 pub const STRIKES: Table<SessionId, (SessionId, u32)> = Table::new(b'q');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
+/// From level 3 on, each stripe of a removed directory as it was, with its extended attributes. It is in
+/// `UNLINKED` too, and goes as a file does. No plan looks at it.
+pub const REMAINS: Table<FileId, (Attr, BTreeMap<Bytes, Bytes>)> = Table::new(b'v');
 /// The sessions that may have files open, from level 3 on.
 pub const READERS: Table<SessionId, SessionId> = Table::new(b'R');
 
@@ -257,6 +260,7 @@ fn it_is_encoded_as_listed() {
     check(WRITERS);
     check(STRIKES);
     check(UNLINKED);
+    check(REMAINS);
     check(READERS);
     check(SEGMENTS);
     check(PAGES);

@@ -67,6 +67,10 @@ impl View<'_> {
         XATTRS.get(self.0, &file).unwrap_or_default()
     }
 
+    pub fn remains(self, dir: FileId) -> Option<(Attr, BTreeMap<Bytes, Bytes>)> {
+        REMAINS.get(self.0, &dir)
+    }
+
     pub(crate) fn xattr_charge(self, attr: &Attr) -> u64 {
         (attr.xattrs > 0).then(|| XATTR_CHARGES.get(self.0, &attr.file)).flatten().unwrap_or(0)
     }

@@ -1,8 +1,10 @@
 //! Requests that only read, and the intent locks that come with their answers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shoal_locks::{Purpose, Round, Scope};
 use shoal_namespace::{Inode, Summary, Ticket, View};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
@@ -266,7 +268,14 @@ impl Turn<'_, '_> {
                 Answer::Done
             }
             Query::Alert(file) => self.alert(id, reader, file)?,
-            Query::Xattrs(file) => self.xattrs(id, reader, file)?,
+            Query::Xattrs(file) => {
+                let attr = self.settled(id, reader, file)?.attr;
+                visible_xattrs(&reader.caller, (attr, self.view().xattrs(file)))
+            }
+            Query::Remains(dir) => {
+                self.await_outcome(id, LockKey::Inode(dir), reader.horizon)?;
+                visible_xattrs(&reader.caller, self.view().remains(dir).ok_or(Errno::Stale)?)
+            }
             Query::List { dir, with_attrs } => {
                 Answer::Page(self.list(id, reader, dir, with_attrs)?)
             }
@@ -520,17 +529,6 @@ impl Turn<'_, '_> {
         }
     }
 
-    fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {
-        let Inode { attr, .. } = self.settled(id, reader, file)?;
-        let may_read = attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok();
-        let mut xattrs = self.view().xattrs(file);
-        xattrs.retain(|name, _| reader.caller.is_root() || !name.starts_with(b"trusted."));
-        // Anyone may list the names.
-        let hidden = xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
-        hidden.for_each(|(_, value)| value.clear());
-        Ok(Answer::Xattrs { attr, xattrs })
-    }
-
     /// Asks for the lock on an inode, unless it would hide unflushed writes, or only be recalled by
     /// the next create.
     pub fn offer_lock(&self, reader: &mut Reader, inode @ Inode { attr, .. }: &Inode) {
@@ -596,6 +594,15 @@ impl Turn<'_, '_> {
         let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
         Ok(Answer::Verdicts(verdicts.collect()))
     }
+}
+
+fn visible_xattrs(caller: &Caller, (attr, mut xattrs): (Attr, BTreeMap<Bytes, Bytes>)) -> Answer {
+    let may_read = attr.access.check(attr.kind, caller, Rights::READ).is_ok();
+    xattrs.retain(|name, _| caller.is_root() || !name.starts_with(b"trusted."));
+    // Anyone may list the names.
+    let hidden = xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
+    hidden.for_each(|(_, value)| value.clear());
+    Answer::Xattrs { attr, xattrs }
 }
 
 fn within_file(bytes: &Range<u64>) -> Result<Range<u64>, Errno> {

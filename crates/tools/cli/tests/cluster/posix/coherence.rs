@@ -7,10 +7,11 @@ use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
+use std::time::UNIX_EPOCH;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
-use shoal_testkit::{cluster, known_bug, run};
+use shoal_testkit::{cluster, run};
 use xattr::FileExt as _;
 
 use super::users::as_user;
@@ -67,6 +68,10 @@ fn of_two_mounts_that_make_the_same_rename_only_one_succeeds() {
             let [job, claimed] = ["job", "claimed"].map(|it| root.join(format!("{it}{round}")));
             if mount == 0 {
                 File::create(&job).unwrap();
+                // A count of links alone must not pass for both names being there.
+                if round % 2 == 1 {
+                    fs::hard_link(&job, root.join(format!("spare{round}"))).unwrap();
+                }
             }
             barrier.wait();
             // Sweeps the second rename's lookups across the moment at which the first applies.
@@ -139,17 +144,28 @@ fn a_directory_that_another_mount_has_removed_is_empty_and_never_stale() {
 #[test]
 fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
     let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "dir");
-    fs::create_dir(&there).unwrap();
-    let made = fs::metadata(&there).unwrap().mtime();
-    let held = File::open(&here).unwrap();
-    xattr::set(&there, "user.label", b"kept").unwrap();
-    fs::remove_dir(&there).unwrap();
-    let found = (held.metadata().unwrap().mtime(), held.get_xattr("user.label").unwrap());
-    known_bug::always("removed-directory-forgets", || match found {
-        (mtime, Some(_)) if mtime >= made => Ok(()),
-        _ => Err(format!("its time and label are {found:?}")),
-    });
+    for stripes in ["1", "0"] {
+        let [here, there] = on_both(&cluster, stripes);
+        fs::create_dir(&there).unwrap();
+        let held = File::open(&here).unwrap();
+        xattr::set(&there, "shoal.stripes", stripes.as_bytes()).unwrap();
+        xattr::set(&there, "user.label", b"kept").unwrap();
+        fs::set_permissions(&there, Permissions::from_mode(0o710)).unwrap();
+        fs::write(there.join("file"), "").and(fs::remove_file(there.join("file"))).unwrap();
+        let last = fs::metadata(&there).unwrap().modified().unwrap();
+        fs::remove_dir(&there).unwrap();
+
+        let found = held.metadata().unwrap();
+        assert_eq!(
+            (found.modified().unwrap(), found.mode() & 0o777, found.nlink()),
+            (last, 0o710, 0)
+        );
+        assert_eq!(held.get_xattr("user.label").unwrap().unwrap(), b"kept");
+        held.set_modified(UNIX_EPOCH).and(held.set_xattr("user.new", b"set")).unwrap();
+        held.remove_xattr("user.label").unwrap();
+        assert_eq!(held.metadata().unwrap().mtime(), 0);
+        assert_eq!(Vec::from_iter(held.list_xattr().unwrap()), ["user.new"]);
+    }
 }
 
 #[test]
@@ -159,9 +175,8 @@ fn anybody_may_rename_one_link_of_a_file_to_another() {
     fs::set_permissions(cluster.mount(0), Permissions::from_mode(0o1777)).unwrap();
     fs::write(&first, "").unwrap();
     fs::hard_link(&first, &second).unwrap();
-    let renamed = as_user(1002, || fs::rename(&first, &second));
+    as_user(1002, || fs::rename(&first, &second)).unwrap();
     assert!(first.exists() && second.exists());
-    known_bug::always("rename-between-links-is-refused", || renamed.map_err(|it| it.to_string()));
 }
 
 #[test]

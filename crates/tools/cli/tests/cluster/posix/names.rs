@@ -6,13 +6,15 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, syml
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+use nix::fcntl::{AT_FDCWD, AtFlags, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
-use nix::unistd::mkfifo;
+use nix::unistd::{linkat, mkfifo};
 use procfs::KernelVersion;
+use shoal_proto::FileId;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{Starvation, TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
@@ -24,6 +26,10 @@ use crate::library::ROOT;
 /// A lookup and no more.
 fn hold(path: &Path) -> File {
     File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
+}
+
+fn path_of(held: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", held.as_raw_fd()).into()
 }
 
 fn exchange(one: &Path, other: &Path) -> nix::Result<()> {
@@ -136,6 +142,49 @@ fn getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved() {
     fs::remove_dir(there.join(place(20)).join("job")).unwrap();
     let is_removed = || told().to_string_lossy().ends_with("(deleted)");
     eventually("it is seen to be removed", Duration::from_secs(60), is_removed);
+}
+
+/// A lease may lapse on a busy machine, so each way gets several turns.
+#[test]
+fn getcwd_fails_in_a_directory_that_another_mount_has_removed() {
+    let cluster = cluster!(mounts: 2);
+    let [[here, there], [_, heir]] = ["job", "heir"].map(|it| on_both(&cluster, it));
+    let replace = || fs::create_dir(&heir).and(fs::rename(&heir, &there));
+    for remove in [&(|| fs::remove_dir(&there)) as &dyn Fn() -> _, &replace] {
+        assert!((0..30).any(|_| {
+            fs::create_dir_all(&there).unwrap();
+            let (_idle, link) = idle_in(&here);
+            remove().unwrap();
+            fs::read_link(link).unwrap().to_string_lossy().ends_with("(deleted)")
+        }));
+    }
+}
+
+/// The first mount's rename waits for a watcher that never answers, so its kernel moves the directory last.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent()
+{
+    let cluster = cluster!(mounts: 2);
+    let [[old, back], [new, moved]] = ["old/job", "new/job"].map(|it| on_both(&cluster, it));
+    for dir in [&old, new.parent().unwrap()] {
+        fs::create_dir_all(dir).unwrap();
+    }
+    fs::write(cluster.mount(0).join("old/result"), "").unwrap();
+    let (_idle, link) = idle_in(&old);
+    let (watcher, job) = (cluster.client().await, FileId(fs::metadata(&old).unwrap().ino()));
+    let (has_lock, looking) = mpsc::channel();
+    let look = move || {
+        has_lock.send(()).unwrap();
+        std::future::pending()
+    };
+    tokio::spawn(async move { watcher.watch(job, look).await });
+    looking.recv().unwrap();
+    thread::scope(|threads| {
+        threads.spawn(|| fs::rename(&old, &new).unwrap());
+        let is_back = || fs::rename(&moved, &back).is_ok();
+        eventually("it is moved back", Duration::from_secs(120), is_back);
+    });
+    fs::metadata(link.join("../result")).unwrap();
 }
 
 /// The kernel answers alone, so only a rename that waited for ever could prevent this.
@@ -320,8 +369,16 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     let held = [pipe, hold(&ours[0]), hold(&theirs[0])];
     // The first mount's kernel keeps it under its old name too.
     fs::rename(&draft[1], &cached[1]).unwrap();
-    let unheld = shoal_proto::FileId(fs::metadata(&cached[0]).unwrap().ino());
-    [&fifo[0], &ours[0], &theirs[1], &cached[0]].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let unheld = FileId(fs::metadata(&cached[0]).unwrap().ino());
+    fs::set_permissions(&fifo[1], Permissions::from_mode(0o600)).unwrap();
+    [&fifo[1], &ours[0], &theirs[1], &cached[0]].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let [open, by_path] = ["open", "by path"].map(|name| {
+        let [here, there] = on_both(&cluster, name);
+        fs::create_dir(&there).unwrap();
+        let held = if name == "open" { File::open(here).unwrap() } else { hold(&here) };
+        xattr::set(&there, "user.label", b"kept").and(fs::remove_dir(&there)).unwrap();
+        held
+    });
 
     thread::sleep(READER_GRACE + Duration::from_secs(15));
     let (observer, runtime) = (cluster.client().await, tokio::runtime::Handle::current());
@@ -332,16 +389,40 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
 
     let sizes = held.each_ref().map(|it| it.metadata().map(|it| (it.nlink(), it.len())).unwrap());
     assert_eq!(sizes, [(0, 0), (0, 4), (0, 4)]);
-    let [fifo, ours, theirs] =
-        held.each_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+    let [fifo, ours, theirs] = held.each_ref().map(path_of);
     File::options().read(true).write(true).open(fifo).unwrap();
     assert_eq!(fs::read_to_string(ours).unwrap(), "text");
-    let kept = fs::read(theirs)
-        .map(drop)
-        .map_err(|error| format!("after another mount's unlink: {error}"));
+    assert_eq!(fs::read_to_string(theirs).unwrap(), "text");
+    assert_eq!(held[0].metadata().unwrap().mode() & 0o777, 0o600);
+
+    let [open, by_path] = [open, by_path].map(|it| xattr::get_deref(path_of(&it), "user.label"));
+    assert_eq!(open.unwrap().unwrap(), b"kept");
+    known_bug::sometimes("removed-directory-forgets", || {
+        by_path.ok().flatten().map(drop).ok_or("held by O_PATH, it has lost its label".into())
+    });
+}
+
+/// After `umount -l` a daemon can no more remount than one that is not root's.
+#[test]
+fn a_held_file_outlives_its_unlink_though_the_kernel_may_cache_or_the_daemon_cannot_remount() {
+    let cluster = cluster!(mounts: 3);
+    let _daemon = remount(&cluster, "kernel_cache=600");
+    let held = [0, 1].map(|mount| {
+        let [here, there] = [mount, 2].map(|it| cluster.mount(it).join("file"));
+        fs::write(&there, "text").unwrap();
+        let held = hold(&here);
+        fs::remove_file(there).unwrap();
+        held
+    });
+    run(Command::new("umount").arg("-l").arg(cluster.mount(1)));
+    thread::sleep(READER_GRACE + Duration::from_secs(15));
+    let [cached, detached] = held.each_ref().map(|it| fs::read_to_string(path_of(it)));
+    assert_eq!(cached.unwrap(), "text");
     match KernelVersion::current().unwrap() >= KernelVersion::new(6, 18, 0) {
-        true => kept.unwrap(),
-        false => known_bug::sometimes("unlinked-fifo", || kept),
+        true => assert_eq!(detached.unwrap(), "text"),
+        false => known_bug::sometimes("unlinked-fifo", || {
+            detached.map(drop).map_err(|error| error.to_string())
+        }),
     }
 }
 
@@ -480,6 +561,38 @@ fn a_link_finds_a_source_that_is_replaced_without_a_pause() {
     fs::write(&source, "").unwrap();
     let replace = |root: &Path, new: &str| {
         fs::write(root.join(new), "").and(fs::rename(root.join(new), root.join("source"))).unwrap();
+    };
+    beside_rivals(&cluster, replace, || {
+        for _ in 0..20 {
+            fs::hard_link(&source, cluster.mount(0).join(fastrand::u64(..).to_string())).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_link_of_a_descriptor_never_takes_the_file_that_has_replaced_its_own() {
+    let cluster = cluster!(mounts: 2);
+    let [source, next, target] = ["source", "next", "target"].map(|it| on_both(&cluster, it));
+    fs::write(&source[1], "").unwrap();
+    for _ in 0..3 {
+        let held = hold(&source[0]);
+        fs::write(&next[1], "").and(fs::rename(&next[1], &source[1])).unwrap();
+        let path = path_of(&held);
+        let linked = linkat(AT_FDCWD, &path, AT_FDCWD, &target[0], AtFlags::AT_SYMLINK_FOLLOW);
+        assert_eq!(linked, Err(nix::Error::ENOENT));
+    }
+}
+
+/// The kernel refuses an answer of another kind, though the link is made by then.
+#[test]
+fn a_link_finds_a_source_that_keeps_changing_its_kind() {
+    let cluster = cluster!(mounts: 4);
+    let source = cluster.mount(0).join("source");
+    fs::write(&source, "").unwrap();
+    let replace = |root: &Path, new: &str| {
+        let new = root.join(new);
+        if fastrand::bool() { symlink("none", &new) } else { fs::write(&new, "") }.unwrap();
+        fs::rename(new, root.join("source")).unwrap();
     };
     let absent = AtomicUsize::new(0);
     beside_rivals(&cluster, replace, || {

@@ -1,0 +1,28 @@
+# Which departures in names are forced
+
+The [semantics](../docs/use/semantics.md#names) list fourteen, as release 0.2 did. Some of its rows have gone. The new ones are what is left of wider bugs, which it had and did not list.
+
+## No FUSE file system can do better
+
+| Departure | Evidence |
+|---|---|
+| `getcwd` on a node that does not answer | [moved-directory-parent](bugs/moved-directory-parent.md). Its delay after the Rust library's changes is a choice. |
+| A moved directory that the daemon cannot reach | `follow_dotdot` takes the parent from the kernel's tree, and only a lookup in the new parent moves a directory there (`d_splice_alias`). No notification does. The check before a step does not say which step it is. |
+| A held file before Linux 6.18, without root | [unlinked-fifo](bugs/unlinked-fifo.md) |
+| `link` of a source that changes its kind | [link-misses-a-replaced-source](bugs/link-misses-a-replaced-source.md) |
+| FIFOs and sockets are one node's | `fuse_init_inode` hands them to `init_special_inode`, so no open, read or write of them makes a request. |
+
+## Choices
+
+These have no such evidence.
+
+| Departure | What a cure would take |
+|---|---|
+| Changes to a removed directory are one node's | Shards would take changes to its remains. Mounts would report every directory that their kernels have cached ([removed-directory-forgets](bugs/removed-directory-forgets.md)). |
+| `EROFS` in place of `EEXIST` | A lookup before each exclusive create, which [a checkpoint now saves](like-mount.md). |
+| A new owner's `fchmod` | A watch from each `open` on ([stale-owner-and-acl](bugs/stale-owner-and-acl.md)). Only its case of a silent node is forced. |
+| `readdir` after a `chmod`, with `squash_root` | A capability for an open directory, as a file has. |
+| A listing's limit of memory | Snapshots that outlast a failover. |
+| No move below 4,096 levels | A check for cycles that does not log each ancestor. |
+| A directory's size, and what `statfs` counts | Nothing: POSIX leaves both open. |
+| Labels, `O_TMPFILE`, `ioctl`, whiteouts | They are not built. That `inotify` and `ETXTBSY` know one node only is forced, as the kernel tells the daemon of no watch, and decides the second alone. |
