@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures_util::future::join_all;
-use shoal_client::{Client, File, OpenFlags};
+use shoal_client::{Client, File, Manner, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
@@ -438,5 +438,36 @@ fn a_file_that_a_census_has_reaped_is_not_opened_from_the_cache() {
             store("/0/next").await.unwrap();
             assert_eq!(open().await, Err(Errno::Stale));
         });
+    });
+}
+
+#[test]
+fn a_write_that_waits_behind_a_commit_leaves_no_room_past_the_limit() {
+    const LIMIT: u64 = 2_000_000;
+    crate::eviction::tell(|cluster, user, _| {
+        let file = user.run(cluster, async |client| {
+            prepare(client, [(Account::User(1000), Amount::new(LIMIT, 9))].into()).await;
+            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::WRITE.create(0o644));
+            let file = client.paths(&caller).open("/0/log", flags).await.unwrap();
+            file.write(0, b"!").await.and(file.write(1, &[1; 100_000]).await).unwrap();
+            file
+        });
+        // The commit waits for them, and the shard meanwhile gets all of the limit.
+        let servers = cluster.hosts_of(Some(Role::Object));
+        cluster.part(&[user.host], &servers);
+        let mut ends = user.begin(async move |_| {
+            let fill = async {
+                let (start, len) = (file.size(), LIMIT - file.size());
+                let whole = file.begin_long_write(Some(start), len).await?;
+                file.write_as(Manner::PieceOf(&whole), Some(start), &vec![2; len as usize]).await
+            };
+            let (saved, filled) = tokio::join!(biased; file.save(), fill);
+            saved.and(filled).unwrap();
+            (file.write(LIMIT, b"!").await, file.save().await)
+        });
+        cluster.world.run_for(1000);
+        cluster.reunite(&[user.host], &servers);
+        cluster.world.run_for(30_000);
+        assert_eq!(ends.try_recv(), Ok((Err(Errno::OverQuota), Ok(()))));
     });
 }

@@ -80,6 +80,8 @@ struct Writing {
     room: Option<u64>,
     /// How many bytes have been written since the last commit.
     taken: u64,
+    /// How many of those may not be in the file's data yet.
+    coming: u64,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -109,6 +111,15 @@ impl Drop for Requesting<'_> {
     fn drop(&mut self) {
         self.0.writing.lock().requests.start += 1;
         self.0.answered.notify_waiters();
+    }
+}
+
+/// Bytes that count as [`Writing::coming`] until their write has ended.
+pub(super) struct Coming<'a>(&'a Mutex<Writing>, u64);
+
+impl Drop for Coming<'_> {
+    fn drop(&mut self) {
+        self.0.lock().coming -= self.1;
     }
 }
 
@@ -142,6 +153,7 @@ impl OpenInode {
             commits: 0,
             room: None,
             taken: 0,
+            coming: 0,
             is_recalled: false,
             has_closed: false,
         };
@@ -239,32 +251,35 @@ impl OpenInode {
         self.data.discard();
     }
 
-    pub(super) fn set_room(&self, room: Option<u64>, taken: u64) {
+    /// Takes what a commit's answer says. Writes that wait behind that commit are not counted in it.
+    pub(super) fn set_room(&self, room: Option<u64>) {
         let writing = &mut *self.writing.lock();
-        (writing.room, writing.taken) = (room, taken);
+        writing.room = room.map(|room| room.saturating_sub(writing.coming));
+        writing.taken = writing.coming;
     }
 
-    /// Whether so many more bytes may be left unflushed. If so, they are counted.
-    pub(super) fn take_room(&self, bytes: u64) -> bool {
-        let Writing { room, taken, .. } = &mut *self.writing.lock();
-        let fits = room.is_none_or(|room| bytes <= room);
-        if fits {
-            (*room, *taken) = (room.map(|room| room - bytes), *taken + bytes);
-        }
-        fits
+    /// Counts so many more bytes, if they may be left unflushed.
+    pub(super) fn take_room(&self, bytes: u64) -> Option<Coming<'_>> {
+        let Writing { room, taken, coming, .. } = &mut *self.writing.lock();
+        room.is_none_or(|room| bytes <= room).then(|| {
+            (*room, *taken, *coming) = (room.map(|it| it - bytes), *taken + bytes, *coming + bytes);
+            Coming(&self.writing, bytes)
+        })
     }
 
     /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
-    async fn ask_room(&self, by: &Permit, bytes: u64, end: u64) -> Result<bool, Errno> {
+    async fn ask_room(&self, by: &Permit, len: u64, end: u64) -> Result<Option<Coming<'_>>, Errno> {
         if self.session.map().level.active < Level::SAFEGUARDS {
-            return Ok(false);
+            return Ok(None);
         }
-        let (bytes, end) = (self.writing.lock().taken + bytes, self.data.size().max(end));
+        let (bytes, end) = (self.writing.lock().taken + len, self.data.size().max(end));
         match by.query(Query::Room { capability: by.capability, bytes, end }).await {
-            Err(Errno::OverQuota) => Ok(false),
+            Err(Errno::OverQuota) => Ok(None),
             answer => {
-                self.set_room(unpack!(answer?, Room(room) => room)?, bytes);
-                Ok(true)
+                let left = unpack!(answer?, Room(room) => room)?;
+                let Writing { room, taken, coming, .. } = &mut *self.writing.lock();
+                (*room, *taken, *coming) = (left, bytes, *coming + len);
+                Ok(Some(Coming(&self.writing, len)))
             }
         }
     }
@@ -280,9 +295,11 @@ impl OpenInode {
         has_room: bool,
     ) -> Result<(), Errno> {
         let len = bytes.len() as u64;
-        if has_room
-            || self.has_long_writes() && Box::pin(self.ask_room(by, len, offset + len)).await?
-        {
+        let asked = match !has_room && self.has_long_writes() {
+            true => Box::pin(self.ask_room(by, len, offset + len)).await?,
+            false => None,
+        };
+        if has_room || asked.is_some() {
             return self.data.write(by, offset, bytes).await;
         }
         self.commit_now().await?;

@@ -364,13 +364,12 @@ impl File {
             if awaits_long_writes {
                 binding.inode.commit_if_scattered().await?;
             }
-            let has_room = match edit {
-                Edit::Write { bytes, .. } | Edit::Append(bytes) => {
-                    binding.inode.take_room(bytes.len() as u64)
-                }
-                Edit::Merge { len, .. } => binding.inode.take_room(len as u64),
-                Edit::Punch { .. } | Edit::Allocate { .. } => true,
-            };
+            let room = binding.inode.take_room(match edit {
+                Edit::Write { bytes, .. } | Edit::Append(bytes) => bytes.len() as u64,
+                Edit::Merge { len, .. } => len as u64,
+                Edit::Punch { .. } | Edit::Allocate { .. } => 0,
+            });
+            let has_room = room.is_some();
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
             let _between = match !has_room && awaits_long_writes {
                 true => Some(Box::pin(binding.inode.between_long_writes(&WHOLE_FILE)).await),

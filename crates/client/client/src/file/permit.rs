@@ -88,7 +88,7 @@ impl Link for Permit {
         let author = writer.as_ref().unwrap_or(self);
         let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
         self.session_state.files.note(self.session_state.now(), &committed.attr);
-        open.iter().for_each(|open| open.set_room(committed.room, 0));
+        open.iter().for_each(|open| open.set_room(committed.room));
         // At once, since the close may be cancelled while it compacts.
         if let Some(open) = open.filter(|_| is_last) {
             open.deregister(&self.session_state);

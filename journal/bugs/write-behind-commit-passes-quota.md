@@ -1,0 +1,13 @@
+# A write that waited behind a commit let a later one pass the quota
+
+Rank 2. Breaks P56. Fixed.
+
+**How it showed.** A lone writer filled its quota, and its next `write` succeeded, in one run of a test in about twenty. The commit of such a write is refused, and takes the unflushed writes before it along. `fsync` or `close` tells of that.
+
+**Cause.** A write is counted against the file's room before it waits for a commit that is under way, such as that of another process's `close`. The commit's answer then replaced the room, and the write was in neither figure.
+
+**Fix.** Writes that have been counted and have not ended are taken off what a commit's answer says.
+
+**Test.** `a_write_that_waits_behind_a_commit_leaves_no_room_past_the_limit`, in the simulator. It fails without the fix.
+
+**Cost.** None.
