@@ -15,7 +15,6 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
-use crate::session_state::SessionState;
 
 /// How often a watcher looks without an alert. None comes from a client that dies just after its change.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
@@ -52,12 +51,20 @@ impl Client {
             };
             let (mut recalls, mut due) = (state.watchers.join(file), Instant::now());
             let is_watching = || state.use_cache(|cache, now| cache.is_watching(now, file));
+            let mut backoff = FIRST_PAUSE;
             while !state.session.is_ended() {
                 let is_new = !is_watching();
-                let pause = match !is_new || self.take_watch(&state, file, is_watching).await {
-                    true => RENEWAL_NOTICE,
-                    // Without the lock this is a poll.
-                    false => RENEWAL_PERIOD,
+                if is_new && self.has_alerts() {
+                    let (root, query) = (Caller::root(), Query::Watch(file));
+                    let _seen_below = state.query(file.shard(), &root, query).await;
+                }
+                // A shard alerts a session that owes it an answer, but tells it of no lock. That is mostly
+                // for a moment. Otherwise this is a poll.
+                let pause;
+                (pause, backoff) = match is_watching() {
+                    true => (RENEWAL_NOTICE, FIRST_PAUSE),
+                    false if self.has_alerts() => (backoff, RENEWAL_PERIOD.min(backoff * 3)),
+                    false => (RENEWAL_PERIOD, FIRST_PAUSE),
                 };
                 if is_new || Instant::now() >= due {
                     due = Instant::now() + LOOK_PERIOD;
@@ -67,28 +74,10 @@ impl Client {
                     let Some(recall) = recall else { return };
                     look().await;
                     state.with_cache(|cache, _| cache.answer_later(file.shard(), recall));
+                    backoff = FIRST_PAUSE;
                 }
             }
         }
-    }
-
-    /// A shard grants nothing to a session that owes it an answer, which is mostly for a moment.
-    async fn take_watch(
-        &self,
-        state: &SessionState,
-        file: FileId,
-        is_watching: impl Fn() -> bool,
-    ) -> bool {
-        let mut pause = FIRST_PAUSE;
-        while self.has_alerts() && pause < RENEWAL_PERIOD {
-            let _seen_below = state.query(file.shard(), &Caller::root(), Query::Watch(file)).await;
-            if is_watching() {
-                return true;
-            }
-            sleep(pause).await;
-            pause *= 3;
-        }
-        false
     }
 
     /// For one who has just moved or removed `file`, or given it a new owner. That stands, whether or not this works.

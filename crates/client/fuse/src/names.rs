@@ -300,8 +300,8 @@ impl Volume {
         if !is_gone(&linked) {
             return linked;
         }
-        let Some(relink) = walker.trail.relink().filter(|it| it.target == place) else {
-            let relink = Relink { target: place, first: file, names: Vec::new() };
+        let Some(relink) = walker.trail.relink().filter(|it| it.target == place.1) else {
+            let relink = Relink { target: place.1, first: file, names: Vec::new() };
             return Err(self.walks.retry(thread, Retry::Link(relink.into())));
         };
         // There is no third, so we link what has the name now. The kernel takes any inode of the same kind.

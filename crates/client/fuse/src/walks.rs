@@ -11,8 +11,6 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use shoal_proto::{Attr, Entry, Errno, FileId, Name};
 
-use crate::inodes::Place;
-
 /// Above this many, the oldest trail is dropped. Its thread has presumably exited.
 const MOST_TRAILS: usize = 1 << 16;
 /// How many of the latest trails may be of threads that queue for a directory.
@@ -37,7 +35,8 @@ pub enum Retry {
 
 /// A `link` whose source has lost its last name.
 pub struct Relink {
-    pub target: Place,
+    /// Its directory may be another on the second try.
+    pub target: Name,
     /// The source on its first try.
     pub first: FileId,
     /// What the second try has looked up, but for directories.

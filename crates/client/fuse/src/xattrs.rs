@@ -82,7 +82,24 @@ impl Volume {
         if name.starts_with(USER) {
             unless_gone(self.client().access(caller, file, Rights::READ).await)?;
         }
-        let value = match str::from_utf8(name) {
+        let value = match unless_gone(self.own_xattr(caller, thread, file, name).await)?.flatten() {
+            Some(value) => value,
+            None => {
+                self.all_xattrs(walker, inode).await?.1.remove(name).ok_or(Errno::NoAttribute)?
+            }
+        };
+        fit(value, room)
+    }
+
+    /// `None` if `name` is not one of ours.
+    async fn own_xattr(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        file: FileId,
+        name: &[u8],
+    ) -> Result<Option<Bytes>, Errno> {
+        Ok(Some(match str::from_utf8(name) {
             Ok(LAYOUT_XATTR) => self.client().stat(caller, file).await?.layout.to_string().into(),
             Ok(STRIPES_XATTR) => {
                 codec::encode(&self.client().dir_stripes(caller, file).await?).into()
@@ -100,9 +117,8 @@ impl Volume {
             Ok(SYNC_XATTR) => self.sync_all().await.and(Ok(Bytes::new()))?,
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
             Ok(PROBLEMS_XATTR) => codec::encode(&self.client().problems().await?).into(),
-            _ => self.all_xattrs(walker, inode).await?.1.remove(name).ok_or(Errno::NoAttribute)?,
-        };
-        fit(value, room)
+            _ => return Ok(None),
+        }))
     }
 
     /// `None` removes it.

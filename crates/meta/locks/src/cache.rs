@@ -133,20 +133,26 @@ impl CacheLocks {
     /// Renews a lease and grants those of `wanted` that nothing stands against.
     ///
     /// A session that owes an answer is not renewed. Otherwise it could miss the recall, and have
-    /// an unrelated reply keep the dead lock alive.
+    /// an unrelated reply keep the dead lock alive. Its new watches are noted all the same, as it may
+    /// need them before it can answer. They cover nothing, so it need not be told.
     pub fn grant(
         &mut self,
         now: Time,
         session: SessionId,
         wanted: impl IntoIterator<Item = LockKey>,
     ) -> Option<Grant> {
-        if self.owing.contains(&session) {
-            return None;
-        }
-        let locks: SmallVec<_> = wanted.into_iter().filter(|key| self.may_grant(*key)).collect();
-        self.last_stamp.serial += 1;
+        let owed = self.owing.contains(&session).then(|| &self.leases[&session].recalls);
+        let may_have = |key: &LockKey| {
+            owed.is_none_or(|owed| matches!(key, LockKey::Watch(_)) && !owed.contains_key(key))
+                && self.may_grant(*key)
+        };
+        let locks: SmallVec<_> = wanted.into_iter().filter(may_have).collect();
+        self.last_stamp.serial += u64::from(owed.is_none() || !locks.is_empty());
         let stamp = self.last_stamp;
         self.held.extend(locks.iter().map(|key| ((*key, session), stamp.serial)));
+        if owed.is_some() {
+            return None;
+        }
         let lease = self.leases.entry(session).or_insert_with(|| Lease {
             epoch: stamp,
             ends: now,

@@ -45,6 +45,22 @@ fn a_silent_holder_costs_the_rest_of_its_lease_and_cannot_renew_it() {
 }
 
 #[test]
+fn a_watch_that_is_asked_for_in_debt_is_recalled_and_renews_nothing() {
+    let (mut table, grant) = table_with_holder();
+    let watch = LockKey::Watch(FileId::ROOT);
+    table.recall(at(10), SCOPE, None);
+    assert_eq!(table.grant(at(20), HOLDER, [watch]), None);
+    table.release(HOLDER, Release { key: KEY, stamp: grant.stamp });
+    table.recall(at(30), Scope::One(watch), None);
+    assert_eq!(table.grant(at(40), HOLDER, [watch]), None);
+    let round = table.recall(at(50), Scope::One(watch), None);
+    table.poll(at(1099));
+    assert!(!table.is_clear(Scope::One(watch), round));
+    table.poll(at(1100));
+    assert!(table.is_clear(Scope::One(watch), round));
+}
+
+#[test]
 fn a_lapsed_holder_costs_nothing_but_loses_every_lock() {
     let (mut table, grant) = table_with_holder();
     let round = table.recall(at(2000), SCOPE, None);

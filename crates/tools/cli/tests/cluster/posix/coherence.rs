@@ -161,6 +161,7 @@ fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
             (last, 0o710, 0)
         );
         assert_eq!(held.get_xattr("user.label").unwrap().unwrap(), b"kept");
+        assert_eq!(held.get_xattr("shoal.layout").unwrap(), None);
         held.set_modified(UNIX_EPOCH).and(held.set_xattr("user.new", b"set")).unwrap();
         held.remove_xattr("user.label").unwrap();
         assert_eq!(held.metadata().unwrap().mtime(), 0);

@@ -583,6 +583,27 @@ fn a_link_of_a_descriptor_never_takes_the_file_that_has_replaced_its_own() {
     }
 }
 
+#[test]
+fn a_link_into_a_directory_that_keeps_being_replaced_is_never_stale() {
+    let cluster = cluster!(mounts: 4);
+    let [source, dir] = ["source", "dir"].map(|it| cluster.mount(0).join(it));
+    fs::write(&source, "").and(fs::create_dir(&dir)).unwrap();
+    let replace = |root: &Path, new: &str| {
+        let new = root.join(new);
+        fs::create_dir(&new).unwrap();
+        exchange(&new, &root.join("dir")).unwrap();
+        let _has_a_link = fs::remove_dir(new);
+    };
+    beside_rivals(&cluster, replace, || {
+        // Many steps keep the call between the directory's lookup and its end.
+        let target = dir.join("./".repeat(100));
+        for _ in 0..10 {
+            let linked = fs::hard_link(&source, target.join(fastrand::u64(..).to_string()));
+            assert_ne!(linked.err().and_then(|it| it.raw_os_error()), Some(libc::ESTALE));
+        }
+    });
+}
+
 /// The kernel refuses an answer of another kind, though the link is made by then.
 #[test]
 fn a_link_finds_a_source_that_keeps_changing_its_kind() {

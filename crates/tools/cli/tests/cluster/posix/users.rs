@@ -625,6 +625,33 @@ fn setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descr
 }
 
 #[test]
+fn setuid_outlives_roots_truncation_through_a_users_descriptor() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    fs::write(&tool, "text").unwrap();
+    give(&tool, 0, 0, 0o4777);
+    let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
+    users.set_len(1).unwrap();
+    let mode = users.metadata().unwrap().mode() & 0o7777;
+    shoal_testkit::known_bug::always("root-clears-setuid", || {
+        (mode == 0o4777).then_some(()).ok_or(format!("its mode is {mode:o}"))
+    });
+}
+
+#[test]
+fn a_strangers_empty_chown_of_a_setuid_file_is_refused() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    let file = File::create(&tool).unwrap();
+    give(&tool, 0, 0, 0o4755);
+    let changed = as_user(USER, || std::os::unix::fs::fchown(&file, None, None));
+    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o4755);
+    shoal_testkit::known_bug::always("empty-chown-is-not-refused", || {
+        changed.err().map(drop).ok_or("it has succeeded".into())
+    });
+}
+
+#[test]
 fn setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descriptor() {
     let cluster = cluster!(mounts: 1);
     let tool = cluster.mount(0).join("tool");
