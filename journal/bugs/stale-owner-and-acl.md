@@ -1,6 +1,6 @@
 # A descriptor kept an old ACL, and refuses the new owner's `fchmod`
 
-Rank 3. Breaks P24, P51. Partly fixed.
+Rank 3. Breaks P24, P51. Given up.
 
 **How it showed.** After another mount had changed a file's ACL and owner, `fgetxattr` showed the old list, and the new owner's
 `fchmod` and `futimens` gave `EPERM`.
@@ -11,8 +11,11 @@ Rank 3. Breaks P24, P51. Partly fixed.
 watched, as a [working directory](moved-directory-parent.md) is. A `chown` waits until the watchers' kernels have the new owner. The same cures `fchown` and
 the setting of an ACL. A sticky bit that has been taken off shows within 5 s.
 
-Left: a descriptor's first second, one that root has opened and handed on, and a node's watches beyond 2,048. To watch from the `open` on would double the
-requests of every import from a shared tree, and is not built. A node that does not answer within its lease cannot be helped: `setattr_prepare` compares
+**Given up** are a descriptor's first second, one that root has opened and handed on, and a node's watches beyond 2,048. A watch from each `open` by root or a stranger was built, and taken out.
+On a quiet node it let 4 of 4 calls through. But a watch outlasts its file's close by 12 s, so any job of root's uses them up. With 2,240 files open, 4 of 4 calls were refused again, and `getcwd` missed 4 of 4 moves, which it
+follows without the change. It also failed `a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_request`. A higher bound only moves the failure, as a shard's room for locks is bounded too.
+
+A node that does not answer within its lease cannot be helped: `setattr_prepare` compares
 the caller with the owner that the kernel holds, before `fuse_do_setattr` asks anything. Only a mount without `default_permissions` skips that (`ATTR_FORCE`),
 and there a step to `..` makes no request.
 
