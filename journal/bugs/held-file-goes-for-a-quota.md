@@ -8,10 +8,11 @@ Rank 3. Breaks P23. Fixed.
 Release 0.2 lost it too, after 45 s and under no quota.
 
 **Fix.** A session counts as a reader from the first regular file that it is shown, but for an object server's audit, which says so (`Intent::Audit`, at level 3). Before a mount answers a census, it asks the shard which of its kernel's files have no name, and has the kernel drop those. What the kernel keeps is reported.
-A lookup that a census overtakes makes sure that its file still has a name. To refuse the write until the file's grace is over would have broken P56. Only root can ask a kernel before 6.18, which is what is left of [unlinked-fifo](unlinked-fifo.md).
+Below level 3 only an open makes a reader, so a hold that began before its activation is as safe as it was. A lookup that a census overtakes makes sure that its file still has a name. To refuse the write until the file's grace is over would have broken P56. Only root can ask a kernel before 6.18, which is what is left of [unlinked-fifo](unlinked-fifo.md).
 
 **Test.** `a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota` was the expected failure. Its control is `a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink`.
 There is also `a_file_that_has_long_been_held_keeps_its_room`. No test stages the overtaken lookup.
+At first a `stat` waited for the log only under a limit, so a failover just before the first limit lost the reader: `a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked`.
 
-**Cost.** Once there is any limit, a session's first `stat` of a file on each shard waits for a sync of the log, as its first open did. A census asks more mounts, and so waits for more of those that are dead. Each sends one more request for every 1,024 of the shard's files
+**Cost.** From level 3 on, a session's first `stat` of a file on each shard waits for a sync of the log, as its first open did. A census asks more mounts, and so waits for more of those that are dead. Each sends one more request for every 1,024 of the shard's files
 that its kernel has, and takes 10 ms more if one of them is unlinked, or a second if that is held. A held file counts as open, for a purge too, until the next sweep after it is let go.

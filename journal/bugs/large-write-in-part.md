@@ -12,7 +12,7 @@ waits for another client, and everything else waits for the call's end: recalls,
 The daemon sees within 100 ms that a signal or a bad address has cut a call short.
 
 A vector's request is full at 256 pieces, however short, so the daemon looks at the call of every request of 256 bytes or more. Near a quota each part has the shard get the room for all that is unflushed. If that is refused, the earlier parts are
-committed together and the call is as long as fits. Scattered writes commit at 90,000 ranges between calls, which leaves 5,000 for those under way.
+committed together and the call is as long as fits. If not, the call is [committed at its end](long-write-loses-its-room.md). Scattered writes commit at 90,000 ranges between calls, which leaves 5,000 for those under way.
 
 What is left follows from the kernel's having no request for the end of a call. Each part must be answered before the next comes, and the call may then return with just those. So they cannot
 be dropped, and nor may one stalled call hold up every other client for good (P7). They are committed after 10 s with no part, or 50 s in all. io_uring shows no registers at all.

@@ -13,7 +13,8 @@ and they then give its locks to nobody for 3 s. Queries there wait for the log, 
 A mount of release 0.2 meets every challenge unseen, and is guarded only as it was.
 
 **Test.** `a_change_that_a_holder_had_begun_does_not_land_after_a_third_client_has_looked` was the expected failure, and now also renames between shards. `a_holder_goes_on_changing_any_shard_while_the_managers_are_away` is its control.
-No test stages the slow log, or a lock that passes on within the 3 s.
+The shard's stories `a_slow_log_lands_no_change_behind_a_look_that_came_after_its_lease`, `locks_that_are_to_be_kept_pass_on_only_after_the_lease_also_under_a_new_leader`
+and `no_lock_is_promised_to_a_session_whose_end_is_in_the_log` have the rest. The first form of the fix [held up too much](challenge-holds-up-too-much.md).
 
-**Cost.** A query, at level 3. While the managers are away, a session's changes on each shard take one more round trip every 2.7 s, or two if it has file locks. Those of a holder then need the shards of its locks too. A query then waits for the syncs that are under way, and the object servers' own changes wait for the managers.
+**Cost.** A query, at level 3. While the managers are away, a session's changes on each shard take one more round trip every 2.7 s, or two if it has file locks. Those of a holder then need the shards of its locks too. A query then waits for the syncs that are under way.
 After an election, lock calls can wait for 3 s in place of 1.1 s: on a shard that has ever taken a lock from an ended session, or that has locks when any session ends.

@@ -430,6 +430,25 @@ fn a_holder_goes_on_changing_any_shard_while_the_managers_are_away() {
     });
 }
 
+#[test]
+fn a_lock_call_outlasts_its_shards_absence_while_the_managers_are_away() {
+    tell(|cluster, user, _| {
+        let (shard, down) = majority_of_another_shard(cluster, user);
+        let file = user.run(cluster, async move |client| {
+            open(client, &format!("{}/locked", directory_on(client, shard).await)).await
+        });
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        cluster.world.run_for(4000);
+        user.run(cluster, async |client| drop(open(client, "/challenged").await));
+        down.iter().for_each(|host| cluster.kill(*host));
+        let mut locked = user.begin(async move |_| file.try_lock(FLOCK).await);
+        cluster.world.run_for(140_000);
+        down.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_for(20_000);
+        assert_eq!(locked.try_recv(), Ok(Ok(())));
+    });
+}
+
 /// The victim's rename is begun under its lease, while the shard that must take it is down. That shard
 /// comes back when no manager is left to tell it of the eviction, and the victim still reaches it.
 /// Returns whether the new name is there at the first look after the lock has passed on, and in the end.

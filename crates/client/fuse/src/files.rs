@@ -295,6 +295,8 @@ impl OpenFile {
         if flags & libc::O_DSYNC != 0 || self.file.is_beside_pages() {
             self.file.save().await?;
             Box::pin(self.file.announce(called)).await;
+        } else if self.file.is_near_quota() {
+            self.file.save().await?;
         }
         Ok(())
     }

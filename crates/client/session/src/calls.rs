@@ -64,16 +64,16 @@ pub enum Expiry {
     RevokedBy(RequestSeq),
     /// It is that change of nothing, for this call.
     Revokes(RequestSeq),
-    /// A file lock's owner must know whether it has the lock.
+    /// A file lock's owner must know whether it has the lock. The query that may go before a lock call is a part of it.
     Persist,
 }
 
 impl Expiry {
     fn of(ask: &Ask) -> Self {
         match ask {
+            Ask::Query(Query::KeepLocks) | Ask::Change(Change::Lock { .. }) => Self::Persist,
             Ask::Query(_) | Ask::Change(Change::Swept(_)) => Self::GiveUp,
             Ask::Change(Change::Commit { commit, .. }) if !commit.writes() => Self::GiveUp,
-            Ask::Change(Change::Lock { .. }) => Self::Persist,
             Ask::Change(_) => Self::Revoke,
         }
     }

@@ -137,11 +137,6 @@ impl Ledger {
         limited.map(|allowance| allowance.left.bytes.unsigned_abs()).min()
     }
 
-    /// Whether any account has a limit.
-    pub fn has_limits(&self) -> bool {
-        !self.allowances.is_empty()
-    }
-
     /// That of each `wanted` account that uses anything or has a limit.
     pub fn usage(&self, wanted: impl Fn(Account) -> bool) -> BTreeMap<Account, Usage> {
         let limited = self.allowances.keys().map(|account| (*account, Amount::ZERO));

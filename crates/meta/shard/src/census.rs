@@ -1,7 +1,7 @@
 //! Finds out at once which unlinked files nobody has open, when a quota needs their room.
 //!
-//! Invariant: a session is in the log as a *reader* before it is given a capability or, under a limit, shown a regular
-//! file. In a census each reader reports all that it holds, or ends. A file that was unlinked before, and that
+//! Invariant: a session is in the log as a *reader* before it is given a capability or shown a regular file.
+//! In a census each reader reports all that it holds, or ends. A file that was unlinked before, and that
 //! nobody has reported or opened meanwhile, is reaped without waiting out its grace.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,8 +70,7 @@ impl Turn<'_, '_> {
         has_joined
     }
 
-    /// Waits until these sessions may be shown a file, which a kernel can hold without an open. A mere look
-    /// does not wait for the log while there is no limit, and so no census.
+    /// Waits until these sessions may be shown a file, which a kernel can hold without an open.
     pub fn admit_readers(
         &mut self,
         id: OpId,
@@ -83,8 +82,7 @@ impl Turn<'_, '_> {
             return Ok(());
         }
         let unlogged = sessions.filter(|session| self.note_reader(*session)).count();
-        let must_wait = unlogged > 0 && (opens || self.namespace.ledger().has_limits());
-        if must_wait { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
+        if unlogged > 0 { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
     }
 
     /// Waits if the file's reaping may be in the log.

@@ -76,6 +76,14 @@ impl Unfenced {
     }
 }
 
+/// No lock guards what no program can see. That is all that object servers change, and they meet no challenge.
+fn is_unseen(change: &Change) -> bool {
+    match change {
+        Change::Commit { commit, .. } => !commit.writes(),
+        change => matches!(change, Change::Swept(_) | Change::BarCompactions { .. }),
+    }
+}
+
 impl Turn<'_, '_> {
     fn is_unfenced(&self) -> bool {
         self.config.fenced_until <= self.cx.now && self.config.level >= Level::SAFEGUARDS
@@ -88,7 +96,7 @@ impl Turn<'_, '_> {
         if matches!(change, Change::Lock { .. }) {
             return if now < locks_from { Err(self.block_until(id, locks_from)) } else { Ok(()) };
         }
-        if !self.is_unfenced() {
+        if !self.is_unfenced() || is_unseen(change) {
             return Ok(());
         }
         let challenge = Challenge { term: self.leader.term(), sent: now };

@@ -82,6 +82,8 @@ struct Writing {
     taken: u64,
     /// How many of those may not be in the file's data yet.
     coming: u64,
+    /// Whether some of their room was asked for since. Nothing sets that aside.
+    has_asked_room: bool,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -154,6 +156,7 @@ impl OpenInode {
             room: None,
             taken: 0,
             coming: 0,
+            has_asked_room: false,
             is_recalled: false,
             has_closed: false,
         };
@@ -255,7 +258,11 @@ impl OpenInode {
     pub(super) fn set_room(&self, room: Option<u64>) {
         let writing = &mut *self.writing.lock();
         writing.room = room.map(|room| room.saturating_sub(writing.coming));
-        writing.taken = writing.coming;
+        (writing.taken, writing.has_asked_room) = (writing.coming, false);
+    }
+
+    pub(super) fn has_asked_room(&self) -> bool {
+        self.writing.lock().has_asked_room
     }
 
     /// Counts so many more bytes, if they may be left unflushed.
@@ -277,8 +284,8 @@ impl OpenInode {
             Err(Errno::OverQuota) => Ok(None),
             answer => {
                 let left = unpack!(answer?, Room(room) => room)?;
-                let Writing { room, taken, coming, .. } = &mut *self.writing.lock();
-                (*room, *taken, *coming) = (left, bytes, *coming + len);
+                let Writing { room, taken, coming, has_asked_room, .. } = &mut *self.writing.lock();
+                (*room, *taken, *coming, *has_asked_room) = (left, bytes, *coming + len, true);
                 Ok(Some(Coming(&self.writing, len)))
             }
         }

@@ -117,6 +117,12 @@ impl File {
         }
     }
 
+    /// Whether a long write has come so near a quota that it must be saved before it returns. Or the next
+    /// write to any other file could take its room.
+    pub fn is_near_quota(&self) -> bool {
+        self.latest_inode().has_asked_room()
+    }
+
     /// As [`Self::save`], between two pieces. It waits for no long write, as two such would wait for each other.
     pub async fn save_pieces(&self) -> Result<(), Errno> {
         let committed = match self.present() {

@@ -8,5 +8,6 @@ mod locks;
 mod names;
 mod purge;
 mod quotas;
+mod unfenced;
 mod world;
 mod writers;

@@ -417,6 +417,27 @@ fn an_unlinked_file_counts_while_a_session_that_has_not_reported_it_has_it_open(
 }
 
 #[test]
+fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
+    for seed in 0..10 {
+        let (mut world, dir) = world_with_dir(1, seed);
+        let [held, next] = ["held", "next"].map(|text| world.make(dir, text, Kind::File));
+        let mut last = write(&held, 0, 600);
+        let Change::Commit { is_last, .. } = &mut last else { unreachable!() };
+        *is_last = true;
+        world.change(last).unwrap();
+        let (file, writer) = (held.attr.file, std::mem::replace(&mut world.session, READER));
+        world.lookup(dir, "held").unwrap();
+        world.open.push((READER, file));
+        world.session = writer;
+        world.fail_over(file.shard());
+        world.change(unlink(dir, "absent")).unwrap_err();
+        limit(&mut world, ALICE, 1000, 0);
+        world.change(unlink(dir, "held")).unwrap();
+        assert_eq!(world.change(write(&next, 0, 600)), OVER, "seed {seed}");
+    }
+}
+
+#[test]
 fn an_unlinked_file_that_is_opened_during_a_census_is_kept() {
     let (mut world, dir, file, next) = opened_by_another_session(1);
     world.change(unlink(dir, "read")).unwrap();

@@ -92,6 +92,8 @@ pub struct World {
     pub unreliability: f64,
     /// A shard that gets no messages from the others.
     pub deaf: Option<ShardId>,
+    /// Whether the logs commit nothing for now.
+    pub is_slow: bool,
     pub random: fastrand::Rng,
     pub session: SessionId,
     pub caller: Caller,
@@ -160,6 +162,7 @@ impl World {
             now: Time::default(),
             unreliability: 0.0,
             deaf: None,
+            is_slow: false,
             random: fastrand::Rng::with_seed(seed),
             session: SessionId(1),
             caller: Caller::root(),
@@ -250,7 +253,8 @@ impl World {
             self.input(to, input);
         }
         for id in 0..self.servers.len() {
-            let committed = std::mem::take(&mut self.servers[id].log);
+            let log = &mut self.servers[id].log;
+            let committed = if self.is_slow { Vec::new() } else { std::mem::take(log) };
             self.turn(ShardId(id as u16), |shard, cx| {
                 committed.iter().for_each(|entry| shard.apply(cx, entry));
             });

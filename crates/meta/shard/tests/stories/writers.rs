@@ -18,9 +18,12 @@ const READER: SessionId = SessionId(3);
 const FIRST: Generation = Generation(1);
 
 /// `CREATOR` has made a file and keeps it open. `OTHER` has opened it for writing too.
+/// `READER` is in the log, for which its first look waits.
 fn shared_file() -> (World, Capability, Capability) {
     let mut world = World::new(1, 1);
     let created = world.make(ROOT, "log", Kind::File).opened.unwrap().capability;
+    world.session = READER;
+    world.query(SHARD, inode(created, Intent::Walk)).unwrap();
     world.pass(2 * LEASE);
     world.session = OTHER;
     let Ok(Answer::Node(node)) = world.query(SHARD, inode(created, Intent::Open(Rights::WRITE)))

@@ -263,6 +263,23 @@ fn a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink() {
     });
 }
 
+#[test]
+fn a_long_write_near_a_quota_keeps_its_room_from_the_next_file() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    let files = ["first", "second"].map(|name| {
+        let mut file = as_user(USER, || File::create(here.join(name)).unwrap());
+        (name, file.write(&vec![7; 6 * MIB]).unwrap(), file)
+    });
+    assert_eq!(files[0].1, 6 * MIB);
+    assert!(files[1].1 <= 2 * MIB, "{} more bytes were taken", files[1].1);
+    for (name, written, file) in files {
+        file.sync_all().unwrap();
+        assert!(fs::read(there.join(name)).unwrap() == vec![7; written]);
+    }
+}
+
 /// Whether the kernel can be asked that.
 fn tells_what_it_holds() -> bool {
     procfs::KernelVersion::current().unwrap() >= procfs::KernelVersion::new(6, 18, 0)
