@@ -15,9 +15,13 @@ If it lacks one, as after a failover, the mount compares the digests of its page
 - To drop it loses the read.
 - To leave it gives old bytes after a `stat` or a lock, and [loses stores](store-equal-to-an-old-page.md).
 - To put the new bytes into it loses stores. `fuse_notify_store` copies without a look at what is there, and stops no store. A daemon that stands still just before it is passed over, and the other node's write returns.
-  It then wakes, and overwrites whatever has been stored over that write, with no error. Today such a store is kept or gives `EIO`, unless it equals the old page. This was not built.
+  It then wakes, and overwrites whatever has been stored over that write, with no error. Today such a store is kept or gives `EIO`, unless it equals the old page.
+  This was built, for just the bytes that the shard told of, and the read was then kept. But with a mapper that stood still for the write, 5 of 5 stores were lost with no error; as it is, all 5 are kept.
+  A look at the clock cannot help: a stall just before the notification lost 5 of 5 too. With no fault, three mounts that owned cells of the same pages found 47 old cells in 299 syncs, against none.
 
-All pages still go if the leader lacks a change and they lie in over 256 MiB of the file. To compare more would keep `stat` waiting, and the pages old, for minutes. They also go at a `stat` below level 3. Over 256 ranges count as one.
+All pages still go if the leader lacks a change and they lie in over 256 MiB of the file. They also go at a `stat` below level 3. Over 256 ranges count as one.
+To compare any amount was tried. A mount takes in no other change meanwhile, so writers pass it over, and [plain stores are lost](store-equal-to-an-old-page.md) for as long as it takes to read all that is mapped.
+In one run with 4 GiB of holes mapped, 3 of 3 stores of the old value were lost, and a `stat` waited 3 s after that. With the bound 1 of 3 was lost, and the `stat` did not wait: it seems that such a drop outlasts a second too.
 
 **The cure that caused this stays,** as the old bugs were worse. Without it a plain store over another node's synced bytes is lost, and `sendfile` gives old bytes, every time and with no fault.
 What is left here takes a read that the daemon cannot see, and two nodes in one page at one instant. Without the cure, any `stat` or `fsync` at that instant lost it too.

@@ -15,10 +15,13 @@ Another client's change [drops only the pages that it has changed](foreign-chang
 **Given up** are reads whose buffer no daemon can find: io_uring, an `io_submit` of over 128 requests or of two for the same bytes, a caller that it may not trace, and `O_DIRECT` from another file system, which sends Shoal no request at all.
 `fuse_file_mmap` drops all pages of a direct descriptor's file before the daemon hears of anything, `fuse_do_setattr` does so at a truncation, and `fuse_direct_io` drops those of a write. No flag turns that off.
 `invalidate_inode_pages2` takes a pinned page like any other, and the read then fills a page that no file has. All that the daemon sees is a write-back of the page as it was, just as after a store that changed nothing.
-Only descriptors that go through the page cache are spared the drop, and those [gave wrong bytes](torn-cached-read.md) to every program. `SEEK_DATA` and `SEEK_HOLE` drop all pages too: they need the stores, and hold the lock that a flush would take.
+Only descriptors that go through the page cache are spared the drop, and those [gave wrong bytes](torn-cached-read.md) to every program.
+
+`SEEK_DATA` and `SEEK_HOLE` need the stores, and dropped all pages for them. From Linux 6.16 on they have them written back, and drop none. Before that, only a drop waits for a write-back while `fuse_file_llseek` has the inode locked:
+`fuse_flush` and `fuse_fsync` take that lock, and `sync_file_range` returns once the kernel has made its own copy. To call every fetched page data would break P33.
 
 **Test.** `every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages`, `no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping` and `a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling`.
-`another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping` is expected to fail.
+`a_seek_for_data_drops_no_page_that_a_read_is_filling` is for the seeks. `another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping` is expected to fail.
 
 **Cost.** While any mount of a node has pages of a file that is open to read and write, each read on that node takes a look into `/proc`, on another thread. Otherwise it takes one more `fcntl`. Bytes for a mapping are copied three times.
-A `stat` of a file with pages may wait for its own mount's commit.
+A `stat` of a file with pages may wait for its own mount's commit. A seek in a file with pages to store into takes an `open` by the daemon.

@@ -5,9 +5,11 @@
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::{fs, io};
 
 use fuser::INodeNo;
+use procfs::KernelVersion;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, statx};
 use shoal_proto::FileId;
 use tokio::sync::oneshot;
@@ -79,12 +81,20 @@ pub fn refresh(descriptor: &OwnedFd) -> io::Result<Statx> {
 
 /// Returns once the kernel has written the file's pages back, as it does at every `close`. It drops none.
 ///
-/// This takes the inode's lock. It has a thread of its own, as its requests may need those of the pool.
+/// It has a thread of its own, as its requests may need those of the pool.
 pub async fn flush(descriptor: OwnedFd) -> io::Result<()> {
     let (tell, told) = oneshot::channel();
     let path = move || format!("/proc/self/fd/{}", descriptor.as_raw_fd());
     std::thread::Builder::new().spawn(move || tell.send(fs::File::open(path()).map(drop)))?;
     told.await.map_err(io::Error::other)?
+}
+
+/// Whether [`flush`] waits for the inode's lock.
+pub fn flush_takes_lock() -> bool {
+    static IS_NEW: LazyLock<bool> = LazyLock::new(|| {
+        KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(6, 16, 0))
+    });
+    !*IS_NEW
 }
 
 fn stat(descriptor: &OwnedFd, sync: AtFlags) -> io::Result<Statx> {

@@ -141,7 +141,7 @@ impl Volume {
         self.refresh(thread, &open).await
     }
 
-    /// Before an unlock, since whoever it lets in must find what was stored under the lock.
+    /// Drops no page if it can. Whoever an unlock lets in must find what was stored under the lock.
     pub async fn flush_stores(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
         if open.may_have_stores()
             && let Some(descriptor) = self.descriptor(thread, open.mapping.inode).await
@@ -150,6 +150,23 @@ impl Volume {
             return Ok(());
         }
         open.collect_stores().await
+    }
+
+    pub async fn seek(
+        &self,
+        thread: u32,
+        handle: FileHandle,
+        from: u64,
+        sought: Sought,
+    ) -> Result<Option<u64>, Errno> {
+        let open = self.files.get(handle)?;
+        // What a mapping has stored is no hole, and we hear of it only when it is written back.
+        // The caller has the inode locked.
+        match descriptors::flush_takes_lock() {
+            true => open.collect_stores().await,
+            false => Box::pin(self.flush_stores(thread, &open)).await,
+        }?;
+        open.file.seek(from, sought).await
     }
 
     /// After a call in which the client has caught up with the file's writers.
@@ -400,12 +417,6 @@ impl OpenFile {
         };
         let (since, len) = (self.mapping.stored_since(), pages.len().next_multiple_of(PAGE_BYTES));
         self.file.write_back(since, offset, len, &merge).await.and(Ok(pages.len() as u32))
-    }
-
-    pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
-        // What a mapping has stored is no hole, and we hear of it only when it is written back.
-        self.collect_stores().await?;
-        self.file.seek(from, sought).await
     }
 
     pub async fn allocate(&self, offset: u64, length: u64, mode: i32) -> Result<(), Errno> {

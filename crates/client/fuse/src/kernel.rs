@@ -450,7 +450,7 @@ impl Filesystem for Kernel {
 
     fn lseek(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         from: i64,
@@ -459,9 +459,10 @@ impl Filesystem for Kernel {
     ) {
         // The kernel does the other kinds itself.
         let sought = if whence == libc::SEEK_HOLE { Sought::Hole } else { Sought::Data };
+        let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let Ok(from) = u64::try_from(from) else { return Ok(None) };
-            volume.files.get(handle)?.seek(from, sought).await
+            volume.seek(thread, handle, from, sought).await
         });
     }
 

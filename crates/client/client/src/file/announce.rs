@@ -76,18 +76,26 @@ impl File {
         !self.latest_inode().beside_pages.lock().is_empty()
     }
 
-    /// As [`Client::announce`], for our commits so far.
+    /// As [`Client::announce`], for our commits so far. Calls for one version share a request.
     pub async fn announce(&self, called: Instant) {
         let Some((_, inode)) = self.present().filter(|_| self.is_writable()) else { return };
-        let (version, grants) = (*inode.data.versions().end(), inode.beside_pages.lock().end);
-        if version > inode.announced.load(SeqCst)
-            && !inode.is_private.load(SeqCst)
-            && let Ok(has_mappers) = self.client.announce(self.id(), version, called).await
-        {
-            inode.announced.fetch_max(version, SeqCst);
-            if !has_mappers {
+        let (ours, grants) = (*inode.data.versions().end(), inode.beside_pages.lock().end);
+        if inode.is_private.load(SeqCst) {
+            return;
+        }
+        let (version, told) = {
+            let mut latest = inode.announced.lock();
+            if latest.0 < ours {
+                *latest = (ours, Default::default());
+            }
+            latest.clone()
+        };
+        let tell = async || {
+            if !self.client.announce(self.id(), version, called).await? {
                 inode.beside_pages.lock().start = grants;
             }
-        }
+            Ok::<_, Errno>(())
+        };
+        let _left_to_the_next = told.get_or_try_init(tell).await;
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -40,8 +40,8 @@ pub struct OpenInode {
     pub locks: HeldLocks,
     pub losses: Arc<LossHistory>,
     pub long_writes: LongWrites,
-    /// Mappers need not be told of versions up to this.
-    pub announced: AtomicU64,
+    /// The latest version that mappers are being told of, and whether they have been.
+    pub announced: Mutex<(u64, Arc<tokio::sync::OnceCell<()>>)>,
     /// The grants that have told of another client's pages: from how many are outdated, to how many have come.
     pub beside_pages: Mutex<Range<u64>>,
     /// We have created it, and have had its write lock ever since. So nobody else has read it.
@@ -166,7 +166,7 @@ impl OpenInode {
             locks: HeldLocks::default(),
             losses,
             long_writes: LongWrites::default(),
-            announced: attr.version.into(),
+            announced: Mutex::new((attr.version, Arc::new(().into()))),
             beside_pages: Mutex::default(),
             is_private,
             first_version: attr.version,

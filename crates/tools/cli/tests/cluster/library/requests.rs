@@ -62,6 +62,20 @@ async fn a_small_file_costs_one_request_a_step_and_no_object_server() {
     assert_eq!(cost(&pair, stat_once, stat).await, Counts::default());
 }
 
+/// A child that shares a descriptor closes it as its parent does.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_closes_at_once_announce_their_version_once() {
+    let cluster = cluster!();
+    let pair = clients(&cluster).await;
+    let prepare = async |dir: &str| write_new(&pair[1], &format!("{dir}/file"), b"old").await;
+    let close_twice = async |dir: &str| {
+        let file = root(&pair[0]).open(format!("{dir}/file"), OpenFlags::READ_WRITE).await.unwrap();
+        file.write(0, b"new").await.and(file.flush().await).unwrap();
+        join_all([(); 2].map(|()| file.announce(Instant::now().into()))).await;
+    };
+    assert_eq!(cost(&pair, prepare, close_twice).await.0["pages"], 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_is_not_called_back_for_its_own_changes() {
     let cluster = cluster!();

@@ -13,6 +13,7 @@ use memmap2::{Advice, MmapMut};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::stat::Mode;
+use procfs::KernelVersion;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use shoal_testkit::{cluster, known_bug};
@@ -133,6 +134,16 @@ fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
             output.lock().and_then(|()| output.unlock()).unwrap();
         };
         fill_mapping(read_unseen, look).unwrap();
+    }
+}
+
+#[test]
+fn a_seek_for_data_drops_no_page_that_a_read_is_filling() {
+    if KernelVersion::current().unwrap() >= KernelVersion::new(6, 16, 0) {
+        let seek = |output: &File, _| {
+            assert_eq!(rustix::fs::seek(output, rustix::fs::SeekFrom::Data(0)), Ok(0));
+        };
+        fill_mapping(read_unseen, seek).unwrap();
     }
 }
 
