@@ -25,6 +25,7 @@ struct Contents {
     is_short_of_space: bool,
     is_full: bool,
     is_wedged: bool,
+    is_backlogged: bool,
     snapshots: Snapshots,
     is_in_surge: bool,
     syncer: Option<Waker>,
@@ -138,6 +139,10 @@ impl MemoryDisk {
     /// It is full and saves nothing, until a table is replaced.
     pub fn wedge(&self) {
         self.0.lock().is_wedged = true;
+    }
+
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        self.0.lock().is_backlogged = is_backlogged;
     }
 
     pub fn set_room_for(&self, snapshots: Snapshots) {
@@ -286,7 +291,7 @@ impl Table for MemoryTable {
     }
 
     fn is_backlogged(&self) -> bool {
-        false
+        self.disk.0.lock().is_backlogged
     }
 
     fn is_wedged(&self) -> bool {

@@ -375,9 +375,11 @@ impl Consensus {
         };
         let membership = &self.applied.membership;
         let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space(now);
-        // A write may wait for two syncs where a commit takes one. If all disks are as slow, a
-        // handover would only cost an election.
-        let is_slowest = self.stall(now) >= timing::STALL.max(3 * leadership.commit_time);
+        // A write may wait for two syncs where a commit takes one. If all logs are as slow, a
+        // handover would only cost an election. But the last commit may be long past.
+        let usual =
+            if self.table.is_backlogged() { Duration::ZERO } else { leadership.commit_time };
+        let is_slowest = self.stall(now) >= (3 * usual).clamp(timing::STALL, timing::LONG_STALL);
         let step = if let Some(successor) = self.relief(now, leadership) {
             Some(Step::HandOver(successor))
         } else if let Some(first) = self.successor_if_wedged(leadership) {

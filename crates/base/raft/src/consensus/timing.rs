@@ -49,6 +49,8 @@ pub const CONSISTENCY_CHECK: Duration = millis(2000);
 pub const LATE_SYNC: Duration = millis(100);
 /// A write that takes this long means that the disk has stalled.
 pub const STALL: Duration = millis(3000);
+/// So it has after this long, however slow the other disks have been.
+pub const LONG_STALL: Duration = millis(30_000);
 /// How long a piece of a snapshot may go unanswered before it is sent again.
 pub const PIECE_RETRY: Duration = millis(1000);
 /// How long the borrower of a table and its lender wait for each other.

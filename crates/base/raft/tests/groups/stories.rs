@@ -119,6 +119,24 @@ fn a_leader_whose_own_disk_has_stalled_hands_over() {
     assert!(cluster.run(500) > 0);
 }
 
+/// It proposes no more, and with a voter dead no check either. So the last commit stays the long one.
+#[test]
+fn a_leader_whose_disk_stays_stuck_after_all_have_stalled_hands_over() {
+    for (stalled_for, is_table) in [(10_000, true), (40_000, true), (40_000, false)] {
+        let mut cluster = Cluster::found(1, 5, &[0, 1, 2, 3, 4]);
+        cluster.crash(4);
+        cluster.nodes.iter_mut().for_each(|node| node.is_disk_stalled = true);
+        cluster.nodes[0].disk.set_backlogged(is_table);
+        cluster.run(500);
+        cluster.nodes[0].is_idle = true;
+        cluster.run(stalled_for);
+        cluster.nodes.iter_mut().for_each(|node| node.is_disk_stalled = false);
+        cluster.nodes[0].is_disk_stalled = !is_table;
+        cluster.run(3000);
+        assert!(cluster.run(500) > 0, "{stalled_for} ms, {is_table}");
+    }
+}
+
 #[test]
 fn a_commit_needs_only_the_followers_disks_and_outlives_the_leaders_crash() {
     let mut cluster = three();
