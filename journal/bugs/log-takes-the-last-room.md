@@ -1,16 +1,23 @@
 # A wedged server's log took the room that it needed to drop its table
 
-Rank 3. Breaks P67. Partly fixed.
+Rank 3. Breaks P67. Given up. It is fixed for a member that has 40 KiB left.
 
 **How it showed.** Three servers were [wedged by the release before](wedged-log-needs-its-files-deleted.md), and upgraded with 2, 1 and 2 MiB free. Two recovered. The third had nothing free, and was still so after eight minutes.
 
-**Cause.** The log allocates 2 MiB ahead of what it writes. Dropping a table takes a write too, and is not begun with less than 1 MiB free.
+**Cause.** The log allocates 2 MiB ahead of what it writes. Dropping a table takes a write too, and was not begun with less than 1 MiB free.
 
 **Fix.** A full disk's log allocates nothing ahead. In the next run, a member that was wedged with 2 MiB free kept 1.5 MiB of it, and recovered.
+A table is dropped with about 40 KiB free, since that takes only a few pages. With that wait taken out altogether, wedged members with 512 and 72 KiB free recovered.
 
-What is left: a member that has less than 1 MiB all the same stays full. A wedged member that its group needs takes entries to its last byte, so a large deletion can bring it there; 300,000 files took about 20 MiB of log.
-Nothing is lost, and its groups go on if their other members have room. By reading, a floor under which it takes no entries would stop the deletions instead, and a dropped table gives its room back only after a compaction, which takes room too. That was not built.
+**Given up** for a member with less. A wedged member that its group needs takes entries to its last byte, so a large deletion can bring it there; 300,000 files took about 20 MiB of log. Two cures were built, and failed:
 
-**Test.** `a_full_disks_log_takes_no_more_room_than_it_writes`. `a_member_with_nothing_free_comes_to_replace_its_table` is expected to fail.
+- Dropping the table whatever is free. On a small disk that freed the table's room with 8 KiB left. With nothing left, the drop could not be written, and its thread hung.
+- A floor of 256 KiB, under which a follower takes no entries. Three wedged servers were left with 0, 1 and 1 MiB, and 200,000 files were to be deleted.
+  The floor held, but the deletion stopped there. Both of the two were needed, so neither could drop its table, and none had recovered after two minutes.
+
+A server could only go on by deleting its log and table outright, and so forgetting its votes. That is an empty disk, and is left to the operator.
+Nothing is lost, and the member's groups go on if their other members have room.
+
+**Test.** `a_full_disks_log_takes_no_more_room_than_it_writes` and `a_member_with_less_than_a_step_free_comes_to_replace_its_table`. `a_member_with_nothing_free_comes_to_replace_its_table` is expected to fail.
 
 **Cost.** On a full disk each sync of the log also syncs the file's size.

@@ -21,6 +21,8 @@ use crate::disk::Staging;
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";
 const MOST_RESERVED_BYTES: u64 = 128 << 20;
+/// Dropping a table takes a few pages, of the log and of the table.
+const DROP_BYTES: u64 = 32 << 10;
 /// How long a snapshot waits for room to be freed, if deleting goes on all the while.
 const LONGEST_RECLAIM: Duration = Duration::from_secs(60);
 
@@ -202,8 +204,7 @@ impl Room {
         }
         let since = *turn.wanting_since.get_or_insert(now);
         let is_all_freed = turn.reclaimed_at > Some(since) || now >= since + LONGEST_RECLAIM;
-        // Dropping rows takes a write too.
-        if !is_all_freed || !self.can_flush(0, 1) {
+        if !is_all_freed || !self.can_flush(DROP_BYTES, 0) {
             return Staging::Later;
         }
         turn.holder = None;

@@ -304,6 +304,23 @@ fn a_full_disks_log_takes_no_more_room_than_it_writes() {
     assert!(free() > 600 << 10, "{} free", free());
 }
 
+/// A step is 64 KiB here, and 1 MiB on a large disk.
+#[test]
+fn a_member_with_less_than_a_step_free_comes_to_replace_its_table() {
+    let small = SmallDisk::mount();
+    let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
+    let mut table = disk.table(GroupId(1));
+    let mut ballast =
+        File::options().create(true).append(true).open(small.path().join("ballast")).unwrap();
+    eventually(|| {
+        io::copy(&mut io::repeat(0), &mut ballast).unwrap_err();
+        ballast.set_len(ballast.metadata().unwrap().len() - (56 << 10)).unwrap();
+        sleep(Duration::from_millis(100));
+        let is_left = shoal_datadir::space(small.path()).unwrap().free_bytes < 64 << 10;
+        (is_left && disk.is_full() && table.ask_to_stage(false) != Staging::Later).then_some(())
+    });
+}
+
 #[test]
 fn a_member_with_nothing_free_comes_to_replace_its_table() {
     let small = SmallDisk::mount();
