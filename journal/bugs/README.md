@@ -9,9 +9,9 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
-| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **partly fixed** |
-| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **partly fixed** |
-| [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **partly fixed** |
+| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
+| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
+| [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
 | [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
@@ -65,14 +65,14 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
-| [A store into a mapping from before an eviction kills its program](evicted-mapping-gives-sigbus.md) | P47 | **open** |
-| [Object servers on old disks take new objects while the managers are away](old-object-disks-without-managers.md) | P6, P13 | **open** |
+| [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) | P6, P13 | **given up** |
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **partly fixed** |
 | [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **given up** |
-| [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **partly fixed** |
-| [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **partly fixed** |
+| [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **given up** |
+| [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **given up** |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
+| [A call that begins before its mount has heard of its eviction fails](call-before-eviction-is-heard.md) | P44 | fixed |
 | [On Linux 6.1.176 a `chmod` and an `execve` hung past `SIGKILL`](chmod-beside-exec-hangs.md) | P7, P53 | fixed |
 | [With no object server, closes failed in turns of 120 s](closes-give-up-in-turn.md) | P7 | fixed |
 | [A compaction's late commit pointed a file at a lost object](compaction-slips-past-audit.md) | P6, P13, P70 | fixed |
@@ -84,6 +84,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [Before Linux 6.6 a direct read missed its own process's stores](direct-read-misses-stores.md) | P32 | fixed |
 | [A manager's disk from release 0.2 joined a file system that was formed without it](earlier-managers-join-a-stranger.md) | P13, P69 | fixed |
 | [An evicted holder's store was written through a newer descriptor](evicted-mapping-beside-a-new-one.md) | P47 | fixed |
+| [A store into a mapping from before an eviction killed its program](evicted-mapping-gives-sigbus.md) | P47 | fixed |
 | [After an eviction, a clean descriptor was checked against the file's mode again](eviction-checks-modes-again.md) | P44 | fixed |
 | [A rename that a lost lock had failed landed later](fenced-rename-lands-later.md) | P11, P13 | fixed |
 | [`shoal find` searched another directory than its own](find-leaves-its-mount.md) | P2 | fixed |
@@ -98,6 +99,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A slip in the cluster file gave servers new ids](init-drops-ids.md) | P69 | fixed |
 | [A shard whose lost table had the last copy waited for good, and named no way on](last-table-waits-for-good.md) | P12, P62 | fixed |
 | [A rename that had timed out landed later](late-rename.md) | P11, P13 | fixed |
+| [`link` gave `ESTALE` if its target's directory was replaced twice](link-is-stale.md) | P22 | fixed |
 | [A node took a live directory for removed](live-directory-dead.md) | P2, P22 | fixed |
 | [`shoal local` refused folders that no stranger had touched](local-refuses-open-folders.md) |  | fixed |
 | [`shoal local` took a stranger's link for its own folder, if the link came and went](local-trusts-a-link-that-has-gone.md) | P50 | fixed |
@@ -144,6 +146,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [One refused write made `truncate`, `chmod` and new descriptors fail](truncation-after-refused-write.md) | P56 | fixed |
 | [After a loss of power, shards on old disks were elected before their witness](witness-loses-the-race.md) | P12, P13 | fixed |
 | [A mount that one shard had evicted kept its locks for 30 s after it woke](woken-mount-keeps-lost-locks.md) | P43, P48 | fixed |
+| [A write that waited behind a commit let a later one pass the quota](write-behind-commit-passes-quota.md) | P56 | fixed |
 | [A user's waiting writes grew the daemon without bound](writers-bloat-the-daemon.md) | P53, P76 | fixed |
 | [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | fixed |
 
@@ -154,42 +157,53 @@ Rare and of little harm, or the kernel may allow no cure.
 | bug | breaks | state |
 |---|---|---|
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **given up** |
-| [At a quota's limit, a file that is held and not open can go early](held-file-goes-for-a-quota.md) | P23 | **partly fixed** |
+| [A stranger's `chown(-1, -1)` of a setuid file succeeds](empty-chown-is-not-refused.md) | P24 | **open** |
 | [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
-| [An evicted holder's change can land after a node that took no lock has looked](late-change-beside-a-third-node.md) | P46 | **open** |
-| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **partly fixed** |
-| [Mounts that map each other's files wait for each other](mappers-wait-for-each-other.md) | P48 | **open** |
+| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
+| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
-| [A removed directory that is held open has the times of 1970](removed-directory-forgets.md) | P24 | **open** |
-| [A `rename` between two links to one file needs rights](rename-between-links-is-refused.md) | P24 | **open** |
-| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **partly fixed** |
+| [A removed directory that was held open had the times of 1970](removed-directory-forgets.md) | P24 | **partly fixed** |
+| [Root's truncation through a user's descriptor clears setuid](root-clears-setuid.md) | P24 | **open** |
+| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
 | [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **given up** |
-| [Managers with slow disks logged their clock and nothing else](ticks-starve-the-managers.md) | P7 | **partly fixed** |
-| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **partly fixed** |
+| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **given up** |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
 | [A file that was overwritten all the time never got its parity](busy-files-stay-exposed.md) | P61 | fixed |
+| [While the managers were away, a lock call gave up, and object servers could change nothing](challenge-holds-up-too-much.md) | P7 | fixed |
 | [A late reply to a `chmod` dropped stores](chmod-drops-stores.md) | P34 | fixed |
 | [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | fixed |
 | [`drain --wait` waited for ever for a drain that could not end](drain-waits-for-ever.md) |  | fixed |
 | [An empty manager held a level's entries before its pledge](entries-before-pledge.md) | P71 | fixed |
+| [`getcwd` missed the move of a directory's new parent](getcwd-misses-a-second-move.md) | P2 | fixed |
 | [A sparse pack was never emptied if its files had grown](grown-files-stay-in-their-pack.md) | P67 | fixed |
+| [At a quota's limit, a file that was held and not open went early](held-file-goes-for-a-quota.md) | P23 | fixed |
+| [The simulator's judge failed a lock that was told of a refused write](judge-blames-a-told-lock.md) |  | fixed |
+| [The simulator's judge refused readers that had passed over an append](judge-refuses-a-stalled-append.md) |  | fixed |
 | [The simulator's judge searched for many minutes through histories that were right](judge-searches-for-ever.md) |  | fixed |
+| [An evicted holder's change landed after a node that took no lock had looked](late-change-beside-a-third-node.md) | P46 | fixed |
 | [A very long `--wait` panicked](long-wait-panics.md) |  | fixed |
+| [Near a quota, long writes were taken beyond the limit and dropped at their close](long-write-loses-its-room.md) | P56 | fixed |
+| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | fixed |
 | [A new shard knew of no limit at first](new-shard-has-no-limits.md) | P55 | fixed |
 | [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
 | [A paused mount held a writer up for a second in each mapped file](paused-mapper-costs-a-second-a-file.md) | P48 | fixed |
 | [Listings could keep any amount of a metadata server's memory](pins-keep-memory.md) | P76 | fixed |
 | [A preloaded create in a moved directory was open under a private name](preloaded-create-in-moved-directory.md) | P58 | fixed |
 | [A shell lost writes to a number that the library had taken](preloaded-shell-descriptor.md) | P58 | fixed |
+| [A `rename` between two links to one file needed rights](rename-between-links-is-refused.md) | P24 | fixed |
 | [Reports of unlinked files could fill a leader's memory](reports-fill-a-leader.md) | P76 | fixed |
 | [The end of a domain's maintenance ended its drains](resume-ends-drains.md) | P63 | fixed |
+| [During a drain, exposed objects were copied again and again in vain](rewrites-barred-by-audits.md) |  | fixed |
 | [Silent clients held up their own job's closes for 10 s](silent-clients-stall-their-own-job.md) | P16, P48 | fixed |
 | [With `squash_root`, a check could go by an old mode if nobody may read the top](squashed-root-stale-mode.md) | P50 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
 | [`lstat` of a name gave no links, after the same thread's `rmdir`](stat-after-rmdir-has-no-links.md) | P2 | fixed |
 | [The recovery storm could kill its server after the checkpoint](storm-strikes-too-late.md) |  | fixed |
+| [After all disks had stalled, a leader whose own stayed stuck did not hand over](stuck-leader-outstays-a-stall.md) | P7 | fixed |
 | [A follower dropped its table where that could make no room](table-dropped-in-vain.md) | P13 | fixed |
 | [A test of split directories failed when its directory split](test-splits-in-mid-count.md) |  | fixed |
+| [Managers with slow disks logged their clock and nothing else](ticks-starve-the-managers.md) | P7 | fixed |
 | [Root's tools followed a symlink of root's that a user had renamed](tools-follow-a-renamed-link.md) | P13, P72 | fixed |
 | [What had been freed still counted for a while](truncated-bytes-count-a-while.md) | P56 | fixed |
+| [Two closes at once announced one version twice](two-closes-announce-twice.md) |  | fixed |

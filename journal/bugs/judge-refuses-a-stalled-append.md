@@ -1,6 +1,6 @@
 # The simulator's judge refused readers that had passed over an append
 
-Rank 3. Fixed.
+Rank 3. Breaks no promise: the fault was the judge's. Fixed.
 
 **How it showed.** Seed 1000000, in a build of the time. A client appended two blocks to an empty file and was cut off. Another wrote beyond them. Readers passed over the first, as P30 allows, and found a hole. Later ones found the append in it. The judge found no order.
 
