@@ -367,6 +367,10 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     [&ours, &theirs, &draft].iter().for_each(|file| fs::write(&file[0], "text").unwrap());
     let pipe = File::options().read(true).write(true).open(&fifo[0]).unwrap();
     let held = [pipe, hold(&ours[0]), hold(&theirs[0])];
+    let own_fifo = cluster.mount(0).join("own fifo");
+    mkfifo(&own_fifo, Mode::S_IRWXU).unwrap();
+    let own_pipe = File::options().read(true).write(true).open(&own_fifo).unwrap();
+    fs::remove_file(own_fifo).unwrap();
     // The first mount's kernel keeps it under its old name too.
     fs::rename(&draft[1], &cached[1]).unwrap();
     let unheld = FileId(fs::metadata(&cached[0]).unwrap().ino());
@@ -391,6 +395,8 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     assert_eq!(sizes, [(0, 0), (0, 4), (0, 4)]);
     let [fifo, ours, theirs] = held.each_ref().map(path_of);
     File::options().read(true).write(true).open(fifo).unwrap();
+    assert_eq!(own_pipe.metadata().map(|it| (it.nlink(), it.len())).unwrap(), (0, 0));
+    File::options().read(true).write(true).open(path_of(&own_pipe)).unwrap();
     assert_eq!(fs::read_to_string(ours).unwrap(), "text");
     assert_eq!(fs::read_to_string(theirs).unwrap(), "text");
     assert_eq!(held[0].metadata().unwrap().mode() & 0o777, 0o600);
