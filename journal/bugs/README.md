@@ -10,7 +10,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | bug | breaks | state |
 |---|---|---|
 | [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
-| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
+| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **partly fixed** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
@@ -162,7 +162,6 @@ Rare and of little harm, or the kernel may allow no cure.
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
-| [A preloaded create gives `ENOENT` if its daemon dies](preloaded-create-says-absent.md) | P58, P59 | **open** |
 | [A removed directory that was held open had the times of 1970](removed-directory-forgets.md) | P24 | **partly fixed** |
 | [Root's truncation through a user's descriptor clears setuid](root-clears-setuid.md) | P24 | **open** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
@@ -191,6 +190,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A paused mount held a writer up for a second in each mapped file](paused-mapper-costs-a-second-a-file.md) | P48 | fixed |
 | [Listings could keep any amount of a metadata server's memory](pins-keep-memory.md) | P76 | fixed |
 | [A preloaded create in a moved directory was open under a private name](preloaded-create-in-moved-directory.md) | P58 | fixed |
+| [A preloaded create gives `ENOENT` if its daemon dies](preloaded-create-says-absent.md) | P58, P59 | fixed |
 | [A shell lost writes to a number that the library had taken](preloaded-shell-descriptor.md) | P58 | fixed |
 | [A `rename` between two links to one file needed rights](rename-between-links-is-refused.md) | P24 | fixed |
 | [Reports of unlinked files could fill a leader's memory](reports-fill-a-leader.md) | P76 | fixed |

@@ -1,6 +1,6 @@
 # After another client moved a directory, `..` led to its old parent
 
-Rank 1. Breaks P2, P41. Given up.
+Rank 1. Breaks P2, P41. Partly fixed.
 
 **How it showed.** A process worked in `old/job`, and another mount moved that to `new/job`. `../result` then read and removed the
 file of `old`. Two processes of the node held the directory's `flock`, a sound rename gave `EINVAL`, and `getcwd` told the old
@@ -28,7 +28,7 @@ A watcher moves no directory that its own kernel is about to rename: it waits fo
   which is wrong in both cases and detaches all that is mounted below (`d_invalidate`).
 - So the rename would have to wait for that node for ever, which P7 forbids.
 
-A move or removal that sends no alert shows within 5 s: one by a mount that dies just then, by a mount of release 0.2 or the Rust library, and a preloaded `shoal rm -r`. So does any under a `chdir` that a daemon without kernel stacks could not see, or that found its node with 2,048 watches.
+**Still open,** with no cure tried: a move or removal that sends no alert shows within 5 s: one by a mount that dies just then, by a mount of release 0.2 or the Rust library, and a preloaded `shoal rm -r`. So does any under a `chdir` that a daemon without kernel stacks could not see, or that found its node with 2,048 watches.
 Below level 3 it takes 0.5 s.
 
 **Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`, `the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options`,

@@ -64,7 +64,11 @@ fn open_on(
     let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
     let by_name = link.directories.within(lead, dir, |dir| openat(dir, name, flags, Mode::empty()));
     let fetched = match by_name.unwrap_or(Err(Errno::NOENT)) {
-        Err(errno) if is_new => Some(fetch_privately(link, place, flags).ok_or(errno)),
+        Err(errno) if is_new => Some(fetch_privately(link, place, flags).ok_or(match errno {
+            // These would say that nothing was made. It is the mount that has gone out of reach.
+            Errno::NOENT | Errno::ACCESS => Errno::CONNABORTED,
+            errno => errno,
+        })),
         // The path has changed. Nothing is done yet, so the kernel may begin anew.
         Err(Errno::NOENT | Errno::ACCESS) => None,
         fetched => Some(fetched),

@@ -51,6 +51,23 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
 }
 
 #[test]
+fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("dir/file"));
+    fs::create_dir(here.parent().unwrap()).unwrap();
+    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc", "rank.c"));
+    assert_eq!(rank.create(&here.with_file_name("earlier")), 0);
+    rank.in_mid_create(&cluster, &here, |rank| kill(rank, Signal::SIGSTOP).unwrap());
+    eventually("the file is made", PATIENCE, || there.exists());
+    // The daemon has answered by now. If it has not, the call must fail all the same.
+    assert!(here.exists());
+    cluster.kill("mount0");
+    kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+    let errno = rank.errno();
+    assert!([libc::ECONNABORTED, libc::ENOTCONN].contains(&errno), "{errno}");
+}
+
+#[test]
 fn an_exclusive_create_through_a_symlink_that_moves_opens_no_old_file() {
     let cluster = cluster!(mounts: 1);
     // The kernel's walk to any other than the top would take a lease, and wait for the paused servers.
