@@ -35,7 +35,7 @@ Below level 3 it takes 0.5 s.
 `the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,
 `getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `getcwd_fails_in_a_directory_that_another_mount_has_removed`,
 `a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
-Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
+Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused` and `getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved`.
 
 **Cost.** `single_user` no longer makes paths quicker. On a mount that is not root's each step now costs as much as a `stat`, and a call that meets a move under the
 kernel's locks waits 1 s. Each step looks the directory's own name up, nearly always in the cache, so a relative path needs that shard too. The first step after a move waits

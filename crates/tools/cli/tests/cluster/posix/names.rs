@@ -15,6 +15,7 @@ use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::{linkat, mkfifo};
 use procfs::KernelVersion;
 use shoal_proto::FileId;
+use shoal_proto::meta::RenameMode;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{Starvation, TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
@@ -201,6 +202,19 @@ fn getcwd_tells_no_old_place_while_its_daemon_is_paused() {
     eventually("it catches up", Duration::from_secs(60), || fs::read_link(&link).unwrap() == new);
     known_bug::always("moved-directory-parent", || {
         (told != old).then_some(()).ok_or("the working directory has its old name".into())
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved() {
+    let cluster = cluster!(mounts: 1);
+    let (old, client) = (cluster.mount(0).join("old"), cluster.client().await);
+    fs::create_dir(&old).unwrap();
+    let (_idle, link) = idle_in(&old);
+    client.paths(&ROOT).rename("/old", "/new", RenameMode::Replace).await.unwrap();
+    known_bug::sometimes("moved-directory-parent", || {
+        let is_moved = fs::read_link(&link).unwrap() != old;
+        is_moved.then_some(()).ok_or("the working directory has its old name".into())
     });
 }
 
