@@ -162,6 +162,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
+| [A preloaded create fails if the whole mount is shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | **open** |
 | [A removed directory that was held open had the times of 1970](removed-directory-forgets.md) | P24 | **partly fixed** |
 | [Root's truncation through a user's descriptor clears setuid](root-clears-setuid.md) | P24 | **open** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |

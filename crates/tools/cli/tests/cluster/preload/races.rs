@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use shoal_testkit::{Role, TestCluster, cluster, eventually, run};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, known_bug, run};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
@@ -48,6 +48,24 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
             assert_eq!(rank.errno(), 0, "{here:?}");
         }
     }
+}
+
+#[test]
+fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    let set_mode = |mode| fs::set_permissions(&here, Permissions::from_mode(mode)).unwrap();
+    set_mode(0o777);
+    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DUSER=65534", "rank.c"));
+    assert_eq!(rank.create(&here.join("earlier")), 0);
+    rank.in_mid_create(&cluster, &here.join("file"), |rank| kill(rank, Signal::SIGSTOP).unwrap());
+    eventually("the file is made", PATIENCE, || there.join("file").exists());
+    set_mode(0o700);
+    kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+    known_bug::always("preloaded-create-in-a-shut-mount", || match rank.errno() {
+        0 => Ok(()),
+        errno => Err(format!("the file is made, and the call gave error {errno}")),
+    });
 }
 
 #[test]
