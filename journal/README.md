@@ -24,4 +24,4 @@ an object server's *segment* a log file, and `shoal check` is `shoal-check`. 906
 | Running it | [installing and watching](operations.md), [upgrades](upgrades.md), [removing and purging](purge.md), [quotas](quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) |
 | Finding bugs | [the simulator](simulator.md), [its main job](main-job.md), [checks that can fail](checks-that-can-fail.md), [shared files against their contract](model-check.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md), [and again](second-reading.md), [other people's suites](outside-suites.md), [the soak](soak.md), [the check of write locks and credit](final-check.md), [its loose ends](loose-ends.md), [the last check](last-round-check.md) |
 | The sum | [what it all cost the checkpoint](full-scale-again.md) |
-| Earlier results | [performance](performance-runs.md), [full scale before write locks](full-scale-first.md), [and before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md), [xfstests](xfstests.md), [fault runs](fault-runs.md), [reliability at 6a5fffc](reliability-at-6a5fffc.md), [and at 269e184](reliability-at-269e184.md), [bugs planted and found](bugs-found.md) |
+| Earlier results | [performance](performance-runs.md), [full scale before write locks](full-scale-first.md), [and before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md), [xfstests](xfstests.md), [fault runs](fault-runs.md), [reliability at 6a5fffc](reliability-at-6a5fffc.md), [and at 269e184](reliability-at-269e184.md), [10,000 seeds at b33fa286](seeds-at-b33fa286.md), [bugs planted and found](bugs-found.md) |
