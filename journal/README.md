@@ -10,7 +10,7 @@ an object server's *segment* a log file, and `shoal check` is `shoal-check`. 906
 
 | about | pages |
 |---|---|
-| Bugs | [one page for each, the worst first](bugs/README.md), [leads](leads.md), [limits that were written down in place of a cure](limits.md) |
+| Bugs | [one page for each, the worst first](bugs/README.md), [leads](leads.md), [those that came with the first bugs](first-leads.md), [limits that were written down in place of a cure](limits.md) |
 | Where we began | [what others have built](prior-art.md), [the baseline](baseline.md), [the load generator](load-generator.md) |
 | The checkpoint's creates | [splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred](tail.md), [a mount's](serial-creates.md), [19,200 mounts'](like-mount.md), [those at full scale](mounts-at-scale.md), [the late ones](stragglers.md), [four settings](sizing.md) |
 | Its closes | [what one costs](closes.md), [data waits for an invitation](invitations.md), [turns at the object servers](crowds.md), [bytes off the metadata servers](packing.md), [packs after all](packs.md) |

@@ -40,7 +40,7 @@ We read each judge, and asked what a wrong system could answer. Each of the firs
 
 The last four have not been seen to fail. None of the eleven found a bug in the file system in the short runs that we made.
 
-Still open: the judge of directory moves counts each directory once, and does not ask where it is.
+The judge of directory moves then counted each directory once, and did not ask where it was.
 
 ## fsx
 
@@ -56,6 +56,12 @@ every feature that any package of the build asks for, and a plain `cargo build -
 
 ## Again, for release 0.3
 
+Somebody who did not write these changes checked each.
+
+- **On real processes a reader could pass over any writer while a metadata server was silent.** That hid [a bug](bugs/reader-passes-a-live-writer.md). Now only a fault of that writer's own excuses it.
+- **The test of a lost table accepted a group that waited for ever.** That hid [one too](bugs/last-table-waits-for-good.md). Now a group may wait only if no disk has the entries. It must say so, and go on once the latest disk is back.
+- **The judges excused torn, short and unjudged reads from the page cache.** Those excuses are gone.
+- **The judge of directory moves let `ESTALE` pass.** It no longer does, and it asks where each directory is.
 - **`overlapping-writes` often missed `forget-a-writer`.** That was chance. The bug shows only if the forgotten writer has unflushed bytes when its shard changes leader, and another
   reads them before it commits. In those files writers were recalled, or closed, within moments. Now some files get one cell from each client, lie quiet for 8 s, and are then read.
   With the bug planted, the old load broke 1 file in four faults and none in one. The new load broke 7 in four faults, and 3 and 5 in one.

@@ -72,4 +72,4 @@ for each client and shard, just when closes are slow. It stays a documented depa
 ## Open
 
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
-  bounded in number, not in bytes.
+  bounded in number, not in bytes. That has [since been cured](bugs/pins-keep-memory.md).

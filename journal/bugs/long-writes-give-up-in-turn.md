@@ -11,4 +11,4 @@ A read that had waited for a fetch ahead took twice its 65 s.
 
 **Test.** `a_write_of_many_objects_and_its_close_give_up_within_one_limit`, `those_whose_time_has_run_out_in_line_make_no_slow_attempts_in_turn`, `a_file_whose_object_has_failed_waits_for_no_memory_that_later_files_hold`, `a_read_that_has_waited_for_a_fetch_ahead_does_not_wait_as_long_again`.
 
-**Cost.** None. A session still learns of an outage only by an attempt of its own, so in a crowd the limit can be passed by two turns of its relay's line. A mount's wait for room in its backlog comes on top ([leads](../leads.md)). The kernel may ask again for a read that has failed: one `read` with five servers of six paused returned after 134 s.
+**Cost.** None. A session still learns of an outage only by an attempt of its own, so in a crowd the limit can be passed by two turns of its relay's line. A mount's wait for room in its backlog was [another bug](crowded-writes-wait-twice.md). The kernel may ask again for a read that has failed: one `read` with five servers of six paused returned after 134 s.
