@@ -56,7 +56,7 @@ every feature that any package of the build asks for, and a plain `cargo build -
 
 ## Again, for release 0.3
 
-Somebody who did not write these changes checked each.
+Somebody who did not write these changes checked each one.
 
 - **On real processes a reader could pass over any writer while a metadata server was silent.** That hid [a bug](bugs/reader-passes-a-live-writer.md). Now only a fault of that writer's own excuses it.
 - **The test of a lost table accepted a group that waited for ever.** That hid [one too](bugs/last-table-waits-for-good.md). Now a group may wait only if no disk has the entries. It must say so, and go on once the latest disk is back.

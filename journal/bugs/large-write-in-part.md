@@ -27,4 +27,4 @@ and `another_threads_close_commits_no_part_of_a_large_write`. `a_large_synchrono
 
 **Cost.** A look into `/proc` for each write of 256 bytes or more. One of 4 KiB takes the daemon 17 µs in place of 12, and took its caller 59 µs in place of 29 at a load of 300. A query and its answer, at level 3.
 All those calls wait for a long write, also another client's write to other bytes that it must recall.
-Two nodes that each write out of a mapping of the file that the other writes wait for each other, until the 10 s are over.
+That nodes which write out of mappings of each other's files then waited for each other was [another bug](mappers-wait-for-each-other.md).

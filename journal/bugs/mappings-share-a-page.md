@@ -10,5 +10,5 @@ Rank 1. Breaks P13, P34. Fixed.
 
 **Test.** `mappings_on_two_mounts_may_store_into_different_bytes_of_one_page`, `a_mapping_brings_no_old_bytes_back_over_a_file_that_was_written_anew`, and those of `originals.rs`.
 
-**Cost.** Each write-back reads and hashes its pages first. While a file is open to read and write, each page of it that is fetched and not all zeros takes a digest, about 1% of its size, with no other bound.
+**Cost.** Each write-back reads and hashes its pages first. While a file is open to read and write, each page of it that is fetched and not all zeros takes a digest, about 1% of its size, [up to a bound](page-digests-grow.md).
 Only a mount's last 128 MiB of such pages have a copy. An older one that another client has changed gives `EIO`, as where two nodes update slices of 200 MiB in place that meet within a page.
