@@ -102,10 +102,17 @@ impl TestCluster {
         self.cluster.of_role(role).map(|node| node.name.as_str()).collect()
     }
 
+    /// `shoal ARGUMENTS`, with no configuration.
+    pub fn tool(&self, arguments: &str) -> Command {
+        let mut command = Command::new(self.cluster.program());
+        command.args(arguments.split_whitespace());
+        command
+    }
+
     /// `shoal ARGUMENTS --config CONFIG`, ready to run.
     pub fn shoal(&self, arguments: &str) -> Command {
-        let mut command = Command::new(self.cluster.program());
-        command.args(arguments.split_whitespace()).arg("--config").arg(self.config());
+        let mut command = self.tool(arguments);
+        command.arg("--config").arg(self.config());
         command
     }
 

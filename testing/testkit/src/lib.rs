@@ -6,6 +6,7 @@
 //! cluster.kill("meta1");
 //! ```
 
+mod calls;
 mod cluster;
 pub mod known_bug;
 mod room;
@@ -15,6 +16,7 @@ mod starvation;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use calls::{chmod, hold, open, path_of, signal};
 pub use cluster::TestCluster;
 pub use room::Room;
 pub use shoal_local::{Node, Role, Shape};

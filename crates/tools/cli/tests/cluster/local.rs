@@ -12,8 +12,8 @@ use serde_json::Value;
 use shoal_testkit::{Role, TestCluster, cluster, run, with_squatter};
 
 fn local(cluster: &TestCluster, arguments: &str) -> Command {
-    let mut command = Command::new(cluster.local().program());
-    command.arg("local").args(arguments.split(' ')).arg("--dir").arg(cluster.local().dir());
+    let mut command = cluster.tool(&format!("local {arguments}"));
+    command.arg("--dir").arg(cluster.local().dir());
     command
 }
 

@@ -6,7 +6,6 @@ use std::fs::{self, Permissions};
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{PermissionsExt, chown};
-use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +24,7 @@ use shoal_proto::{
     manager, object,
 };
 use shoal_rpc::{Closed, Endpoint, Frame, Lane, Outbox, Remote, Target};
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, run};
 
 use crate::library::{read, root, write_new};
 use crate::posix::users::as_user;
@@ -223,8 +222,7 @@ fn a_squashed_root_gets_nothing_from_a_mounts_cache_and_still_sets_quotas() {
         assert_eq!(xattr::get(&file, "user.sum").unwrap_err().kind(), ErrorKind::PermissionDenied);
         assert!(!is_served());
     }
-    let mut limit = Command::new(cluster.local().program());
-    run(limit.args(["setquota", "-u", "1000", "-I", "9"]).arg(cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -I 9").arg(cluster.mount(0)));
 
     reconfigure(&cluster, |config| config.squash_root = false);
     eventually("root is root again", Duration::from_secs(60), || fs::read(&file).is_ok());
@@ -233,7 +231,7 @@ fn a_squashed_root_gets_nothing_from_a_mounts_cache_and_still_sets_quotas() {
 #[test]
 fn a_check_goes_by_the_latest_mode_though_a_squashed_root_may_not_read_the_top() {
     let cluster = cluster!(mounts: 2);
-    fs::set_permissions(cluster.mount(0), Permissions::from_mode(0o733)).unwrap();
+    chmod(&cluster.mount(0), 0o733);
     reconfigure(&cluster, |config| config.squash_root = true);
     crate::posix::names::check_by_the_latest_mode(&cluster, 1001);
 }
@@ -308,8 +306,8 @@ async fn keys_are_rotated_and_revoked_under_a_client_with_an_open_file() {
 
     let server_key = NodeConfig::load(&cluster.node("meta0").config).unwrap().key_file;
     for verb in ["rotate", "revoke"] {
-        let mut keys = Command::new(cluster.local().program());
-        run(keys.args(["keys", verb]).arg(&server_key).arg("--client-key").arg(&config.key_file));
+        let mut keys = cluster.tool(&format!("keys {verb}"));
+        run(keys.arg(&server_key).arg("--client-key").arg(&config.key_file));
     }
     for node in cluster.local().nodes() {
         let (target, outbox) = (Target::any(node.address.to_string()), Outbox::new(1));

@@ -105,7 +105,7 @@ fn a_disk_of_another_cluster_server_or_format_is_refused_and_left_as_it_is() {
         NodeConfig { data_dir: disk.into(), ..config }.save(&path).unwrap();
         let contents = || run(Command::new("ls").args(["-lR", "--full-time"]).arg(disk));
         let before = contents();
-        let said = complaint(shoal(&ours, node.role.name()).arg("--config").arg(path));
+        let said = complaint(ours.tool(node.role.name()).arg("--config").arg(path));
         assert_eq!(contents(), before);
         said
     };

@@ -62,8 +62,8 @@ fn a_manager_moves_under_running_servers_even_if_its_old_process_is_left() {
     }
     let (data_dir, config) = (cluster.scratch("moved"), NodeConfig::load(&old.config).unwrap());
     NodeConfig { data_dir, metrics: None, ..config }.save(&old.config).unwrap();
-    let mut moved = Command::new(cluster.local().program());
-    moved.args(["manager", "--config"]).arg(&old.config).stderr(File::create(&log).unwrap());
+    let mut moved = cluster.tool("manager --config");
+    moved.arg(&old.config).stderr(File::create(&log).unwrap());
     let _moved = Moved(moved.spawn().unwrap());
     let says = |log: &Path, words| fs::read_to_string(log).unwrap().contains(words);
 

@@ -83,13 +83,6 @@ fn server(cluster: &TestCluster, name: &str) -> Value {
     row.cloned().unwrap_or_default()
 }
 
-/// `shoal ARGUMENTS`, with no configuration.
-fn shoal(cluster: &TestCluster, arguments: &str) -> Command {
-    let mut command = Command::new(cluster.local().program());
-    command.args(arguments.split_whitespace());
-    command
-}
-
 /// What a command that must fail says.
 fn complaint(command: &mut Command) -> String {
     let output = command.output().unwrap();

@@ -116,7 +116,7 @@ fn prometheus_scrapes_every_node_and_raises_the_right_alerts() {
 fn every_line_of_a_json_log_is_an_object_even_the_one_that_says_why_the_server_ended() {
     let cluster = cluster!();
     let start = |node: &Node| {
-        let mut command = shoal(&cluster, node.role.name());
+        let mut command = cluster.tool(node.role.name());
         command.arg("--config").arg(&node.config).env("SHOAL_LOG_JSON", "1");
         command
     };

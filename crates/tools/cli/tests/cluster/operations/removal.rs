@@ -1,13 +1,12 @@
 //! `shoal rm -r` and `shoal purge`.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use shoal_testkit::{cluster, eventually, run};
+use nix::sys::signal::Signal;
+use shoal_testkit::{chmod, cluster, eventually, run, signal};
 
 use super::verbs::as_nobody;
 use super::*;
@@ -29,7 +28,7 @@ fn rm_takes_a_whole_tree_and_nothing_beyond_it_or_beyond_the_callers_rights() {
     run(Command::new("find").arg(&root).args("-type d -exec chown nobody {} +".split(' ')));
     for (dir, mode) in [("mine/closed", 0o755), ("mine/sticky", 0o1777)] {
         fs::create_dir(root.join(dir)).and(File::create(root.join(dir).join("roots"))).unwrap();
-        fs::set_permissions(root.join(dir), fs::Permissions::from_mode(mode)).unwrap();
+        chmod(&root.join(dir), mode);
     }
 
     assert!(complaint(&mut as_nobody(&cluster, "rm mine")).contains("use -r"));
@@ -40,7 +39,7 @@ fn rm_takes_a_whole_tree_and_nothing_beyond_it_or_beyond_the_callers_rights() {
     assert_eq!(files_below(&cluster.mount(1)), left.map(String::from).into());
     assert!(!root.join("mine/a").exists());
 
-    run(shoal(&cluster, "rm -rf").args([root.join("mine/"), root.join("absent")]));
+    run(cluster.tool("rm -rf").args([root.join("mine/"), root.join("absent")]));
     assert_eq!(files_below(&cluster.mount(1)), ["kept/file".into()].into());
     assert!(!root.join("mine").exists());
 }
@@ -59,7 +58,7 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
     fs::read(there.join("cached")).unwrap();
 
     let purge = |flags: &str, meanwhile: &dyn Fn()| {
-        let mut purge = shoal(&cluster, &format!("purge --even-if-read --older-than {flags}"));
+        let mut purge = cluster.tool(&format!("purge --even-if-read --older-than {flags}"));
         let purge = purge.arg(&here).stdout(Stdio::piped()).spawn().unwrap();
         thread::sleep(Duration::from_secs(20));
         meanwhile();
@@ -71,7 +70,7 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
         paths.lines().map(within).collect::<BTreeSet<_>>()
     };
     let mut all = files_below(&there);
-    assert!(complaint(shoal(&cluster, "purge --older-than 47h").arg(&here)).contains("under 2d"));
+    assert!(complaint(cluster.tool("purge --older-than 47h").arg(&here)).contains("under 2d"));
     let rehearsed = purge("0s --dry-run", &|| {});
     assert_eq!(Vec::from_iter(&rehearsed - &idle), ["cached", "chmodded", "written"]);
     assert_eq!(files_below(&there), all);
@@ -85,7 +84,7 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
         // Its access time is already later than its others, so only the open shows.
         fs::read(there.join("cached")).unwrap();
         fs::write(there.join("written"), "new").unwrap();
-        fs::set_permissions(there.join("chmodded"), fs::Permissions::from_mode(0o600)).unwrap();
+        chmod(&there.join("chmodded"), 0o600);
     });
     assert_eq!(gone, idle);
     assert_eq!(files_below(&there), &all - &idle);
@@ -108,16 +107,15 @@ fn rm_stays_in_a_tree_whose_top_is_exchanged_for_a_symlink() {
         // Directories go last, and this file only when the other mount's lease has ended.
         fs::metadata(there.join(&top).join("inner/held")).unwrap();
         cluster.pause("mount1");
-        let mut rm = shoal(&cluster, "rm -r").arg(here.join(&top)).spawn().unwrap();
-        let signal = |signal| kill(Pid::from_raw(rm.id() as i32), signal).unwrap();
+        let mut rm = cluster.tool("rm -r").arg(here.join(&top)).spawn().unwrap();
         eventually("it has begun", TIMEOUT, || !inner.join("free").exists());
-        signal(Signal::SIGSTOP);
+        signal(&rm, Signal::SIGSTOP);
         cluster.resume("mount1");
         let is_in_time = inner.exists() && fs::rename(here.join(&top), here.join(moved)).is_ok();
         if is_in_time {
             symlink("kept", here.join(&top)).unwrap();
         }
-        signal(Signal::SIGCONT);
+        signal(&rm, Signal::SIGCONT);
         rm.wait().unwrap();
         is_in_time
     };

@@ -1,13 +1,13 @@
 //! `shoal rm`, `purge`, `project` and `find` reach all of their tree, and nothing else.
 
 use std::collections::BTreeSet;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
 
+use nix::sys::signal::Signal;
 use rustix::fs::{CWD, Mode, OFlags, RenameFlags, mkdirat, openat, renameat_with};
-use shoal_testkit::{cluster, eventually, run};
+use shoal_testkit::{cluster, eventually, path_of, run, signal};
 
 use super::removal::files_below;
 use super::*;
@@ -25,7 +25,7 @@ fn users_symlink(target: &Path, link: &Path) {
 
 fn start(cluster: &TestCluster, tool: &str, top: &Path) -> Child {
     let said = File::create(cluster.scratch(&format!("said by {tool}"))).unwrap();
-    shoal(cluster, tool).arg(top).stdout(said).stderr(Stdio::null()).spawn().unwrap()
+    cluster.tool(tool).arg(top).stdout(said).stderr(Stdio::null()).spawn().unwrap()
 }
 
 /// Returns once `tool` has found `top`, or has ended.
@@ -108,14 +108,14 @@ fn no_tool_follows_another_users_symlink_or_enters_another_mount() {
     users_symlink(&kept, &link);
     users_symlink(&kept, &top.join("link"));
     for tool in ["rm -r", PURGE, "project -p 17 -r", "find"] {
-        let said = complaint(shoal(&cluster, tool).arg(link.join("in")));
+        let said = complaint(cluster.tool(tool).arg(link.join("in")));
         assert!(said.contains("another user's symlink"), "{said}");
     }
     // Root has made this one, and the user has given it the name that root is about to use.
     let home = cluster.mount(0).join("home");
     fs::create_dir(&home).and(std::os::unix::fs::chown(&home, Some(1000), None)).unwrap();
     std::os::unix::fs::symlink(&kept, home.join("tmp")).unwrap();
-    let said = complaint(shoal(&cluster, "rm -r").arg(home.join("tmp/in")));
+    let said = complaint(cluster.tool("rm -r").arg(home.join("tmp/in")));
     assert!(said.contains("another user can rename"), "{said}");
 
     let script = r#"mount --bind kept top/bound
@@ -177,14 +177,12 @@ fn rm_leaves_a_new_tree_that_has_taken_the_name_of_its_own() {
         fs::metadata(there.join(&top).join("inner/19")).unwrap();
         cluster.pause("mount1");
         let mut rm = start(&cluster, "rm -r", &here.join(&top));
-        let signal =
-            |name| run(Command::new("sh").arg("-c").arg(format!("kill -{name} {}", rm.id())));
         eventually("it has begun", TIMEOUT, || first.metadata().unwrap().nlink() == 0);
-        signal("STOP");
+        signal(&rm, Signal::SIGSTOP);
         cluster.resume("mount1");
         let is_in_time = fs::rename(here.join(&top), here.join(aside)).is_ok();
         fs::rename(here.join(new), here.join(&top)).unwrap();
-        signal("CONT");
+        signal(&rm, Signal::SIGCONT);
         rm.wait().unwrap();
         assert_eq!(files_below(&here.join(top)).len(), 20);
         is_in_time
@@ -205,7 +203,7 @@ fn find_searches_its_working_directory_whatever_has_that_name_now_and_by_the_she
     File::create(there.join("secret.nc")).unwrap();
 
     let found = |mut find: Command, pattern| {
-        find.current_dir(format!("/proc/self/fd/{}", working.as_raw_fd())).env("LC_ALL", "C.UTF-8");
+        find.current_dir(path_of(&working)).env("LC_ALL", "C.UTF-8");
         let text = run(find.args([".", "-name", pattern]));
         BTreeSet::from_iter(text.lines().map(String::from))
     };
@@ -213,6 +211,6 @@ fn find_searches_its_working_directory_whatever_has_that_name_now_and_by_the_she
     {
         let expected = found(Command::new("find"), pattern);
         assert!(!expected.is_empty());
-        assert_eq!(found(shoal(&cluster, "find"), pattern), expected, "{pattern}");
+        assert_eq!(found(cluster.tool("find"), pattern), expected, "{pattern}");
     }
 }

@@ -1,12 +1,12 @@
 //! The commands that users know from `lfs`, and `top`.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::os::unix::process::CommandExt;
 use std::time::SystemTime;
 
 use shoal_proto::Caller;
-use shoal_testkit::{cluster, eventually, run};
+use shoal_testkit::{chmod, cluster, eventually, run};
 
 use super::*;
 
@@ -27,7 +27,7 @@ pub fn as_nobody(cluster: &TestCluster, arguments: &str) -> Command {
 fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks() {
     let cluster = cluster!(meta: 4, mounts: 1);
     let root = cluster.mount(0);
-    fs::set_permissions(&root, fs::Permissions::from_mode(0o1777)).unwrap();
+    chmod(&root, 0o1777);
     let as_user = |arguments: &str| as_nobody(&cluster, arguments);
     let json = |arguments| serde_json::from_str::<Value>(&run(&mut as_user(arguments))).unwrap();
 
@@ -49,7 +49,7 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
     );
     for verb in ["setstripe", "setdirstripe"] {
         let outside = cluster.scratch("outside");
-        assert!(complaint(shoal(&cluster, verb).arg(&outside)).contains("not on a Shoal mount"));
+        assert!(complaint(cluster.tool(verb).arg(&outside)).contains("not on a Shoal mount"));
         assert!(!outside.exists());
     }
 
@@ -94,7 +94,7 @@ fn a_mount_can_show_one_directory_and_leave_access_times_alone() {
     let before = accessed();
     assert_eq!(fs::read(part.join("notes")).unwrap(), b"hers");
     assert!(!part.join("../ada").exists());
-    let found = run(shoal(&cluster, "find -type f").arg(&part));
+    let found = run(cluster.tool("find -type f").arg(&part));
     assert_eq!(Path::new(found.trim()), part.join("notes"));
     // Long enough for a lease to bring news of an access.
     thread::sleep(Duration::from_secs(3));
@@ -147,7 +147,7 @@ fn find_agrees_with_the_systems_own_with_a_key_and_without() {
     ] {
         let expected = found(Command::new("find"), theirs);
         assert!(!expected.is_empty());
-        assert_eq!(found(shoal(&cluster, "find"), ours), expected, "{ours}");
+        assert_eq!(found(cluster.tool("find"), ours), expected, "{ours}");
         assert_eq!(found(as_nobody(&cluster, "find"), ours), expected, "{ours}");
     }
     assert_eq!(cluster.json("find /tree --type l")["paths"], Value::from(["/tree/link"]));

@@ -1,8 +1,8 @@
 //! The calls that pjdfstest and fsx leave out, or try on only one client.
 
-use std::fs::{self, File, FileTimes, Permissions};
+use std::fs::{self, File, FileTimes};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
@@ -13,7 +13,7 @@ use nix::errno::Errno;
 use nix::fcntl::{AT_FDCWD, FallocateFlags, OFlag, RenameFlags, fallocate, renameat2};
 use nix::sys::stat::Mode;
 use nix::sys::statvfs::statvfs;
-use shoal_testkit::{cluster, eventually, run};
+use shoal_testkit::{chmod, cluster, eventually, run};
 
 use super::{errno, on_both, remount};
 
@@ -22,10 +22,6 @@ fn user_may(groups: &str, script: &str, path: &Path) -> bool {
     let mut user = Command::new("setpriv");
     user.args(["--reuid=1000", "--regid=1000", "--groups", groups, "sh", "-c", script]).arg(path);
     user.output().unwrap().status.success()
-}
-
-fn chmod(path: &Path, mode: u32) {
-    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
-use shoal_testkit::{cluster, run};
+use shoal_testkit::{chmod, cluster, run};
 use xattr::FileExt as _;
 
 use super::users::as_user;
@@ -27,7 +27,7 @@ fn a_chmod_unlink_or_create_is_seen_at_once_by_a_mount_that_had_the_name_cached(
         assert_eq!(fs::read_to_string(&there).unwrap(), round.to_string());
         assert_eq!(fs::metadata(&there).unwrap().ino(), fs::metadata(&here).unwrap().ino());
 
-        fs::set_permissions(&here, Permissions::from_mode(round)).unwrap();
+        chmod(&here, round);
         assert_eq!(fs::metadata(&there).unwrap().mode() & 0o777, round);
 
         fs::remove_file(&here).unwrap();
@@ -150,7 +150,7 @@ fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
         let held = File::open(&here).unwrap();
         xattr::set(&there, "shoal.stripes", stripes.as_bytes()).unwrap();
         xattr::set(&there, "user.label", b"kept").unwrap();
-        fs::set_permissions(&there, Permissions::from_mode(0o710)).unwrap();
+        chmod(&there, 0o710);
         fs::write(there.join("file"), "").and(fs::remove_file(there.join("file"))).unwrap();
         let last = fs::metadata(&there).unwrap().modified().unwrap();
         fs::remove_dir(&there).unwrap();
@@ -173,7 +173,7 @@ fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
 fn anybody_may_rename_one_link_of_a_file_to_another() {
     let cluster = cluster!(mounts: 1);
     let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
-    fs::set_permissions(cluster.mount(0), Permissions::from_mode(0o1777)).unwrap();
+    chmod(&cluster.mount(0), 0o1777);
     fs::write(&first, "").unwrap();
     fs::hard_link(&first, &second).unwrap();
     as_user(1002, || fs::rename(&first, &second)).unwrap();

@@ -10,13 +10,13 @@ use std::thread;
 use std::time::Duration;
 
 use libc::{EIO, F_RDLCK, F_UNLCK, F_WRLCK};
-use memmap2::{Advice, MmapMut};
+use memmap2::Advice;
 use nix::errno::Errno;
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::fcntl;
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, cluster, eventually, open, run};
 
-use super::locks::{open, range};
+use super::locks::range;
 use super::mappings::map;
 use super::readers::Reader;
 use super::{errno, on_both, with_own_descriptors};
@@ -87,11 +87,11 @@ fn a_lost_lock_is_not_passed_over_by_taking_another() {
     let [here, there] = on_both(&cluster, "counter");
     let set = |file: &File, kind, start| fcntl(file, F_SETLK(&range(kind, start, 1))).map(drop);
     with_eviction(&cluster, &there, |await_eviction| {
-        let (holder, second) = (open(here.clone()), open(here.clone()));
+        let (holder, second) = (open(&here), open(&here));
         set(&holder, F_RDLCK, 0).unwrap();
         await_eviction();
 
-        let reopened = open(here.clone());
+        let reopened = open(&here);
         for file in [&holder, &second, &reopened] {
             assert_eq!([set(file, F_WRLCK, 0), set(file, F_RDLCK, 9)], [Err(Errno::EIO); 2]);
             assert_eq!(errno(file.write_at(b"older", 0)), EIO);
@@ -121,7 +121,7 @@ fn a_readers_pages_go_with_its_lock_and_with_its_mounts_unflushed_writes() {
         let [holder, reader] = [&locked, &written].map(|path| File::open(path).unwrap());
         fcntl(&holder, F_SETLK(&range(F_RDLCK, 0, 1))).unwrap();
         assert_eq!(first_byte(&holder).unwrap(), b'o');
-        let (writer, mapper) = (open(written.clone()), Reader::open(&written));
+        let (writer, mapper) = (open(&written), Reader::open(&written));
         writer.write_all_at(b"new", 0).unwrap();
         assert_eq!((first_byte(&reader).unwrap(), mapper.mapped_number() as u8), (b'n', b'n'));
         await_eviction();
@@ -216,10 +216,7 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
     let [[here, there], [idle_here, idle_there]] = ["file", "idle"].map(|it| on_both(&cluster, it));
     [&there, &idle_there].map(|path| fs::write(path, "older")).into_iter().for_each(Result::unwrap);
     let store = |file: &File| {
-        // SAFETY: the file keeps its length, and nothing reads the mapping.
-        let mut mapping = unsafe { MmapMut::map_mut(file) }.unwrap();
-        // Another test's child would write it back as it unmapped it.
-        mapping.advise(Advice::DontFork).unwrap();
+        let mut mapping = map(file);
         mapping[..2].copy_from_slice(b"XX");
         mapping
     };
@@ -271,7 +268,7 @@ fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, "older").unwrap();
     with_eviction(&cluster, &there, |await_eviction| {
-        let holder = open(here.clone());
+        let holder = open(&here);
         holder.lock().unwrap();
         let mut old = map(&holder);
         assert_eq!(old[0], b'o');
@@ -295,9 +292,7 @@ fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
     let paths = names.map(|name| on_both(&cluster, name));
     paths.iter().for_each(|[_, there]| fs::write(there, "newer").unwrap());
     let store = |file: &File| {
-        // SAFETY: the file keeps its length, and nothing reads the mapping.
-        let mut mapping = unsafe { MmapMut::map_mut(file) }.unwrap();
-        mapping.advise(Advice::DontFork).unwrap();
+        let mut mapping = map(file);
         mapping.copy_from_slice(b"older");
         mapping
     };
@@ -308,13 +303,13 @@ fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
         fcntl(&lock, F_SETLK(&range(F_WRLCK, 0, 1))).unwrap();
         await_eviction();
 
-        assert_eq!([before, open(since.clone())].map(|it| errno(store(&it).flush())), [EIO; 2]);
+        assert_eq!([before, open(&since)].map(|it| errno(store(&it).flush())), [EIO; 2]);
         let mapping = store(&unlocked);
         drop(lock);
         assert_eq!(errno(mapping.flush()), EIO);
         paths.iter().for_each(|[_, there]| assert_eq!(fs::read(there).unwrap(), b"newer"));
 
-        let is_saved = || store(&open(since.clone())).flush().is_ok();
+        let is_saved = || store(&open(&since)).flush().is_ok();
         eventually("it may start afresh", Duration::from_secs(60), is_saved);
     });
 }

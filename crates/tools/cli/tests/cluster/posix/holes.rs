@@ -8,10 +8,10 @@ use memmap2::MmapMut;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use shoal_proto::data::SEGMENT_BYTES;
-use shoal_testkit::{cluster, run};
+use shoal_testkit::{cluster, open, run};
 
 use super::on_both;
-use super::page_cache::{open, punch};
+use super::page_cache::punch;
 
 const PETABYTE: u64 = 1 << 50;
 
@@ -59,7 +59,7 @@ fn a_store_through_a_mapping_is_no_hole() {
         return;
     }
     let cluster = cluster!(mounts: 1);
-    let file = open(&cluster.mount(0).join("file"));
+    let file = open(cluster.mount(0).join("file"));
     file.set_len(1 << 20).unwrap();
     // SAFETY: the file keeps its size, and is changed only through the mapping.
     let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
@@ -70,7 +70,7 @@ fn a_store_through_a_mapping_is_no_hole() {
 #[test]
 fn tar_packs_a_sparse_terabyte() {
     let cluster = cluster!(mounts: 2);
-    let sparse = open(&cluster.mount(1).join("sparse"));
+    let sparse = open(cluster.mount(1).join("sparse"));
     sparse.write_all_at(b"end", 1 << 40).unwrap();
     fs::create_dir(cluster.mount(0).join("copy")).unwrap();
     let script = "timeout 600 tar -Sc sparse | tar -xC copy && tail -c 3 copy/sparse";

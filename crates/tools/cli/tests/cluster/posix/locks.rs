@@ -3,7 +3,6 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,13 +12,9 @@ use nix::errno::Errno;
 use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
 use nix::fcntl::fcntl;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
-use shoal_testkit::{Role, TestCluster, cluster, eventually};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, open};
 
 use super::{errno, on_both, with_own_descriptors};
-
-pub fn open(path: PathBuf) -> File {
-    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
-}
 
 pub fn range(kind: i32, start: i64, len: i64) -> libc::flock {
     libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: len, l_pid: 0 }
@@ -62,7 +57,7 @@ fn a_counter_under_a_blocking_lock_loses_no_increment() {
         let paths = on_both(&cluster, "counter");
         fs::write(&paths[0], [0]).unwrap();
         thread::scope(|threads| {
-            for file in paths.iter().cycle().take(4).cloned().map(open) {
+            for file in paths.iter().cycle().take(4).map(open) {
                 threads.spawn(move || {
                     for _ in 0..50 {
                         lock(&file);
@@ -110,7 +105,7 @@ fn no_call_on_any_mount_sees_the_lock_of_a_file_that_has_been_closed() {
     with_own_descriptors(|| {
         for (path, sees_lock) in paths.iter().flat_map(|path| looks.map(|look| (path, look))) {
             for round in 0..20 {
-                let (asker, holder) = (open(path.clone()), open(paths[0].clone()));
+                let (asker, holder) = (open(path), open(&paths[0]));
                 fcntl(&holder, F_OFD_SETLKW(&range(F_WRLCK, 0, 10))).unwrap();
                 assert!(round > 0 || sees_lock(&asker, &mut range(F_WRLCK, 0, 10)));
                 drop(holder);
@@ -211,7 +206,7 @@ fn a_lock_does_not_end_with_the_late_close_of_an_earlier_open_file() {
     ];
     for (name, [lock, is_locked]) in [("flock", by_flock), ("fcntl", by_fcntl)] {
         let [ours, theirs] = on_both(&cluster, name);
-        let (writer, theirs) = (open(ours.clone()), open(theirs));
+        let (writer, theirs) = (open(&ours), open(theirs));
         let locked = |byte| Some(File::open(&ours).unwrap()).filter(|it| lock(it, byte)).unwrap();
         for round in 0..10 {
             let earlier = locked(0);
@@ -240,7 +235,7 @@ fn a_release_ends_only_its_own_files_locks_however_long_the_kernel_holds_it_back
     let [ours, theirs] = on_both(&cluster, "file");
     let theirs = open(theirs);
     let set = |file: &File, byte| fcntl(file, F_OFD_SETLK(&range(F_WRLCK, byte, 1))).map(drop);
-    let locked = |byte| Some(open(ours.clone())).filter(|file| set(file, byte).is_ok()).unwrap();
+    let locked = |byte| Some(open(&ours)).filter(|file| set(file, byte).is_ok()).unwrap();
 
     limit_background_requests(&cluster, 0);
     let mut held = Vec::new();
@@ -250,7 +245,7 @@ fn a_release_ends_only_its_own_files_locks_however_long_the_kernel_holds_it_back
     }
     limit_background_requests(&cluster, 100);
     // The next release sets the others going.
-    drop(open(ours.clone()));
+    drop(open(&ours));
 
     for byte in (0..20).step_by(2) {
         eventually("it is released", Duration::from_secs(30), || set(&theirs, byte).is_ok());

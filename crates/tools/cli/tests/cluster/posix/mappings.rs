@@ -13,15 +13,14 @@ use memmap2::{Advice, MmapMut};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::stat::Mode;
-use procfs::KernelVersion;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use shoal_testkit::{cluster, known_bug};
+use shoal_testkit::{cluster, known_bug, open};
 
 use super::locks::range;
-use super::page_cache::{beside, number_at, open};
+use super::page_cache::{beside, number_at};
 use super::readers::unless_late;
-use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
+use super::{PAGE, can_map_shared, kernel_is_at_least, on_both, with_own_descriptors};
 
 pub fn map(file: &File) -> MmapMut {
     // SAFETY: no test touches a page beyond the file's end, or keeps a reference across a change.
@@ -45,7 +44,7 @@ fn count_under_locks(before_unlock: impl Fn(&MmapMut)) {
     for (name, lock) in [("flock", by_flock as fn(&File, bool)), ("fcntl", by_fcntl)] {
         let paths = on_both(&cluster, name);
         fs::write(&paths[0], [0; PAGE]).unwrap();
-        let mut sharers = paths.map(|path| open(&path)).map(|file| (map(&file), file));
+        let mut sharers = paths.map(open).map(|file| (map(&file), file));
         for turn in 0..20 {
             let (mapping, file) = &mut sharers[usize::from(turn) % 2];
             lock(file, true);
@@ -139,7 +138,7 @@ fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
 
 #[test]
 fn a_seek_for_data_drops_no_page_that_a_read_is_filling() {
-    if KernelVersion::current().unwrap() >= KernelVersion::new(6, 16, 0) {
+    if kernel_is_at_least(6, 16) {
         let seek = |output: &File, _| {
             assert_eq!(rustix::fs::seek(output, rustix::fs::SeekFrom::Data(0)), Ok(0));
         };
@@ -236,7 +235,7 @@ fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_howev
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let [file, writer] = on_both(&cluster, "file").map(|path| open(&path));
+    let [file, writer] = on_both(&cluster, "file").map(open);
     file.set_len(LEN as u64).unwrap();
     let (mapping, mut due) = (map(&file), vec![0; LEN]);
     for round in 1..5 {
@@ -274,7 +273,7 @@ fn every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages
         return;
     }
     let cluster = cluster!(mounts: 1);
-    let [mut input, output] = ["input", "output"].map(|name| open(&cluster.mount(0).join(name)));
+    let [mut input, output] = ["input", "output"].map(|name| open(cluster.mount(0).join(name)));
     let bytes = Vec::from_iter((0..LEN + 100).map(|at| (at % 251) as u8));
     input.write_all_at(&bytes, 0).and(output.set_len(LEN as u64 + 5)).unwrap();
     let mut mapping = map(&output);
@@ -332,7 +331,7 @@ fn a_writers_mapping_shows_what_another_mount_has_written_and_any_store_over_tha
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let [file, writer] = on_both(&cluster, "file").map(|path| open(&path));
+    let [file, writer] = on_both(&cluster, "file").map(open);
     file.set_len(PAGE as u64).unwrap();
     let mut mapping = map(&file);
     assert_eq!(mapping[0], 0);
@@ -373,7 +372,7 @@ fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_cut_it() {
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let files = on_both(&cluster, "file").map(|path| open(&path));
+    let files = on_both(&cluster, "file").map(open);
     let cut = |file: &File| {
         file.set_len(100).unwrap();
         let mapping = map(file);
@@ -394,7 +393,7 @@ fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate() {
         return;
     }
     let cluster = cluster!(mounts: 3);
-    let files = [0, 1, 2].map(|mount| open(&cluster.mount(mount).join("file")));
+    let files = [0, 1, 2].map(|mount| open(cluster.mount(mount).join("file")));
     files[0].set_len(100).unwrap();
     files.iter().for_each(|file| drop(file.metadata()));
     let mappings = files.each_ref().map(map);
@@ -575,7 +574,7 @@ fn stores_into_the_last_page_undo_no_write_that_makes_the_file_longer() {
     }
     let cluster = cluster!(mounts: 2);
     for (name, mount, rounds) in [("own", 0, 6), ("foreign", 1, 3)] {
-        let [file, writer] = [0, mount].map(|mount| open(&cluster.mount(mount).join(name)));
+        let [file, writer] = [0, mount].map(|mount| open(cluster.mount(mount).join(name)));
         file.set_len(8).unwrap();
         let mut mapping = map(&file);
         let store = || mapping[0] = mapping[0].wrapping_add(1);

@@ -25,10 +25,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use procfs::KernelVersion;
-use shoal_testkit::{TestCluster, eventually, run};
+use shoal_testkit::{TestCluster, eventually, run, signal};
 
 const PAGE: usize = 4096;
 
@@ -55,9 +54,18 @@ fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix").join(name)
 }
 
+fn kernel_is_at_least(major: u8, minor: u8) -> bool {
+    KernelVersion::current().unwrap() >= KernelVersion::new(major, minor, 0)
+}
+
+/// Whether the kernel can be asked which of its inodes are held.
+fn tells_what_it_holds() -> bool {
+    kernel_is_at_least(6, 18)
+}
+
 /// Whether the kernel lets a file be mapped shared, on a mount that can be written.
 fn can_map_shared() -> bool {
-    KernelVersion::current().unwrap() >= KernelVersion::new(6, 6, 0)
+    kernel_is_at_least(6, 6)
 }
 
 /// One name, as two clients see it.
@@ -68,15 +76,9 @@ fn on_both(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
 /// A daemon that stops when this is dropped.
 struct Daemon(Child);
 
-impl Daemon {
-    fn signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
-    }
-}
-
 impl Drop for Daemon {
     fn drop(&mut self) {
-        self.signal(Signal::SIGTERM);
+        signal(&self.0, Signal::SIGTERM);
         self.0.wait().unwrap();
     }
 }

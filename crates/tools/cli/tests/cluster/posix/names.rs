@@ -1,8 +1,7 @@
 //! What a node holds stays itself, and shows where it is, while other mounts move and remove names.
 
 use std::fs::{self, File, Permissions};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -13,25 +12,17 @@ use std::time::{Duration, SystemTime};
 use nix::fcntl::{AT_FDCWD, AtFlags, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::{linkat, mkfifo};
-use procfs::KernelVersion;
 use shoal_proto::FileId;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_testkit::{Starvation, TestCluster, cluster, eventually, known_bug, run};
+use shoal_testkit::{
+    Starvation, TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run,
+};
 use xattr::FileExt as _;
 
 use super::users::as_user;
-use super::{Daemon, errno, on_both, remount, remount_by};
+use super::{Daemon, errno, on_both, remount, remount_by, tells_what_it_holds};
 use crate::library::ROOT;
-
-/// A lookup and no more.
-fn hold(path: &Path) -> File {
-    File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
-}
-
-fn path_of(held: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", held.as_raw_fd()).into()
-}
 
 fn exchange(one: &Path, other: &Path) -> nix::Result<()> {
     renameat2(AT_FDCWD, one, AT_FDCWD, other, RenameFlags::RENAME_EXCHANGE)
@@ -273,7 +264,7 @@ fn a_mounted_subdirectory_works_on_when_it_is_moved_and_so_does_what_leaves_it()
     fs::rename(there.join("part"), there.join("new/part")).unwrap();
     let job = hold(&part.join("job"));
     fs::rename(there.join("new/part/job"), there.join("job")).unwrap();
-    let job = Path::new("/proc/self/fd").join(job.as_raw_fd().to_string());
+    let job = path_of(&job);
     assert_eq!(fs::read_to_string(job.join("file")).unwrap(), "text");
     assert_eq!(errno(fs::metadata(job.join("../new"))), libc::ENOENT);
 }
@@ -287,7 +278,7 @@ fn a_descriptor_tells_of_its_own_inode_whatever_has_become_of_the_name_just_look
     for succeed in successors {
         let _absent = fs::remove_file(&there);
         fs::create_dir(&there).unwrap();
-        fs::set_permissions(&there, Permissions::from_mode(0o750)).unwrap();
+        chmod(&there, 0o750);
         let (before, held) = (fs::metadata(&there).unwrap(), hold(&here));
         fs::remove_dir(&there).unwrap();
         succeed(&there);
@@ -388,7 +379,7 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     // The first mount's kernel keeps it under its old name too.
     fs::rename(&draft[1], &cached[1]).unwrap();
     let unheld = FileId(fs::metadata(&cached[0]).unwrap().ino());
-    fs::set_permissions(&fifo[1], Permissions::from_mode(0o600)).unwrap();
+    chmod(&fifo[1], 0o600);
     [&fifo[1], &ours[0], &theirs[1], &cached[0]].iter().for_each(|it| fs::remove_file(it).unwrap());
     let [open, by_path] = ["open", "by path"].map(|name| {
         let [here, there] = on_both(&cluster, name);
@@ -438,7 +429,7 @@ fn a_held_file_outlives_its_unlink_though_the_kernel_may_cache_or_the_daemon_can
     thread::sleep(READER_GRACE + Duration::from_secs(15));
     let [cached, detached] = held.each_ref().map(|it| fs::read_to_string(path_of(it)));
     assert_eq!(cached.unwrap(), "text");
-    match KernelVersion::current().unwrap() >= KernelVersion::new(6, 18, 0) {
+    match tells_what_it_holds() {
         true => assert_eq!(detached.unwrap(), "text"),
         false => known_bug::sometimes("unlinked-fifo", || {
             detached.map(drop).map_err(|error| error.to_string())
@@ -457,7 +448,7 @@ fn any_change_moves_a_split_directorys_time_that_was_set_ahead() {
         File::open(&here).unwrap().set_modified(ahead).unwrap();
         assert_eq!(modified(), ahead);
         fs::write(here.join(name), "").unwrap();
-        fs::set_permissions(&here, Permissions::from_mode(0o750)).unwrap();
+        chmod(&here, 0o750);
         assert!(modified() <= SystemTime::now());
     }
 }
@@ -492,7 +483,7 @@ pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
     let [here, there] = on_both(cluster, "fifo");
     as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
     let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
-    let path = format!("/proc/self/fd/{}", held.as_raw_fd());
+    let path = path_of(&held);
     let open = || File::options().read(true).write(true).open(&path).is_ok();
     for mode in [0o777, 0o700].repeat(5) {
         as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();

@@ -14,14 +14,10 @@ use memmap2::MmapMut;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, cluster, eventually, open, run, signal};
 
 use super::readers::Reader;
 use super::{PAGE, can_map_shared, errno, on_both, with_own_descriptors};
-
-pub fn open(path: &Path) -> File {
-    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
-}
 
 pub fn number_at(file: &File, offset: u64) -> u64 {
     let mut found = [0; 8];
@@ -137,7 +133,7 @@ fn to_put_a_size_right_the_daemon_asks_no_thread_for_its_call_but_the_caller() {
         run(Command::new("stat").arg(&here));
         is_traced
     });
-    kill(Pid::from_raw(strace.id() as i32), Signal::SIGINT).unwrap();
+    signal(&strace, Signal::SIGINT);
     strace.wait().unwrap();
     let opener = format!("/proc/{}/", nix::unistd::gettid());
     assert_eq!(calls_read().into_iter().find(|it| it.contains(&opener)), None);
@@ -178,7 +174,7 @@ fn a_mapping_and_a_reader_show_their_own_mounts_writes_through_any_descriptor() 
 #[test]
 fn a_shared_mapping_is_refused_just_where_it_would_take_writes_through_the_page_cache() {
     let cluster = cluster!(mounts: 1);
-    let file = open(&cluster.mount(0).join("page"));
+    let file = open(cluster.mount(0).join("page"));
     file.set_len(1).unwrap();
     // SAFETY: it is not touched.
     match unsafe { MmapMut::map_mut(&file) } {
@@ -214,7 +210,7 @@ fn a_store_through_a_mapping_undoes_no_hole_in_other_bytes_of_its_page() {
         return;
     }
     let cluster = cluster!(mounts: 1);
-    let file = open(&cluster.mount(0).join("page"));
+    let file = open(cluster.mount(0).join("page"));
     file.set_len(4096).unwrap();
     // SAFETY: the file keeps its size, and its first byte is changed only through the mapping.
     let mut page = unsafe { MmapMut::map_mut(&file) }.unwrap();

@@ -1,9 +1,8 @@
 //! Quotas, as users and operators meet them.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -13,30 +12,23 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run};
 
 use super::users::as_user;
-use super::{errno, on_both, with_own_descriptors};
+use super::{errno, on_both, tells_what_it_holds, with_own_descriptors};
 
 const USER: u32 = 1000;
 const MIB: usize = 1 << 20;
 
-/// `shoal ARGUMENTS PATH`.
-fn shoal(cluster: &TestCluster, arguments: &str, path: &Path) -> Command {
-    let mut command = Command::new(cluster.local().program());
-    command.args(arguments.split(' ')).arg(path);
-    command
-}
-
 fn quotas(cluster: &TestCluster, whose: &str) -> Value {
-    let said = run(&mut shoal(cluster, &format!("quota --json {whose}"), &cluster.mount(1)));
+    let said = run(cluster.tool(&format!("quota --json {whose}")).arg(cluster.mount(1)));
     serde_json::from_str::<Value>(&said).unwrap()["quotas"].take()
 }
 
 /// A directory on all shards, that anybody may change.
 fn open_directory(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
     cluster.json(&format!("setdirstripe /{name}"));
-    fs::set_permissions(cluster.mount(0).join(name), Permissions::from_mode(0o777)).unwrap();
+    chmod(&cluster.mount(0).join(name), 0o777);
     on_both(cluster, name)
 }
 
@@ -50,7 +42,7 @@ fn store(path: &Path, bytes: &[u8]) -> io::Result<()> {
 fn a_lone_writer_is_refused_at_the_limit_and_keeps_all_that_it_wrote_before() {
     let cluster = cluster!(meta: 4, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 20M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 20M").arg(cluster.mount(0)));
     let mut file = as_user(USER, || File::create(here.join("large")).unwrap());
     for block in 0..20 {
         file.write_all(&vec![block; MIB]).unwrap();
@@ -61,10 +53,10 @@ fn a_lone_writer_is_refused_at_the_limit_and_keeps_all_that_it_wrote_before() {
     let expected = Vec::from_iter((0..20).flat_map(|block| vec![block; MIB]));
     assert!(fs::read(there.join("large")).unwrap() == expected);
 
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 21504", &cluster.mount(1)));
+    run(cluster.tool("setquota -u 1000 -B 21504").arg(cluster.mount(1)));
     file.write_all(&vec![20; MIB]).expect("the refusal has not spoilt the descriptor");
     file.sync_all().unwrap();
-    let table = run(&mut shoal(&cluster, "quota -q -u 1000", &here));
+    let table = run(cluster.tool("quota -q -u 1000").arg(&here));
     assert!(table.split_whitespace().skip(1).eq("21504* 0 21504 - 2 0 0 -".split(' ')), "{table}");
 
     drop(file);
@@ -78,7 +70,7 @@ fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
     const BYTES: usize = 40_000;
     let cluster = cluster!(meta: 4, mounts: 6);
     let [dir, _] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, &format!("setquota -g 1000 -B {}B -I 500", 400 * BYTES), &dir));
+    run(cluster.tool(&format!("setquota -g 1000 -B {}B -I 500", 400 * BYTES)).arg(&dir));
     let master = cluster.json("getdirstripe /")["stripes"][0]["server"].take();
 
     let (made, fault) = (AtomicUsize::new(0), Once::new());
@@ -135,11 +127,11 @@ fn a_project_is_limited_whoever_writes_and_only_root_sees_or_sets_all() {
     let ([ocean, _], [elsewhere, _]) =
         (open_directory(&cluster, "ocean"), open_directory(&cluster, "else"));
     as_user(USER, || store(&ocean.join("old"), &[1; 3000])).unwrap();
-    run(&mut shoal(&cluster, "project -p 17 -s -r", &ocean));
-    run(&mut shoal(&cluster, "setquota -p 17 -I 3", &ocean));
+    run(cluster.tool("project -p 17 -s -r").arg(&ocean));
+    run(cluster.tool("setquota -p 17 -I 3").arg(&ocean));
     as_user(USER + 1, || store(&elsewhere.join("new"), &[2; 5000])).unwrap();
     run(Command::new("mv").args([elsewhere.join("new"), ocean.clone()]));
-    assert!(run(&mut shoal(&cluster, "project", &ocean.join("new"))).starts_with("   17 "));
+    assert!(run(cluster.tool("project").arg(ocean.join("new"))).starts_with("   17 "));
     assert_eq!(errno(fs::create_dir(ocean.join("more"))), libc::EDQUOT);
 
     let all = quotas(&cluster, "-a -u");
@@ -170,7 +162,7 @@ fn store_beside_an_unlinked_file(
     remove: impl FnOnce(&[PathBuf; 2]) -> io::Result<()> + Send,
 ) -> (File, io::Result<()>) {
     let dirs = open_directory(cluster, "run");
-    run(&mut shoal(cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 8M").arg(cluster.mount(0)));
     as_user(USER, || {
         store(&dirs[0].join("held"), &vec![1; 6 * MIB]).unwrap();
         let held = File::open(dirs[0].join("held")).unwrap();
@@ -214,7 +206,7 @@ fn an_open_file_counts_though_another_mount_has_unlinked_it() {
 fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 8M").arg(cluster.mount(0)));
     let hold = |number: usize| {
         let name = number.to_string();
         as_user(USER, || store(&here.join(&name), &vec![1; 6 * MIB])).ok()?;
@@ -223,7 +215,7 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
         held.ok()
     };
     let held = Vec::from_iter((0..4).filter_map(hold));
-    let read = |file: &File| fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
+    let read = |file: &File| fs::read(path_of(file)).ok();
     assert_eq!(held.iter().filter_map(read).count(), 1);
 }
 
@@ -232,14 +224,13 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
 fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
     let cluster = cluster!(meta: 4, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 20M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 20M").arg(cluster.mount(0)));
     let write = |name| as_user(USER, || store(&there.join(name), &vec![7; 12 * MIB]));
     write("held").unwrap();
-    let held =
-        File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
+    let held = hold(&here.join("held"));
     fs::remove_file(there.join("held")).unwrap();
     let next = write("next");
-    let read = fs::read(format!("/proc/self/fd/{}", held.as_raw_fd())).map(|bytes| bytes.len());
+    let read = fs::read(path_of(&held)).map(|bytes| bytes.len());
     if !tells_what_it_holds() {
         return known_bug::sometimes("unlinked-fifo", || {
             read.map(drop).map_err(|error| format!("at a quota: {error}"))
@@ -252,7 +243,7 @@ fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
 fn a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink() {
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 8M").arg(cluster.mount(0)));
     // Another test's child would keep the file open.
     with_own_descriptors(|| {
         for _ in 0..3 {
@@ -267,7 +258,7 @@ fn a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink() {
 fn a_long_write_near_a_quota_keeps_its_room_from_the_next_file() {
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 8M").arg(cluster.mount(0)));
     let files = ["first", "second"].map(|name| {
         let mut file = as_user(USER, || File::create(here.join(name)).unwrap());
         (name, file.write(&vec![7; 6 * MIB]).unwrap(), file)
@@ -280,11 +271,6 @@ fn a_long_write_near_a_quota_keeps_its_room_from_the_next_file() {
     }
 }
 
-/// Whether the kernel can be asked that.
-fn tells_what_it_holds() -> bool {
-    procfs::KernelVersion::current().unwrap() >= procfs::KernelVersion::new(6, 18, 0)
-}
-
 #[test]
 fn a_file_that_has_long_been_held_keeps_its_room() {
     if !tells_what_it_holds() {
@@ -292,10 +278,9 @@ fn a_file_that_has_long_been_held_keeps_its_room() {
     }
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
-    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    run(cluster.tool("setquota -u 1000 -B 8M").arg(cluster.mount(0)));
     as_user(USER, || store(&there.join("held"), &vec![1; 6 * MIB])).unwrap();
-    let held =
-        File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
+    let held = hold(&here.join("held"));
     // As long as its mount may take to find and report any file that is held.
     thread::sleep(shoal_proto::timeouts::READER_GRACE);
     fs::remove_file(there.join("held")).unwrap();
@@ -303,5 +288,5 @@ fn a_file_that_has_long_been_held_keeps_its_room() {
         errno(as_user(USER, || store(&there.join("more"), &vec![2; 6 * MIB]))),
         libc::EDQUOT
     );
-    assert_eq!(fs::read(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap().len(), 6 * MIB);
+    assert_eq!(fs::read(path_of(&held)).unwrap().len(), 6 * MIB);
 }

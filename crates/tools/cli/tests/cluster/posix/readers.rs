@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -15,7 +15,7 @@ use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
-use shoal_testkit::{TestCluster, cluster, known_bug, run};
+use shoal_testkit::{TestCluster, cluster, hold, known_bug, run, signal};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at};
@@ -58,10 +58,6 @@ pub fn overwrite(path: &Path, number: u64) {
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&number.to_le_bytes(), 0).unwrap();
     file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-}
-
-fn look_up(path: &Path) -> File {
-    File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
 }
 
 fn resident_pages(mapping: &Mmap) -> usize {
@@ -122,10 +118,10 @@ fn a_kernel_that_may_cache_reads_its_pages_with_no_daemon() {
     let (file, (tell, told)) = (File::open(&here).unwrap(), mpsc::channel());
     // The first read has the kernel ask for the access time.
     number_at(&file, 0);
-    daemon.signal(Signal::SIGSTOP);
+    signal(&daemon.0, Signal::SIGSTOP);
     thread::spawn(move || tell.send(number_at(&file, 50 * PAGE as u64)));
     let found = told.recv_timeout(Duration::from_secs(10));
-    daemon.signal(Signal::SIGCONT);
+    signal(&daemon.0, Signal::SIGCONT);
     assert_eq!(found, Ok(u64::from_le_bytes([7; 8])));
 }
 
@@ -143,7 +139,7 @@ fn a_reader_that_opens_beside_another_mounts_writer_never_reads_half_of_a_write(
             .and_then(|()| writer.sync_all())
             .unwrap();
         // The daemon hears of the new version, and drops no page for that.
-        look_up(&here);
+        hold(&here);
         reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
         assert_eq!(found[0], found[1]);
     });
@@ -162,7 +158,7 @@ fn a_reader_that_opens_an_empty_file_never_reads_half_of_a_write() {
         number_at(&reader, 100 * PAGE as u64);
         writer.write_all_at(&[2; 2], 101 * PAGE as u64 - 1).unwrap();
         writer.sync_all().unwrap();
-        look_up(&here);
+        hold(&here);
         reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
         assert_eq!(found[0], found[1]);
     });
@@ -179,7 +175,7 @@ fn a_reader_that_opens_before_any_writer_never_reads_half_of_a_write() {
         let writer = File::options().write(true).open(&there).unwrap();
         writer.write_all_at(&[2; 2], 101 * PAGE as u64 - 1).unwrap();
         writer.sync_all().unwrap();
-        look_up(&here);
+        hold(&here);
         reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
         assert_eq!(found[0], found[1]);
     });
@@ -224,7 +220,7 @@ fn an_open_stat_sync_or_lock_drops_a_readers_old_pages() {
         &|| _ = fcntl(&reader.file, F_SETLK(&range(libc::F_RDLCK, 0, 1))).unwrap(),
     ];
     // The neighbour keeps reading pages in, and has the kernel discard replies.
-    let neighbour = || _ = (look_up(&here), reader.mapped_number(), number_at(&reader.file, 0));
+    let neighbour = || _ = (hold(&here), reader.mapped_number(), number_at(&reader.file, 0));
     beside(neighbour, || {
         for (round, call) in (10..200).zip(calls.iter().cycle()) {
             overwrite(&there, round);
@@ -404,7 +400,7 @@ fn assert_no_zeros(path: &Path, change: impl FnOnce(&AtomicU64) + Send) {
         assert!(count == 0 || found[0] != 0, "a zero at {size}");
     };
     let [first, second, third] = &readers;
-    let looker = || drop(look_up(path));
+    let looker = || drop(hold(path));
     beside(looker, || {
         beside(
             || follow(first, true),

@@ -1,18 +1,17 @@
 //! A mount that stops first saves all that it has.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use memmap2::{Advice, MmapMut};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+use memmap2::MmapMut;
+use nix::sys::signal::Signal;
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run, signal};
 
-use super::locks::open;
+use super::mappings::map;
 use super::users::as_user;
 use super::{Daemon, Launcher, on_both, with_own_descriptors};
 
@@ -38,10 +37,6 @@ fn next_daemon(cluster: &TestCluster, options: &str) -> Child {
     daemon
 }
 
-fn tell(daemon: &Child, signal: Signal) {
-    kill(Pid::from_raw(daemon.id() as i32), signal).unwrap();
-}
-
 /// Keeps a file open out of the reach of the programs that start `meanwhile`, which would flush it.
 fn while_open(open: impl FnOnce() -> File + Send, meanwhile: impl FnOnce()) {
     let ((opened, is_open), (done, is_done)) = (mpsc::channel(), mpsc::channel::<()>());
@@ -61,9 +56,7 @@ fn while_open(open: impl FnOnce() -> File + Send, meanwhile: impl FnOnce()) {
 /// Fills a file through a mapping, and closes it.
 fn fill(file: File) -> MmapMut {
     file.set_len(BYTES as u64).unwrap();
-    // SAFETY: the file keeps its length, and nothing reads the mapping.
-    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
-    mapping.advise(Advice::DontFork).unwrap();
+    let mut mapping = map(&file);
     drop(file);
     mapping.fill(7);
     mapping
@@ -93,14 +86,14 @@ fn a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings() {
     if !super::can_map_shared() {
         return;
     }
-    for (options, signal) in [("rw", Signal::SIGTERM), ("subdir=/", Signal::SIGHUP)] {
+    for (options, order) in [("rw", Signal::SIGTERM), ("subdir=/", Signal::SIGHUP)] {
         let cluster = cluster!(mounts: 2);
         let mut daemon = watched_daemon(&cluster, options);
         let [written, mapped] = ["written", "mapped"].map(|name| on_both(&cluster, name));
         with_own_descriptors(|| {
-            let (mut file, _mapping) = (open(written[0].clone()), fill(open(mapped[0].clone())));
+            let (mut file, _mapping) = (open(&written[0]), fill(open(&mapped[0])));
             file.write_all(b"unflushed").unwrap();
-            tell(&daemon, signal);
+            signal(&daemon, order);
             assert!(daemon.wait().unwrap().success());
         });
         assert_eq!(fs::read(&written[1]).unwrap(), b"unflushed");
@@ -112,16 +105,16 @@ fn a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings() {
 fn a_mount_that_cannot_save_a_file_as_it_stops_fails_and_names_it() {
     let cluster = cluster!(mounts: 2);
     let (mut daemon, [here, there]) = (watched_daemon(&cluster, "rw"), on_both(&cluster, "file"));
-    fs::set_permissions(cluster.mount(1), Permissions::from_mode(0o777)).unwrap();
-    let mut limit = Command::new(cluster.local().program());
-    limit.args("setquota -u 1000 -B 1M".split(' ')).arg(cluster.mount(1));
+    chmod(&cluster.mount(1), 0o777);
+    let mut limit = cluster.tool("setquota -u 1000 -B 1M");
+    limit.arg(cluster.mount(1));
     let write = || {
         let mut file = as_user(1000, || open(here));
         file.write_all(&vec![7; BYTES]).and(Ok(file)).unwrap()
     };
     while_open(write, || {
         run(&mut limit);
-        tell(&daemon, Signal::SIGTERM);
+        signal(&daemon, Signal::SIGTERM);
         assert!(!daemon.wait().unwrap().success());
     });
     let mut said = String::new();
@@ -134,10 +127,10 @@ fn a_daemon_that_is_told_to_stop_leaves_the_mount_that_has_taken_its_place() {
     let cluster = cluster!(mounts: 1);
     let (mut old, path) = (watched_daemon(&cluster, "rw"), cluster.mount(0).join("file"));
     while_open(
-        || open(path.clone()),
+        || open(&path),
         || {
             let _new = Daemon(next_daemon(&cluster, "rw"));
-            tell(&old, Signal::SIGTERM);
+            signal(&old, Signal::SIGTERM);
             assert!(old.wait().unwrap().success());
             assert!(path.exists());
         },

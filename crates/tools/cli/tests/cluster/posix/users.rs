@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
 
 use super::{errno, on_both, remount, with_own_descriptors};
 use crate::library::Counts;
@@ -57,7 +57,7 @@ pub fn as_user<T: Send>(user: u32, work: impl FnOnce() -> T + Send) -> T {
 
 fn give(path: &Path, owner: u32, group: u32, mode: u32) {
     chown(path, Some(owner), Some(group)).unwrap();
-    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    chmod(path, mode);
 }
 
 fn users_directory(path: PathBuf, mode: u32) -> PathBuf {
@@ -197,7 +197,7 @@ fn an_open_directory_can_be_read_whatever_its_mode_has_become() {
     as_user(USER, || {
         fs::write(dir.join("file"), "").unwrap();
         let stream = fs::read_dir(&dir).unwrap();
-        fs::set_permissions(&dir, Permissions::from_mode(0o000)).unwrap();
+        chmod(&dir, 0o000);
         assert_eq!(Vec::from_iter(stream.map(|entry| entry.unwrap().file_name())), ["file"]);
         assert_eq!(errno(fs::read_dir(&dir)), libc::EACCES);
     });
@@ -438,11 +438,7 @@ fn nobody_can_write_the_board_or_ask_from_a_directory_that_they_do_not_have_open
         panic!("no board")
     };
     let board = File::from(passed.next().unwrap());
-    let reopened = File::options()
-        .read(true)
-        .write(true)
-        .open(format!("/proc/self/fd/{}", board.as_raw_fd()))
-        .unwrap();
+    let reopened = File::options().read(true).write(true).open(path_of(&board)).unwrap();
     for board in [board, reopened] {
         assert!(board.write_at(&[0xff], 0).is_err() && board.set_len(0).is_err());
         let (rights, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED);

@@ -10,9 +10,8 @@ use std::thread;
 
 use memmap2::MmapOptions;
 use shoal_proto::{Caller, FileId};
-use shoal_testkit::{cluster, known_bug};
+use shoal_testkit::{cluster, known_bug, open};
 
-use super::locks::open;
 use super::{on_both, with_own_descriptors};
 
 const MIB: usize = 1 << 20;
@@ -35,7 +34,7 @@ fn a_stat_from_elsewhere_has_no_part_of_a_large_write_committed() {
     let cluster = cluster!(mounts: 2);
     let ([here, there], parts) = (on_both(&cluster, "file"), AtomicUsize::new(0));
     race(|side, letter, barrier| {
-        let file = (side == 0).then(|| open(here.clone()));
+        let file = (side == 0).then(|| open(&here));
         for round in 1..=8 {
             barrier.wait();
             if let Some(file) = &file {
@@ -54,9 +53,9 @@ fn two_large_writes_of_one_mount_to_the_same_bytes_do_not_mix() {
     const BYTES: usize = 4 * MIB;
     let cluster = cluster!(mounts: 1);
     let path = cluster.mount(0).join("file");
-    open(path.clone()).set_len(20 * BYTES as u64).unwrap();
+    open(&path).set_len(20 * BYTES as u64).unwrap();
     race(|_, letter, barrier| {
-        let (file, bytes) = (open(path.clone()), vec![letter; BYTES]);
+        let (file, bytes) = (open(&path), vec![letter; BYTES]);
         for record in 0..20 {
             barrier.wait();
             file.write_all_at(&bytes, (record * BYTES) as u64).unwrap();
@@ -75,7 +74,7 @@ fn write_with(flags: i32, file: &File, bytes: &[u8]) -> isize {
 fn appends_by_flag_from_two_mounts_overwrite_nothing() {
     let cluster = cluster!(mounts: 2);
     let paths = on_both(&cluster, "log");
-    let files = paths.clone().map(open);
+    let files = paths.each_ref().map(open);
     for (file, line) in files.iter().zip([b"a\n", b"b\n"]).cycle().take(40) {
         assert_eq!(write_with(libc::RWF_APPEND, file, line), 2);
     }
@@ -120,7 +119,7 @@ fn a_sole_writers_vector_of_more_pieces_than_fit_in_a_request_is_not_torn() {
 fn an_asynchronous_append_by_flag_overwrites_nothing() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "log");
-    let (file, mut context) = (open(here.clone()), 0u64);
+    let (file, mut context) = (open(&here), 0u64);
     fs::write(there, "a").unwrap();
     // SAFETY: all zeros are a valid request. It lasts until its context has ended.
     unsafe {
@@ -174,7 +173,7 @@ fn an_append_by_flag_through_io_uring_overwrites_nothing() {
     let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "log");
-    let file = open(here.clone());
+    let file = open(&here);
     fs::write(there, "a").unwrap();
     ring.write(libc::RWF_APPEND, &file, b"b");
     let log = fs::read_to_string(here).unwrap();

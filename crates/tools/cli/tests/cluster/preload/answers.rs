@@ -1,18 +1,17 @@
 //! What a preloaded thread answers by itself. The test's threads call the library's functions directly.
 
 use std::ffi::CString;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use libc::{AT_FDCWD, ENOENT};
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{Starvation, TestCluster, cluster, eventually};
+use shoal_testkit::{Starvation, TestCluster, chmod, cluster, eventually};
 
 use crate::library::Counts;
 use crate::posix::page_cache::number_at;
@@ -114,7 +113,7 @@ fn a_paused_or_killed_daemon_leaves_no_stale_answer() {
 
     learn(|| assert_eq!(size(&here), Some(Ok(6))));
     cluster.kill("mount0");
-    fs::set_permissions(&there, Permissions::from_mode(0o600)).unwrap();
+    chmod(&there, 0o600);
     assert_eq!(size(&here), None);
 }
 

@@ -1,26 +1,35 @@
 //! A call has one point at which it takes effect, whatever happens to its path or its thread meanwhile.
 
 use std::ffi::CString;
-use std::fs::{self, Permissions};
+use std::fs::{self};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::process::Child;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use shoal_testkit::{Role, TestCluster, cluster, eventually, known_bug, run};
+use nix::sys::signal::Signal;
+use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, known_bug, run, signal};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
+fn stop(rank: &Child) {
+    signal(rank, Signal::SIGSTOP);
+}
+
 impl Rank {
     /// Begins a create, and does `meanwhile` while the daemon has it and cannot answer.
-    fn in_mid_create(&mut self, cluster: &TestCluster, path: &Path, meanwhile: impl FnOnce(Pid)) {
+    fn in_mid_create(
+        &mut self,
+        cluster: &TestCluster,
+        path: &Path,
+        meanwhile: impl FnOnce(&Child),
+    ) {
         self.hold_in_create(cluster, path);
-        meanwhile(Pid::from_raw(self.0.id() as i32));
+        meanwhile(&self.0);
         cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
     }
 }
@@ -30,21 +39,20 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
     let cluster = cluster!(mounts: 2);
     let program = compile(&cluster, "cc -DUSER=65534", "rank.c");
     let remove = |dir: &Path| fs::remove_dir_all(dir).unwrap();
-    let shut = |dir: &Path| fs::set_permissions(dir, Permissions::from_mode(0o700)).unwrap();
+    let shut = |dir: &Path| chmod(dir, 0o700);
     // A thread that has made many files keeps their directory open.
     for earlier in [1, 40] {
         for (name, interfere) in [("removed", &remove as &dyn Fn(&Path)), ("shut", &shut)] {
             let [here, there] = [0, 1].map(|it| cluster.mount(it).join(format!("{name}{earlier}")));
             fs::create_dir(&here).unwrap();
-            fs::set_permissions(&here, Permissions::from_mode(0o777)).unwrap();
+            chmod(&here, 0o777);
             let mut rank = Rank::start(&preloaded(), &program);
             (0..earlier).for_each(|it| assert_eq!(rank.create(&here.join(it.to_string())), 0));
 
-            let stop = |rank| kill(rank, Signal::SIGSTOP).unwrap();
             rank.in_mid_create(&cluster, &here.join("file"), stop);
             eventually("the file is made", PATIENCE, || there.join("file").exists());
             interfere(&here);
-            kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+            signal(&rank.0, Signal::SIGCONT);
             assert_eq!(rank.errno(), 0, "{here:?}");
         }
     }
@@ -54,14 +62,13 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
 fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it));
-    let set_mode = |mode| fs::set_permissions(&here, Permissions::from_mode(mode)).unwrap();
-    set_mode(0o777);
+    chmod(&here, 0o777);
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DUSER=65534", "rank.c"));
     assert_eq!(rank.create(&here.join("earlier")), 0);
-    rank.in_mid_create(&cluster, &here.join("file"), |rank| kill(rank, Signal::SIGSTOP).unwrap());
+    rank.in_mid_create(&cluster, &here.join("file"), stop);
     eventually("the file is made", PATIENCE, || there.join("file").exists());
-    set_mode(0o700);
-    kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+    chmod(&here, 0o700);
+    signal(&rank.0, Signal::SIGCONT);
     known_bug::always("preloaded-create-in-a-shut-mount", || match rank.errno() {
         0 => Ok(()),
         errno => Err(format!("the file is made, and the call gave error {errno}")),
@@ -75,12 +82,12 @@ fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
     fs::create_dir(here.parent().unwrap()).unwrap();
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc", "rank.c"));
     assert_eq!(rank.create(&here.with_file_name("earlier")), 0);
-    rank.in_mid_create(&cluster, &here, |rank| kill(rank, Signal::SIGSTOP).unwrap());
+    rank.in_mid_create(&cluster, &here, stop);
     eventually("the file is made", PATIENCE, || there.exists());
     // The daemon has answered by now. If it has not, the call must fail all the same.
     assert!(here.exists());
     cluster.kill("mount0");
-    kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+    signal(&rank.0, Signal::SIGCONT);
     let errno = rank.errno();
     assert!([libc::ECONNABORTED, libc::ENOTCONN].contains(&errno), "{errno}");
 }
@@ -96,7 +103,7 @@ fn an_exclusive_create_through_a_symlink_that_moves_opens_no_old_file() {
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DWRITES", "rank.c"));
     assert_eq!(rank.create(&link.join("earlier")), 0);
 
-    let turn = |_| fs::remove_file(&link).and_then(|()| symlink(&second, &link)).unwrap();
+    let turn = |_: &Child| fs::remove_file(&link).and_then(|()| symlink(&second, &link)).unwrap();
     rank.in_mid_create(&cluster, &link.join("out"), turn);
     assert_eq!(rank.errno(), 0);
     let contents = [first, second].map(|dir| fs::read_to_string(dir.join("out")).unwrap());
@@ -109,7 +116,7 @@ fn a_jump_out_of_a_create_leaves_no_name_behind() {
     let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DJUMPS", "rank.c"));
     assert_eq!(rank.create(&cluster.mount(0).join("earlier")), 0);
-    rank.in_mid_create(&cluster, &here, |rank| kill(rank, Signal::SIGALRM).unwrap());
+    rank.in_mid_create(&cluster, &here, |rank| signal(rank, Signal::SIGALRM));
     eventually("the file is made", PATIENCE, || there.exists());
     fs::remove_file(there).unwrap();
 
