@@ -10,7 +10,7 @@ history of one failure of `histories_of_preloaded_and_plain_processes_together_a
 **Fix.** If a new file cannot be fetched from its directory, it is fetched by a name that is private to the thread, from the
 mount's root. An old file is left to the kernel, as nothing has been done yet. The user's share of handles is charged before the
 create, and a stopped thread's file no longer lapses after 60 s. One way is left: another thread can take the process's last
-descriptor between the create and the fetch (`EMFILE`). So is [a mount that is shut in mid-call](preloaded-create-in-a-shut-mount.md).
+descriptor between the create and the fetch (`EMFILE`). [A mount that is shut in mid-call](preloaded-create-in-a-shut-mount.md) has a cure of its own.
 
 **Test.** `a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_removed_or_shut`. The tests now load the
 library as it is shipped.

@@ -196,7 +196,7 @@ impl Link {
         socket.limit_waits(None)?;
 
         rustix::fs::setxattr(&lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
-        let board = socket.receive_admission()?;
+        let board = socket.receive_descriptor()?;
         let shares_ids = greeting.user_namespace == user_namespace();
         Some(Self {
             socket,
@@ -232,6 +232,16 @@ impl Link {
             reply => Some(Ok(reply)),
         }
     }
+
+    /// As [`Request::Reach`].
+    pub fn reach(&mut self, dir: Hidden) -> Option<OwnedFd> {
+        let request = Request::Reach { descriptor: dir.number() };
+        self.is_broken = true;
+        self.socket.send(&codec::encode(&request), self.credentials).ok()?;
+        let file = self.socket.receive_descriptor()?;
+        self.is_broken = false;
+        file
+    }
 }
 
 impl Socket {
@@ -262,8 +272,8 @@ impl Socket {
         codec::decode(&received[..length]).ok()
     }
 
-    /// Awaits the word that we are vouched for, and the board that may come with it.
-    fn receive_admission(&self) -> Option<Option<OwnedFd>> {
+    /// Awaits a bare [`Reply::Done`], and the descriptor that may come with it.
+    fn receive_descriptor(&self) -> Option<Option<OwnedFd>> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let (mut control, mut done) = (RecvAncillaryBuffer::new(&mut space), [0]);
         let (mut room, flags) = ([IoSliceMut::new(&mut done)], RecvFlags::CMSG_CLOEXEC);

@@ -66,6 +66,9 @@ pub enum Request<'a> {
     Unlink { path: &'a [u8] },
     /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed`.
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
+    /// Has the daemon look the thread's new file up by its [`private_name`], in the directory that the thread has
+    /// open as `descriptor` and may no longer search. Answer: `Done` alone, with an `O_PATH` descriptor if it could.
+    Reach { descriptor: i32 },
 }
 
 /// What a [`Request::Remove`] does to each name.

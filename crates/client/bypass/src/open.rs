@@ -80,14 +80,21 @@ fn open_on(
 }
 
 /// Any directory of the mount will do. Its root is the least likely to have been removed or shut.
-fn fetch_privately(link: &Link, place: &Place, flags: OFlags) -> Option<OwnedFd> {
+fn fetch_privately(link: &mut Link, place: &Place, flags: OFlags) -> Option<OwnedFd> {
     let root = place.mountpoints().find(|root| root.start.stx_mnt_id == place.start.stx_mnt_id);
     let name = private_name(&link.nonce);
     let fetch = |from: &Place| {
         let path = [from.lead, b"/", name.as_bytes()].concat();
         openat(CWD, path, flags, Mode::empty()).ok()
     };
-    (0..PRIVATE_TRIES).find_map(|_| root.iter().chain([place]).find_map(fetch))
+    let places = || root.iter().chain([place]);
+    (0..PRIVATE_TRIES).find_map(|_| places().find_map(fetch)).or_else(|| {
+        // The daemon takes the step that we may not. The open is still ours, and through our own mount.
+        let dir = places().find_map(|it| Hidden::directory(it.lead))?;
+        let file = Hidden::new(link.reach(dir)?)?;
+        let path = format!("/proc/thread-self/fd/{}", file.number());
+        openat(CWD, path, flags - OFlags::NOFOLLOW, Mode::empty()).ok()
+    })
 }
 
 /// The directories in which a thread has lately opened files.

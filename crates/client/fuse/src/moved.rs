@@ -355,7 +355,7 @@ pub fn own_mounts(device: (u32, u32)) -> impl Iterator<Item = (OwnedFd, PathBuf)
     })
 }
 
-fn is_on(device: (u32, u32), dir: &OwnedFd) -> bool {
+pub fn is_on(device: (u32, u32), dir: &OwnedFd) -> bool {
     let found = statx(dir, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
     found.is_ok_and(|it| (it.stx_dev_major, it.stx_dev_minor) == device)
 }

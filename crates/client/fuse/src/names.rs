@@ -26,9 +26,13 @@ impl Volume {
         Walker { caller, thread, mut trail }: Walker,
         place: Place,
     ) -> Result<Inode, Errno> {
-        let caller = &self.moves.caller(thread).unwrap_or(caller);
-        let (dir, name) = (self.file(place.0), &place.1);
-        if let Some(attr) = self.handoffs.retrace(thread, caller, dir, name) {
+        let (ours, dir, name) = (self.moves.caller(thread), self.file(place.0), &place.1);
+        let handed = match ours {
+            Some(_) => self.handoffs.retrace_for_guest(name),
+            None => self.handoffs.retrace(thread, &caller, dir, name),
+        };
+        let caller = &ours.unwrap_or(caller);
+        if let Some(attr) = handed {
             return Ok(Inode::fleeting(self.placed(&attr, place).attr));
         }
         let shown: Result<_, Errno> = async {

@@ -74,7 +74,7 @@ impl Volume {
             Request::Stat { path, .. } => self.stat_path(guest, path).await,
             Request::Unlink { path } => self.unlink_path(guest, path).await,
             Request::Remove { dir, names, how } => self.remove_names(guest, dir, names, how).await,
-            Request::Abandon => Ok(Reply::Done),
+            Request::Abandon | Request::Reach { .. } => Ok(Reply::Done),
         };
         let known = match (request, &result) {
             (Request::Stat { path, .. }, Ok(_) | Err(Stop::Failed(_)))

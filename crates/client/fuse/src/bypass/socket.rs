@@ -217,6 +217,13 @@ impl Connection {
                     }
                     last_opened.map(|inode| volume.file(INodeNo(inode)))
                 }
+                Request::Reach { descriptor } => {
+                    match volume.reach(guest, descriptor).await {
+                        Some(file) => self.send_with(&Reply::Done, file.as_fd())?,
+                        None => self.send(&Reply::Done)?,
+                    };
+                    continue;
+                }
                 _ => Some(guest.dir),
             };
             match start {

@@ -9,10 +9,11 @@ use std::process::Child;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, known_bug, run, signal};
+use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, run, signal};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
+use crate::posix::users::as_user;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -69,10 +70,7 @@ fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shu
     eventually("the file is made", PATIENCE, || there.join("file").exists());
     chmod(&here, 0o700);
     signal(&rank.0, Signal::SIGCONT);
-    known_bug::always("preloaded-create-in-a-shut-mount", || match rank.errno() {
-        0 => Ok(()),
-        errno => Err(format!("the file is made, and the call gave error {errno}")),
-    });
+    assert_eq!(rank.errno(), 0);
 }
 
 #[test]
@@ -142,6 +140,22 @@ fn a_shell_may_redirect_the_numbers_of_hidden_descriptors() {
         run(preloaded().command("bash").args(["-ec", &script]).arg(&log));
         assert_eq!(fs::read_to_string(log).unwrap(), "saved\n");
     }
+}
+
+#[test]
+fn a_create_that_meets_a_directory_says_so_whatever_its_mode() {
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0).join("dir");
+    fs::create_dir(&dir).unwrap();
+    chmod(&dir, 0o700);
+    chmod(&cluster.mount(0), 0o777);
+    let path = CString::new(dir.as_os_str().as_encoded_bytes()).unwrap();
+    let answer = as_user(1000, || {
+        await_service(&cluster.mount(0));
+        shoal_bypass::open(&path, libc::O_CREAT | libc::O_RDONLY, 0o644)
+    });
+    // If it is left to the kernel, that says so.
+    assert!(matches!(answer, None | Some(Err(rustix::io::Errno::ISDIR))), "{answer:?}");
 }
 
 #[test]
