@@ -1,13 +1,14 @@
-# A stranger's `chown(-1, -1)` of a setuid file succeeds
+# A stranger's `chown(-1, -1)` of a setuid file succeeded
 
-Rank 3. Breaks P24. Open.
+Rank 3. Breaks P24. Fixed.
 
-**How it showed.** In a comparison with ext4, which gives `EPERM`, as the call would clear the bit. Here it succeeds and changes nothing.
+**How it showed.** In a comparison with ext4, which gives `EPERM`, as the call would clear the bit. Here it succeeded and changed nothing.
 
 **Cause.** `fuse_setattr` takes the change of mode out of the call before the kernel checks it, and sends a `SETATTR` with nothing in it. `file_remove_privs` sends the same before a stranger's write, which must succeed.
 
-**Fix.** None has been tried. The two requests are equal, so the daemon would have to read the thread's system call in `/proc`.
+**Fix.** The two requests are equal, so the daemon reads the number of the thread's system call. If that is a `chown`, the shard is asked for one, and refuses it.
+For a caller that the daemon may not trace, or a 32-bit one, the call still succeeds and changes nothing.
 
-**Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused` is expected to fail.
+**Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused`.
 
-**Cost.** None.
+**Cost.** One look into `/proc`, only when a stranger changes a setuid or setgid file.

@@ -1,13 +1,14 @@
-# Root's truncation through a user's descriptor clears setuid
+# Root's change through a user's descriptor cleared setuid
 
-Rank 3. Breaks P24. Open.
+Rank 3. Breaks P24. Fixed.
 
 **How it showed.** In a comparison with ext4. A user opened a setuid file to write, and root called `ftruncate` on that descriptor. The setuid and setgid bits went. ext4 keeps them.
 
-**Cause.** A change through a descriptor is made in its opener's name. A descriptor can lose root's privileges (`demote`), but never gain them.
+**Cause.** A change through a descriptor was made in its opener's name. A descriptor could lose root's privileges (`demote`), but never gain them. That went for writes and `fallocate` too.
 
-**Fix.** None has been tried. The change would have to carry its caller beside the opener's capability, and `squash_root` must not take that capability away.
+**Fix.** A truncation is made in its caller's name, with the opener's capability. A write or an `fallocate` is root's if its request has user 0, the kernel does not ask to clear the bits, and root is not squashed.
+That holds for the one request, so a user's write beside it still clears them.
 
-**Test.** `setuid_outlives_roots_truncation_through_a_users_descriptor` is expected to fail.
+**Test.** `setuid_outlives_roots_change_through_a_users_descriptor_and_not_the_users_next`.
 
 **Cost.** None.

@@ -15,6 +15,4 @@ mode, and root's writes are root's again once the user's are committed.
 **Test.** `setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descriptor` and
 `setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descriptor`.
 
-**Cost.** Root's later writes through that same descriptor clear the bits too. A stranger's `chown(f, -1, -1)` does nothing, where
-ext4 gives `EPERM`: the kernel sends the same empty change before a stranger's `fallocate`, which must succeed. Root's change
-through a user's descriptor clears the bits.
+**Cost.** None is left: see [root-clears-setuid](root-clears-setuid.md) and [empty-chown-is-not-refused](empty-chown-is-not-refused.md).

@@ -46,7 +46,7 @@ use tokio::time::timeout;
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
-pub use file::{Create, File, Kept, LongWrite, Manner, OpenFlags};
+pub use file::{Create, File, Kept, LongWrite, Manner, OpenFlags, for_root};
 use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};

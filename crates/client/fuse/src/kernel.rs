@@ -14,7 +14,7 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_client::{Sought, for_call};
+use shoal_client::{Sought, for_call, for_root};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind};
@@ -96,11 +96,14 @@ impl Kernel {
         });
     }
 
-    /// A descriptor that root has opened may be anybody's by now.
-    fn note_author(&self, request: &Request, handle: FileHandle, is_unprivileged: bool) {
+    /// A descriptor may be anybody's by now. Returns whether the request is root's.
+    fn note_author(&self, request: &Request, handle: FileHandle, is_unprivileged: bool) -> bool {
+        let volume = &self.names.volume;
         if is_unprivileged || request.uid().is_some_and(|uid| uid != 0) {
-            self.names.volume.files.get(handle).iter().for_each(|open| open.file.demote());
+            volume.files.get(handle).iter().for_each(|open| open.file.demote());
+            return false;
         }
+        request.uid() == Some(0) && !volume.client().session().is_root_squashed()
     }
 
     fn lock(
@@ -218,16 +221,17 @@ impl Filesystem for Kernel {
     ) {
         let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
         let mode = mode.map(permissions);
-        if let Some(handle) = handle.filter(|_| size.is_some()) {
-            self.note_author(request, handle, kill_setuid);
-        }
         let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
-        self.names.serve_change(request, reply, move |volume, walker| async move {
+        self.names.serve_change(request, reply, move |volume, mut walker| async move {
+            // A root that lacks `CAP_FSETID` is as any other who has the descriptor.
+            if kill_setuid && size.is_some() && handle.is_some() {
+                walker.caller = walker.caller.squashed();
+            }
             if size.is_some() {
                 // It would pass the file's pages by, as an open would.
                 inodes::plain(inode).ok_or(Errno::Stale)?;
             }
-            let mut changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
+            let mut changed = volume.set_attr(&walker, inode, handle, set).await?;
             volume.send_change(walker.thread, inode, &mut changed.attr, size.is_some()).await;
             Ok(changed)
         });
@@ -402,7 +406,8 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let is_roots =
+            self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
         let (volume, thread) = (&self.bytes.volume, request.pid());
         let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
         let payload = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
@@ -423,7 +428,7 @@ impl Filesystem for Kernel {
                 true => open.write_back(offset, &bytes).await,
                 false => {
                     let write = open.write_for((user, thread), called, offset, &bytes, flags.0);
-                    let write = for_call(called, write);
+                    let write = for_call(called, for_root(is_roots, write));
                     volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
                 }
             }
@@ -440,11 +445,13 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
-        self.note_author(request, handle, false);
+        let is_roots = self.note_author(request, handle, false);
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await
+            volume
+                .unless_fenced(thread, for_root(is_roots, open.allocate(offset, length, mode)))
+                .await
         });
     }
 

@@ -162,7 +162,7 @@ impl ModelMount {
                 call.check(inode).await?;
             }
             let _lock = self.lock(inode).write_owned().await;
-            self.volume.set_attr(&call.walker().caller, inode, None, set.clone()).await.map(drop)
+            self.volume.set_attr(&call.walker(), inode, None, set.clone()).await.map(drop)
         })
         .await
     }

@@ -186,17 +186,20 @@ impl Volume {
 
     pub async fn set_attr(
         &self,
-        caller: &Caller,
+        &Walker { ref caller, thread, .. }: &Walker,
         inode: INodeNo,
         handle: Option<FileHandle>,
         mut set: SetAttr,
     ) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        // This is all that we hear of `chown(-1, -1)`, which clears the setuid and setgid bits.
+        // This is all that we hear of `chown(-1, -1)`, which clears the setuid and setgid bits or is refused.
+        // The kernel sends the same before a stranger's write, which must succeed.
         if set == SetAttr::default()
-            && let Ok(Attr { access, .. }) = self.client().committed(caller, file).await
-            && access.mode & (Access::SETUID | Access::SETGID) != 0
-            && caller.owns(&access)
+            && let Ok(Attr { access, kind, .. }) = self.client().committed(caller, file).await
+            && kind != Kind::Directory
+            && Access::after_write(access.mode, caller.is_root() || caller.is_in(access.gid))
+                != access.mode
+            && (caller.owns(&access) || self.is_in_chown(caller.uid, thread).await)
         {
             set.uid = Some(access.uid);
         }
@@ -204,7 +207,9 @@ impl Volume {
         let SetAttr { mode, uid, gid, size, accessed, modified, .. } = set;
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
-            Some(handle) if size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
+            Some(handle) if size.is_some() => {
+                self.files.get(handle)?.file.set_attr_as(caller, set).await
+            }
             _ => self.client().set_attr(caller, file, set).await,
         };
         // Our kernel takes no size and writes no page back until this is answered. So if it has pages too, we

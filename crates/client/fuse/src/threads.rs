@@ -127,6 +127,16 @@ impl Volume {
         Purpose::Unknown
     }
 
+    /// `thread` must be waiting for us.
+    pub async fn is_in_chown(&self, uid: u32, thread: u32) -> bool {
+        match self.users.get(uid).run_blocking(move || blocked_call(thread)).await {
+            Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
+            #[cfg(target_arch = "x86_64")]
+            Some((libc::SYS_chown | libc::SYS_lchown, _)) => true,
+            _ => false,
+        }
+    }
+
     /// `thread` must be waiting for us, so it goes to sleep as soon as it gets a processor.
     pub async fn has_path(&self, thread: u32) -> bool {
         loop {

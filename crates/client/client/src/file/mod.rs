@@ -76,6 +76,15 @@ pub enum Manner<'a> {
     IfAlone,
 }
 
+tokio::task_local! {
+    static IS_ROOTS: bool;
+}
+
+/// If `is_roots`, the writes of `work` leave the setuid and setgid bits, whoever has opened their file.
+pub fn for_root<F: Future>(is_roots: bool, work: F) -> impl Future<Output = F::Output> {
+    IS_ROOTS.scope(is_roots, work)
+}
+
 enum Edit<'a> {
     Write { offset: u64, bytes: &'a [u8] },
     Append(&'a [u8]),
@@ -166,19 +175,20 @@ impl File {
         !self.latest_inode().locks.is_empty()
     }
 
-    /// It is used by someone without root's privileges. If root opened it, its changes from now on
-    /// are nobody's, and so clear the setuid and setgid bits.
+    /// It is used by someone without root's privileges. If root opened it, its writes from now on
+    /// are nobody's, and so clear the setuid and setgid bits, but for those [`for_root`].
     pub fn demote(&self) {
         self.is_demoted.store(true, Relaxed);
     }
 
     fn author<'a>(&self, permit: &'a Permit) -> Cow<'a, Permit> {
-        match permit.caller.is_root() && self.is_demoted.load(Relaxed) {
-            true => {
-                Cow::Owned(Permit { caller: permit.caller.clone().squashed(), ..permit.clone() })
-            }
-            false => Cow::Borrowed(permit),
-        }
+        let opener = &permit.caller;
+        let caller = match (opener.is_root(), IS_ROOTS.try_get().unwrap_or(false)) {
+            (true, false) if self.is_demoted.load(Relaxed) => opener.clone().squashed(),
+            (false, true) => Caller { uid: 0, ..opener.clone() },
+            _ => return Cow::Borrowed(permit),
+        };
+        Cow::Owned(Permit { caller, ..permit.clone() })
     }
 
     /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
@@ -192,18 +202,19 @@ impl File {
 
     /// As [`Client::set_attr`], but a file that is open to write can be truncated whatever its mode.
     pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
+        self.set_attr_as(&self.caller(), set).await
+    }
+
+    /// The same for whoever has been given the handle.
+    pub async fn set_attr_as(&self, caller: &Caller, set: SetAttr) -> Result<Attr, Errno> {
         loop {
             let binding = self.binding().await?;
             // Or it could follow writes that are then lost.
             binding.inode.commit_last(&binding.permit.session_state).await?;
             self.check()?;
-            let permit = self.author(&binding.permit);
+            let permit = &binding.permit;
             let capability = permit.may_write().then_some(permit.capability);
-            match self
-                .client
-                .set_attr_with(&permit.caller, self.id(), set.clone(), capability)
-                .await
-            {
+            match self.client.set_attr_with(caller, self.id(), set.clone(), capability).await {
                 // It went out in the next session, where that capability is void.
                 Err(Errno::Denied) if binding.has_ended() => {}
                 result => return result,

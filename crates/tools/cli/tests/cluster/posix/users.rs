@@ -621,17 +621,30 @@ fn setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descr
 }
 
 #[test]
-fn setuid_outlives_roots_truncation_through_a_users_descriptor() {
-    let cluster = cluster!(mounts: 1);
-    let tool = cluster.mount(0).join("tool");
-    fs::write(&tool, "text").unwrap();
-    give(&tool, 0, 0, 0o4777);
-    let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
-    users.set_len(1).unwrap();
-    let mode = users.metadata().unwrap().mode() & 0o7777;
-    shoal_testkit::known_bug::always("root-clears-setuid", || {
-        (mode == 0o4777).then_some(()).ok_or(format!("its mode is {mode:o}"))
-    });
+fn setuid_outlives_roots_change_through_a_users_descriptor_and_not_the_users_next() {
+    let cluster = cluster!(mounts: 2);
+    let [tool, there] = [0, 1].map(|it| cluster.mount(it).join("tool"));
+    let changes: [fn(&File) -> io::Result<()>; 3] = [
+        |file| file.set_len(1),
+        |file| file.write_all_at(b"x", 0),
+        |file| Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 99)?),
+    ];
+    let modes = || [&tool, &there].map(|it| it.metadata().unwrap().mode() & 0o7777);
+    for change in changes {
+        for is_seen_between in [true, false] {
+            fs::write(&tool, "text").unwrap();
+            give(&tool, 0, 0, 0o6777);
+            let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
+            change(&users).unwrap();
+            if is_seen_between {
+                users.sync_all().unwrap();
+                assert_eq!(modes(), [0o6777; 2]);
+            }
+            as_user(USER, || users.write_all_at(b"user's", 0)).unwrap();
+            change(&users).and(users.sync_all()).unwrap();
+            assert_eq!(modes(), [0o777; 2]);
+        }
+    }
 }
 
 #[test]
@@ -639,12 +652,19 @@ fn a_strangers_empty_chown_of_a_setuid_file_is_refused() {
     let cluster = cluster!(mounts: 1);
     let tool = cluster.mount(0).join("tool");
     let file = File::create(&tool).unwrap();
+    for (mode, refusal) in [(0o4755, Some(libc::EPERM)), (0o2755, Some(libc::EPERM)), (0o755, None)]
+    {
+        give(&tool, 0, 0, mode);
+        let changed = as_user(USER, || {
+            [std::os::unix::fs::fchown(&file, None, None), chown(&tool, None, None)]
+        });
+        assert_eq!(changed.map(|it| it.err()?.raw_os_error()), [refusal; 2]);
+        assert_eq!(file.metadata().unwrap().mode() & 0o7777, mode);
+    }
+    // The kernel sends the same request before this.
     give(&tool, 0, 0, 0o4755);
-    let changed = as_user(USER, || std::os::unix::fs::fchown(&file, None, None));
-    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o4755);
-    shoal_testkit::known_bug::always("empty-chown-is-not-refused", || {
-        changed.err().map(drop).ok_or("it has succeeded".into())
-    });
+    as_user(USER, || rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 9))
+        .unwrap();
 }
 
 #[test]
