@@ -7,7 +7,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - `an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all` failed once at a load of about 300: after the round of 256 MiB the file was not the old one. If those writes took 30 s, the timer has committed a part, as P10 allows. That is not known.
 - A mount's daemon once did not end after a clean `umount`. Another mount namespace may have kept a copy of the mount. It ended in 112 more tries.
 - A long write out of a mapping may still [wait 10 s for another mount's](bugs/mappers-wait-for-each-other.md), if its source has stores to write back into the bytes that the other is writing.
-- `getxattr` of `shoal.layout`, by the name of a directory that is replaced without a pause, gave `ENODATA` in 2 of about 1,000 calls.
 - A `link` through a descriptor gave `EPERM` where ext4 gives `ENOENT`, twice in random work. And a daemon that cannot read kernel stacks may still give a `link` `ESTALE`.
 - A rename between two links goes by their change time, which an unflushed write can mask if its node's clock is ahead.
 - A hold by `O_PATH` that begins in the 21 s before level 3 is switched on may be [missed at a quota](bugs/held-file-goes-for-a-quota.md).

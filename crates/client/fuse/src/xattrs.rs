@@ -7,10 +7,11 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use rustix::thread::CapabilitySet;
 use shoal_bypass::message::{SYNC_XATTR, XATTR as BYPASS_XATTR};
+use shoal_client::DirStripe;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::quota::Account;
-use shoal_proto::{Caller, Errno, FileId, Rights, codec};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, codec};
 
 use crate::acl;
 use crate::caller::{for_quotas, is_confined_root};
@@ -82,11 +83,17 @@ impl Volume {
         if name.starts_with(USER) {
             unless_gone(self.client().access(caller, file, Rights::READ).await)?;
         }
-        let value = match unless_gone(self.own_xattr(caller, thread, file, name).await)?.flatten() {
-            Some(value) => value,
-            None => {
+        let value = match unless_gone(self.own_xattr(caller, thread, file, name).await)? {
+            Some(Some(value)) => value,
+            Some(None) => {
                 self.all_xattrs(walker, inode).await?.1.remove(name).ok_or(Errno::NoAttribute)?
             }
+            // No path leads to what has been removed, so show it as it was just before.
+            None if self.had_a_name(walker, inode).await? => {
+                let last = self.last_of(file).await?;
+                last.and_then(|last| shown_of(&last, name)).ok_or(Errno::NoAttribute)?
+            }
+            None => return Err(Errno::NoAttribute),
         };
         fit(value, room)
     }
@@ -210,6 +217,19 @@ impl Volume {
         let names = visible.map(|name| &name[..]).chain(lists.map(|(_, name)| name.as_bytes()));
         Ok(names.flat_map(|name| name.iter().copied().chain([0])).collect())
     }
+}
+
+/// One of our attributes, of an inode that has just been removed.
+fn shown_of(last: &Attr, name: &[u8]) -> Option<Bytes> {
+    let empty = |shard| DirStripe { shard, server: None, entries: 0 };
+    Some(match str::from_utf8(name).ok()? {
+        LAYOUT_XATTR => last.layout.to_string().into(),
+        PROJECT_XATTR => last.access.project.to_string().into(),
+        STRIPES_XATTR => {
+            codec::encode(&Vec::from_iter(last.stripes.shards(last.file).map(empty))).into()
+        }
+        _ => return None,
+    })
 }
 
 pub fn fit(bytes: Bytes, room: u32) -> Result<Fitted, Errno> {

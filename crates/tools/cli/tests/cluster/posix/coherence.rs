@@ -170,6 +170,22 @@ fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
 }
 
 #[test]
+fn a_directory_that_keeps_being_replaced_always_has_a_layout() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    let next = cluster.mount(1).join("next");
+    fs::create_dir(&there).unwrap();
+    thread::scope(|scope| {
+        let replace = || fs::create_dir(&next).and_then(|()| fs::rename(&next, &there)).unwrap();
+        let replacer = scope.spawn(move || (0..1000).for_each(|_| replace()));
+        let ask = |name| assert!(xattr::get(&here, name).unwrap().is_some(), "{name}");
+        while !replacer.is_finished() {
+            ["shoal.layout", "shoal.project", "shoal.stripes"].into_iter().for_each(ask);
+        }
+    });
+}
+
+#[test]
 fn anybody_may_rename_one_link_of_a_file_to_another() {
     let cluster = cluster!(mounts: 1);
     let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
