@@ -7,13 +7,14 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - `an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all` failed once at a load of about 300: after the round of 256 MiB the file was not the old one. If those writes took 30 s, the timer has committed a part, as P10 allows. That is not known.
 - A mount's daemon once did not end after a clean `umount`. Another mount namespace may have kept a copy of the mount. It ended in 112 more tries.
 - A long write out of a mapping may still [wait 10 s for another mount's](bugs/mappers-wait-for-each-other.md), if its source has stores to write back into the bytes that the other is writing.
-- A `link` through a descriptor gave `EPERM` where ext4 gives `ENOENT`, twice in random work. And a daemon that cannot read kernel stacks may still give a `link` `ESTALE`.
 - A rename between two links goes by their change time, which an unflushed write can mask if its node's clock is ahead.
 - A hold by `O_PATH` that begins in the 21 s before level 3 is switched on may be [missed at a quota](bugs/held-file-goes-for-a-quota.md).
 - While all managers were away, the space of truncated files did not come back. For deleted files that is meant.
 
 ## No bugs
 
+- **A `link` through a descriptor gave `EPERM` where ext4 gives `ENOENT`.** In all 3 such calls of a traced run, the source was a directory, and the target's directory had been removed. Both errors apply, and POSIX allows either.
+  `vfs_link` refuses a directory without a request.
 - **The short `recovery-storm` failed once at a load of about 300,** after it had struck in time and healed. Its verdict was not kept, so the cause is not proven. It passed 13 runs of 13 at loads of 150 to 280. With its 400 clients on one busy core at the lowest priority
   it fails in just that way, twice of twice: the job takes over 40 s, and the orphans are collected before they are counted. All 40,000 files were right.
 - **A wedged member may drop its table though another member has just died.** It does, but that table was no copy any more: it drops only what is committed, which the survivor has, and it borrows from that one without a leader.

@@ -77,7 +77,7 @@ impl Volume {
         let patience = if may_hold_locks { SHORT_PATIENCE } else { PATIENCE };
         match self.follow(&walker.caller, inode, patience).await {
             Err(Errno::Stale) if may_hold_locks => {
-                Err(self.walks.retry(walker.thread, Retry::Plain))
+                Err(self.walks.retry(walker.thread, Retry::Moved))
             }
             followed => followed,
         }

@@ -15,7 +15,7 @@ use crate::permissions::guarded;
 use crate::removed::{Walker, unless_gone};
 use crate::threads::Purpose;
 use crate::volume::Volume;
-use crate::walks::{Found, Relink, Retry, Trail};
+use crate::walks::{Found, Retry, Trail};
 
 /// The source of a `link`, its target, and 40 symlinks on the way to each, all looked up twice.
 const MOST_NAMES: usize = 164;
@@ -303,16 +303,13 @@ impl Volume {
     /// The kernel names the source by its inode. If another client has replaced that since its lookup, it
     /// is made to look again. A source that is held, and was not named, is the same on that second try.
     pub async fn link(&self, walker: &Walker, file: FileId, place: Place) -> Result<Inode, Errno> {
-        let (caller, thread) = (&walker.caller, walker.thread);
+        let caller = &walker.caller;
         let is_gone = |result: &_| matches!(result, Err(Errno::NotFound | Errno::Stale));
         let mut linked = self.add_name(caller, file, &place).await;
         if !is_gone(&linked) {
             return linked;
         }
-        let Some(relink) = walker.trail.relink().filter(|it| it.target == place.1) else {
-            let relink = Relink { target: place.1, first: file, names: Vec::new() };
-            return Err(self.walks.retry(thread, Retry::Link(relink.into())));
-        };
+        let relink = self.walks.relink(walker, file, &place.1)?;
         // There is no third, so we link what has the name now. The kernel takes any inode of the same kind.
         let named = relink.names.iter().rfind(|it| it.2.file == file && file != relink.first);
         let (dir, name, mut tried) = named.cloned().ok_or(Errno::NotFound)?;

@@ -11,6 +11,8 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use shoal_proto::{Attr, Entry, Errno, FileId, Name};
 
+use crate::removed::Walker;
+
 /// Above this many, the oldest trail is dropped. Its thread has presumably exited.
 const MOST_TRAILS: usize = 1 << 16;
 /// How many of the latest trails may be of threads that queue for a directory.
@@ -26,6 +28,8 @@ pub struct Walks(Mutex<LinkedHashMap<u32, Trail>>);
 /// Why the kernel has been sent back to the start of a path, which it will do only once.
 pub enum Retry {
     Plain,
+    /// A directory had moved, and the call may be of any kind, as its stack cannot be read.
+    Moved,
     /// The directory of this name was not the one that the kernel was about to take for removed.
     Displace(Name),
     /// A create found this in its way, which the kernel can be told only by a lookup.
@@ -86,6 +90,24 @@ impl Walks {
         Errno::Stale
     }
 
+    /// For a `link` whose source has gone: what its second try has looked up, or else the error to give.
+    pub fn relink<'a>(
+        &self,
+        walker: &'a Walker,
+        source: FileId,
+        target: &Name,
+    ) -> Result<&'a Relink, Errno> {
+        match &walker.trail.retry {
+            Some(Retry::Link(relink)) if relink.target == *target => Ok(relink),
+            // It has had its second try for another reason.
+            Some(Retry::Moved) => Err(Errno::NotFound),
+            _ => {
+                let relink = Relink { target: target.clone(), first: source, names: Vec::new() };
+                Err(self.retry(walker.thread, Retry::Link(relink.into())))
+            }
+        }
+    }
+
     /// The threads that have walked into `dir`, and done nothing since. Each is told of once in
     /// a [`NOTICE_PERIOD`].
     pub fn notice_queue(&self, now: Instant, dir: FileId) -> Vec<u32> {
@@ -106,11 +128,7 @@ impl Walks {
 impl Trail {
     /// Another kind of [`Retry`] is left from an earlier call, whose second try ended in a lookup.
     pub fn is_second_try(&self) -> bool {
-        matches!(self.retry, Some(Retry::Plain | Retry::Link(_)))
-    }
-
-    pub fn relink(&self) -> Option<&Relink> {
-        if let Some(Retry::Link(relink)) = &self.retry { Some(relink) } else { None }
+        matches!(self.retry, Some(Retry::Plain | Retry::Moved | Retry::Link(_)))
     }
 
     pub fn is_displacing(&self, name: &Name) -> bool {
@@ -155,7 +173,7 @@ impl Step {
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::Kind;
+    use shoal_proto::{Caller, Kind};
 
     use super::*;
 
@@ -174,6 +192,18 @@ mod tests {
         assert_eq!(walks.notice_queue(now + NOTICE_PERIOD, dir), [17]);
         walks.take(17);
         assert!(walks.notice_queue(now + 2 * NOTICE_PERIOD, dir).is_empty());
+    }
+
+    #[test]
+    fn a_link_asks_for_no_third_try_if_a_moved_directory_has_taken_its_first() {
+        let (walks, thread, target) = (Walks::default(), 17, Name::new("target").unwrap());
+        let refusal = || {
+            let walker = Walker { caller: Caller::root(), thread, trail: walks.take(thread) };
+            walks.relink(&walker, FileId(7), &target).err()
+        };
+        assert_eq!([refusal(), refusal()], [Some(Errno::Stale), None]);
+        walks.retry(thread, Retry::Moved);
+        assert_eq!(refusal(), Some(Errno::NotFound));
     }
 
     #[test]
