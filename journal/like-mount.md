@@ -48,7 +48,7 @@ again. Another test holds the model to one create in flight in a directory. Its 
 Such a call can only make the name or fail. The kernel shows the answer to nobody else, and the shard decides the create as it always has. So names stay
 linearizable, and the create is durable when it returns. FUSE does not tell what a lookup is for. The thread's stack does (`fuse_atomic_open`), and its flags are in a
 register. If either cannot be read, the lookup is sent. A name that is cached is answered from the cache, and a caller who may not add names gets a real lookup,
-being owed `EEXIST`. What is left is `EROFS`, or a security module's refusal, where `EEXIST` applies too.
+being owed `EEXIST`. So does [one with a read-only mount](bugs/exclusive-create-says-read-only.md). What is left is a security module's refusal, where `EEXIST` applies too.
 
 **This helps only exclusive creates,** as those of the benchmark, `fopen("wx")`, `mkstemp` and Fortran's `status='new'`. `fopen("w")` still pays the lookup, made while it queues.
 

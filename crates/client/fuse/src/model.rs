@@ -59,6 +59,10 @@ impl Threads for ModelThreads {
         Some(true)
     }
 
+    fn may_write(&self, _: u32, _: (u32, u32)) -> bool {
+        true
+    }
+
     fn path_calls(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {
         let calls = self.0.lock();
         Box::pin(ready(threads.iter().filter_map(|it| calls.get(it)?.1.clone()).collect()))

@@ -126,7 +126,7 @@ impl Volume {
             false => self.purpose(thread).await,
         };
         match purpose {
-            Purpose::ExclusiveCreate if self.may_add(caller, dir).await => {
+            Purpose::ExclusiveCreate if self.may_add(caller, thread, dir).await => {
                 return Err(Errno::NotFound);
             }
             // The kernel then asks once more, and we know that to be the last time.
@@ -148,11 +148,12 @@ impl Volume {
 
     /// The lookup before an exclusive create is answered "absent" without asking: the kernel shows
     /// that answer to nobody, and the create fails if the name exists. But the kernel sends no create
-    /// for a caller who may not add names, who is still owed `EEXIST` for an old one.
-    async fn may_add(&self, caller: &Caller, dir: FileId) -> bool {
+    /// for a caller who may not add names, or on a read-only mount, and still owes `EEXIST` for an old one.
+    async fn may_add(&self, caller: &Caller, thread: u32, dir: FileId) -> bool {
         let (access, rights) =
             (self.client().directory_access(caller, dir).await, Rights::WRITE | Rights::EXECUTE);
         access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
+            && self.threads.may_write(thread, self.page_cache().device)
     }
 
     /// For a reply that shows `attr` in `place`.

@@ -26,6 +26,7 @@ const SLOW_PERIOD: Duration = Duration::from_millis(1);
 /// How often, and how far apart, we look for a thread to have gone to sleep in its call.
 const SLEEP_POLLS: usize = 50_000;
 const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
+const MOST_TABLE_BYTES: u64 = 1 << 20;
 const MOST_SUBMITTED: u64 = 128;
 
 /// What a thread has made its request for.
@@ -110,6 +111,9 @@ pub trait Threads: Send + Sync {
     /// after `ESTALE`. `None` if it is too early to tell.
     fn has_path(&self, thread: u32) -> Option<bool>;
 
+    /// Whether `thread` surely has no read-only mount of the file system on `device`.
+    fn may_write(&self, thread: u32, device: (u32, u32)) -> bool;
+
     /// The calls that `threads` are blocked in, as far as can be told soon.
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>>;
 }
@@ -191,6 +195,14 @@ impl Threads for Procfs {
             (libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, _) => true,
             _ => false,
         })
+    }
+
+    fn may_write(&self, thread: u32, device: (u32, u32)) -> bool {
+        let mut table = Vec::new();
+        let read = File::open(format!("/proc/{thread}/mountinfo"))
+            .and_then(|it| it.take(MOST_TABLE_BYTES).read_to_end(&mut table));
+        read.is_ok_and(|bytes| (bytes as u64) < MOST_TABLE_BYTES)
+            && shoal_mounts::is_writable(&table, device)
     }
 
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {

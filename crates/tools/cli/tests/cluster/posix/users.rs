@@ -668,6 +668,19 @@ fn a_strangers_empty_chown_of_a_setuid_file_is_refused() {
 }
 
 #[test]
+fn an_exclusive_create_on_a_read_only_mount_finds_that_its_name_exists() {
+    let cluster = cluster!(mounts: 2);
+    let (mount, view) = (cluster.mount(0), cluster.scratch("view"));
+    fs::create_dir(&view).and(fs::write(cluster.mount(1).join("old"), "")).unwrap();
+    let refusals = on_a_thread(|| {
+        unshare_mounts();
+        run(Command::new("mount").args(["-o", "bind,ro"]).arg(&mount).arg(&view));
+        ["old", "new"].map(|name| File::create_new(view.join(name)).err()?.raw_os_error())
+    });
+    assert_eq!(refusals, [Some(libc::EEXIST), Some(libc::EROFS)]);
+}
+
+#[test]
 fn setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descriptor() {
     let cluster = cluster!(mounts: 1);
     let tool = cluster.mount(0).join("tool");
