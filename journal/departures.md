@@ -21,7 +21,6 @@ These have no such evidence.
 | Changes to a removed directory are one node's | Shards would take changes to its remains. Mounts would report every directory that their kernels have cached ([removed-directory-forgets](bugs/removed-directory-forgets.md)). |
 | `EROFS` in place of `EEXIST` | A lookup before each exclusive create, which [a checkpoint now saves](like-mount.md). |
 | A new owner's `fchmod` | A watch from each `open` on ([stale-owner-and-acl](bugs/stale-owner-and-acl.md)). Only its case of a silent node is forced. |
-| `readdir` after a `chmod`, with `squash_root` | A capability for an open directory, as a file has. |
 | A listing's limit of memory | Snapshots that outlast a failover. |
 | No move below 4,096 levels | A check for cycles that does not log each ancestor. |
 | A directory's size, and what `statfs` counts | Nothing: POSIX leaves both open. |

@@ -243,6 +243,9 @@ pub enum Query {
     /// From level 3 on. This shard's stripe of a directory that was removed within the readers' grace, as it was
     /// then. Answer: `Xattrs`, or `ESTALE` if there is none.
     Remains(FileId),
+    /// From level 3 on. As `List`, or `Page` of this cut, without attributes. The caller must own the directory, and
+    /// needs no right to read it, which a `chmod` would give.
+    OwnNames { dir: FileId, cut: Option<CutId>, after: Option<Name> },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -654,7 +657,10 @@ impl Body {
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",
                 Query::CaughtUp { .. } | Query::Announce { .. } | Query::Changes { .. } => "pages",
                 Query::Xattrs(_) => "getxattr",
-                Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
+                Query::List { .. }
+                | Query::Page { .. }
+                | Query::Glance { .. }
+                | Query::OwnNames { .. } => "list",
                 Query::TestLock { .. } => "testlock",
                 Query::Watch(_) | Query::Alert(_) => "watch",
                 Query::Renew { .. }

@@ -1,7 +1,7 @@
 //! An open directory: a snapshot of its names, which the kernel reads by position.
 
 use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
-use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Rights};
+use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
 
 use crate::volume::Volume;
 
@@ -67,7 +67,13 @@ impl OpenDirectory {
         let Self { dir, opener, memory, .. } = self;
         // The attributes go into the client's cache, where they answer the `stat`s of `ls -l`.
         match client.list_within(memory, opener, *dir, Attributes::Cached).await {
-            // The right to read was checked at the open, and a later `chmod` does not end it.
+            // The right to read was checked at the open, and a later `chmod` does not end it. Where root is
+            // squashed, only a user can have made that, and is the owner for good.
+            Err(Errno::Denied) if client.session().is_root_squashed() => {
+                let Access { uid, gid, .. } = client.directory_access(opener, *dir).await?;
+                let owner = Caller { uid, gid, ..opener.clone() };
+                client.list_within(memory, &owner, *dir, Attributes::Barred).await
+            }
             Err(Errno::Denied) => {
                 client.list_within(memory, &Caller::root(), *dir, Attributes::Ignored).await
             }

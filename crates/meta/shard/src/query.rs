@@ -282,6 +282,17 @@ impl Turn<'_, '_> {
             Query::Page { dir, cut, ref after, with_attrs } => {
                 Answer::Page(self.page(reader, dir, cut, after.as_ref(), with_attrs)?)
             }
+            Query::OwnNames { dir, cut, ref after } => {
+                if !reader.caller.is_root() {
+                    let access = self.stripe(id, reader, dir, Rights(0))?.access;
+                    reader.caller.owns(&access).then_some(()).ok_or(Errno::Denied)?;
+                    reader.caller.uid = 0;
+                }
+                Answer::Page(match cut {
+                    None => self.list(id, reader, dir, false)?,
+                    Some(cut) => self.page(reader, dir, cut, after.as_ref(), false)?,
+                })
+            }
             Query::Glance { dir, ref after } => {
                 Answer::Page(self.glance(id, reader, dir, after.as_ref())?)
             }

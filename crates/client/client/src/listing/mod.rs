@@ -28,6 +28,8 @@ const RESTARTS: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attributes {
     Ignored,
+    /// Ignored, and the directory's owner gets its names whatever its mode. From level 3 on.
+    Barred,
     /// Brought into the cache just ahead of the reader, so that a `stat` needs no request.
     Cached,
     /// Cached, and told by [`Listing::next`], but for a file that has gone since and for a split
@@ -183,7 +185,7 @@ impl Listing {
 
 impl Lister {
     fn wants_attrs(&self) -> bool {
-        self.attributes != Attributes::Ignored
+        matches!(self.attributes, Attributes::Cached | Attributes::Listed)
     }
 
     /// With the directory's parent.
@@ -247,6 +249,15 @@ impl Lister {
     }
 
     async fn page(&self, shard: ShardId, query: Query) -> Result<Page, Errno> {
+        let query = match (self.attributes, query) {
+            (Attributes::Barred, Query::List { dir, .. }) => {
+                Query::OwnNames { dir, cut: None, after: None }
+            }
+            (Attributes::Barred, Query::Page { dir, cut, after, .. }) => {
+                Query::OwnNames { dir, cut: Some(cut), after }
+            }
+            (_, query) => query,
+        };
         unpack!(self.client.query(shard, &self.caller, query).await?, Page(page) => page)
     }
 

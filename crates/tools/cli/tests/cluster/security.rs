@@ -236,6 +236,34 @@ fn a_check_goes_by_the_latest_mode_though_a_squashed_root_may_not_read_the_top()
     crate::posix::names::check_by_the_latest_mode(&cluster, 1001);
 }
 
+#[test]
+fn an_open_directory_can_be_read_whatever_its_mode_has_become_though_root_is_squashed() {
+    let cluster = cluster!(mounts: 1);
+    let (owner, reader, top) = (1000, 1001, cluster.mount(0));
+    chmod(&top, 0o777);
+    fs::create_dir(top.join("roots")).unwrap();
+    chmod(&top.join("roots"), 0o700);
+    reconfigure(&cluster, |config| config.squash_root = true);
+    let is_squashed = || fs::read_dir(top.join("roots")).is_err();
+    eventually("the mount has heard of it", Duration::from_secs(60), is_squashed);
+
+    for stripes in ["1", "0"] {
+        let dir = top.join(stripes);
+        let set_mode = |mode| chmod(&dir, mode);
+        as_user(owner, || {
+            fs::create_dir(&dir)
+                .and(xattr::set(&dir, "shoal.stripes", stripes.as_bytes()))
+                .unwrap();
+            (0..9).for_each(|it| fs::write(dir.join(it.to_string()), "").unwrap());
+            set_mode(0o755);
+        });
+        let open = as_user(reader, || fs::read_dir(&dir)).unwrap();
+        as_user(owner, || set_mode(0));
+        assert_eq!(open.map(Result::unwrap).count(), 9);
+        assert!(as_user(owner, || fs::read_dir(&dir)).is_err());
+    }
+}
+
 #[tokio::test]
 async fn a_shard_holds_only_so_many_bytes_for_a_session_that_its_relay_has_lost_count_of() {
     const REQUESTS: u64 = 24;
