@@ -1,6 +1,9 @@
 # Which departures in names are forced
 
-The [semantics](../docs/use/semantics.md#names) list fourteen, as release 0.2 did. Some of its rows have gone. The new ones are what is left of wider bugs, which it had and did not list.
+The [semantics](../docs/use/semantics.md#names) list ten, where release 0.2 listed fourteen. Some of its rows have gone. The new ones are what is left of wider bugs, which it had and did not list.
+
+Of the last four to go, one was cured ([`readdir` with `squash_root`](bugs/squashed-root-ends-a-listing.md)). Another was cured for [read-only mounts](bugs/exclusive-create-says-read-only.md), and its rest has moved to the plain description:
+POSIX does not say which of two errors a call gives. A directory's size, and what `statfs` counts, have only moved there, as POSIX leaves both open. Shoal does as before in both.
 
 ## No FUSE file system can do better
 
@@ -19,9 +22,7 @@ These have no such evidence.
 | Departure | What a cure would take |
 |---|---|
 | Changes to a removed directory are one node's | Shards would take changes to its remains. Mounts would report every directory that their kernels have cached ([removed-directory-forgets](bugs/removed-directory-forgets.md)). |
-| `EROFS` in place of `EEXIST` | A lookup before each exclusive create, which [a checkpoint now saves](like-mount.md). |
 | A new owner's `fchmod` | A watch from each `open` on ([stale-owner-and-acl](bugs/stale-owner-and-acl.md)). Only its case of a silent node is forced. |
 | A listing's limit of memory | Snapshots that outlast a failover. |
 | No move below 4,096 levels | A check for cycles that does not log each ancestor. |
-| A directory's size, and what `statfs` counts | Nothing: POSIX leaves both open. |
 | Labels, `O_TMPFILE`, `ioctl`, whiteouts | They are not built. That `inotify` and `ETXTBSY` know one node only is forced, as the kernel tells the daemon of no watch, and decides the second alone. |
