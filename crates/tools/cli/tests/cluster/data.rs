@@ -6,15 +6,18 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use shoal_bench::pattern;
+use shoal_proto::timeouts::SESSION_LEASE;
 use shoal_testkit::{cluster, eventually, run};
 
 const MIB: u64 = 1 << 20;
 const OLD: u64 = 1;
 const NEW: u64 = 2;
+/// The timer commits no write that is younger.
+const SOONEST_COMMIT: Duration = Duration::from_millis(29_500);
 
 fn write(path: &Path, seed: u64, size: u64) {
     let mut file = File::create(path).unwrap();
@@ -29,6 +32,18 @@ fn holds(path: &Path, seed: u64, size: u64) -> bool {
         && pattern::chunks(seed, 0..size).all(|(_, chunk)| {
             file.read_exact(&mut read[..chunk.len()]).unwrap();
             read[..chunk.len()] == chunk
+        })
+}
+
+/// Whether the file has `NEW` bytes up to some place, and `OLD` ones from there on.
+fn holds_a_beginning(path: &Path, size: u64) -> bool {
+    let (found, mut is_new) = (fs::read(path).unwrap(), true);
+    found.len() as u64 == size
+        && pattern::chunks(NEW, 0..size).zip(pattern::chunks(OLD, 0..size)).all(|(new, old)| {
+            let found = &found[new.0 as usize..][..new.1.len()];
+            let same = found.iter().zip(&new.1).take_while(|it| is_new && it.0 == it.1).count();
+            is_new = same == found.len();
+            found[same..] == old.1[same..]
         })
 }
 
@@ -101,19 +116,32 @@ fn an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all() {
     let cluster = cluster!(object: 6, mounts: 5);
     let path = |mount| cluster.mount(mount).join("state");
     write(&path(0), OLD, 256 * MIB);
-    for (mount, written) in [(1, MIB), (2, 100 * MIB), (3, 256 * MIB)] {
-        let writer = Writer::feed(&path(mount), NEW, written);
+    // No byte is written before this: each writer waits for the eviction of the last.
+    let mut free_at = Instant::now();
+    for (mount, written) in [(1, MIB), (2, 100 * MIB), (3, 256 * MIB), (4, 256 * MIB)] {
+        let mut writer = Writer::feed(&path(mount), NEW, written);
+        let (fed_at, is_closing) = (Instant::now(), mount == 4);
+        if is_closing {
+            writer.begin_to_close();
+        }
         cluster.kill(&format!("mount{mount}"));
-        assert!(!writer.close());
-        assert!(holds(&path(0), OLD, 256 * MIB), "after {written} bytes");
+        let is_late = free_at.elapsed() >= SOONEST_COMMIT;
+        free_at = fed_at + SESSION_LEASE;
+        let is_saved = writer.close();
+        assert!(is_closing || !is_saved);
+        if is_late && !is_saved {
+            // This waits until no commit can land any more.
+            File::options().write(true).open(path(0)).unwrap().set_len(256 * MIB).unwrap();
+            assert!(holds_a_beginning(&path(0), 256 * MIB), "after {written} slow bytes");
+            write(&path(0), OLD, 256 * MIB);
+            free_at = Instant::now();
+            continue;
+        }
+        // A commit that was already on its way may still land, and then in one piece.
+        let is_whole = !is_saved && holds(&path(0), OLD, 256 * MIB)
+            || is_closing && holds(&path(0), NEW, 256 * MIB);
+        assert!(is_whole, "after {written} bytes through mount {mount}");
     }
-
-    let mut writer = Writer::feed(&path(4), NEW, 256 * MIB);
-    writer.begin_to_close();
-    cluster.kill("mount4");
-    let is_saved = writer.close();
-    // A commit that was already on its way may still land, and then in one piece.
-    assert!(!is_saved && holds(&path(0), OLD, 256 * MIB) || holds(&path(0), NEW, 256 * MIB));
 }
 
 #[test]
@@ -127,15 +155,22 @@ fn an_overwrite_whose_client_is_paused_until_evicted_is_dropped_whole() {
     let mut locker = locker.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     locker.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
 
+    let began = Instant::now();
     let writer = Writer::feed(&theirs.join("state"), NEW, 256 * MIB);
     cluster.pause("mount1");
-    assert!(holds(&ours.join("state"), OLD, 256 * MIB));
+    let is_late = began.elapsed() >= SOONEST_COMMIT;
+    let is_as_committed = |mount: &Path| match is_late {
+        true => holds_a_beginning(&mount.join("state"), 256 * MIB),
+        false => holds(&mount.join("state"), OLD, 256 * MIB),
+    };
+    // The timer's commit may be on its way, and land in the midst of the read.
+    assert!(is_late || is_as_committed(&ours));
     run(Command::new("flock").args(["--timeout", "120"]).arg(ours.join("lock")).arg("true"));
     cluster.resume("mount1");
 
-    assert!(!writer.close());
-    assert!(holds(&ours.join("state"), OLD, 256 * MIB));
-    assert!(holds(&theirs.join("state"), OLD, 256 * MIB));
+    assert!(!writer.close() || is_late && holds(&ours.join("state"), NEW, 256 * MIB));
+    assert!(is_as_committed(&ours));
+    assert!(is_as_committed(&theirs));
     write(&theirs.join("state"), NEW, 16 * MIB);
     assert!(holds(&ours.join("state"), NEW, 16 * MIB));
     locker.wait().unwrap();
