@@ -1,6 +1,6 @@
 # Mounts that mapped each other's files waited for each other
 
-Rank 3. Breaks P48. Fixed.
+Rank 3. Breaks P48. Partly fixed.
 
 **How it showed.** Each of three mounts wrote 4 MiB again and again, out of a mapping of the file that the next was writing. One write of each took over 10 s. Before the cure of [sendfile-misses-writes](sendfile-misses-writes.md), none of 3,104 took a second.
 And of 300 calls of `fallocate` by three mounts that had the file mapped, 9 took about a second. The first write to a file that a paused mount had mapped took 2.1 s.
@@ -11,9 +11,11 @@ A kernel takes no size from a `stat` during its own `fallocate`, so two that bot
 **Fix.** From level 3 on a fetch asks no writer, and goes by the latest commit: beside another mount's pages each write is committed before it returns. Only the first fetch waits for writers.
 An `fallocate` that waits for other mounts has its kernel grow with the file meanwhile. And a mount that is a lease late already is waited for only until the writer's whole call has taken a lease.
 
-The first wait is still there below level 3, for pages that are not yet fetched. By reading, it is also there if the source has stores to write back into the bytes that the other mount is writing.
+The first wait is still there below level 3, for pages that are not yet fetched. It is also there if the source has stores to write back into the bytes that the other mount is writing:
+the kernel holds a page that it drops until it is written back (`fuse_launder_folio`). With three programs on each of two mounts, 4 of 12 writes took over 9 s. With one on each, none of 275 took a second. No cure has been built.
 
 **Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
 `a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.
+`mounts_that_write_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other` is expected to fail.
 
 **Cost.** A fetch does not show what a mount of release 0.2 has yet to commit, until a `stat` or `fsync`. `Announce` has one more field.

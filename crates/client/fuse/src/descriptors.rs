@@ -81,11 +81,19 @@ pub fn refresh(descriptor: &OwnedFd) -> io::Result<Statx> {
 
 /// Returns once the kernel has written the file's pages back, as it does at every `close`. It drops none.
 ///
-/// It has a thread of its own, as its requests may need those of the pool.
-pub async fn flush(descriptor: OwnedFd) -> io::Result<()> {
+/// It has a thread of its own, as its requests may need those of the pool. It fails if the call that `thread`
+/// is in has a lease, which an open would break and then wait for.
+pub async fn flush(thread: u32, descriptor: OwnedFd) -> io::Result<()> {
     let (tell, told) = oneshot::channel();
-    let path = move || format!("/proc/self/fd/{}", descriptor.as_raw_fd());
-    std::thread::Builder::new().spawn(move || tell.send(fs::File::open(path()).map(drop)))?;
+    let flush = move || {
+        let about = |it| fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", it as u32)).ok();
+        if first_argument(thread).and_then(about).is_some_and(|it| it.contains(" LEASE ")) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+        open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).map(drop).map_err(Into::into)
+    };
+    std::thread::Builder::new().spawn(move || tell.send(flush()))?;
     told.await.map_err(io::Error::other)?
 }
 

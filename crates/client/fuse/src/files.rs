@@ -145,7 +145,7 @@ impl Volume {
     pub async fn flush_stores(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
         if open.may_have_stores()
             && let Some(descriptor) = self.descriptor(thread, open.mapping.inode).await
-            && descriptors::flush(descriptor).await.is_ok()
+            && descriptors::flush(thread, descriptor).await.is_ok()
         {
             return Ok(());
         }

@@ -147,6 +147,33 @@ fn a_seek_for_data_drops_no_page_that_a_read_is_filling() {
 }
 
 #[test]
+fn a_seek_or_an_unlock_leaves_its_callers_lease_alone() {
+    const F_SETSIG: i32 = 10;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    with_own_descriptors(|| {
+        let file = open(cluster.mount(0).join("file"));
+        file.set_len(1).unwrap();
+        let mut mapping = map(&file);
+        // SAFETY: these commands take a number.
+        let control =
+            |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+        assert_eq!(
+            [control(F_SETSIG, libc::SIGURG), control(libc::F_SETLEASE, libc::F_WRLCK)],
+            [0; 2]
+        );
+        mapping[0] = 1;
+        assert_eq!(rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(0)), Ok(0));
+        file.lock().unwrap();
+        mapping[0] = 2;
+        file.unlock().unwrap();
+        assert_eq!(control(libc::F_GETLEASE, 0), libc::F_WRLCK);
+    });
+}
+
+#[test]
 fn another_mounts_write_to_other_pages_loses_no_read_into_a_mapping() {
     if can_map_shared() {
         let write = |output: &File, [_, there]: [PathBuf; 2]| {
@@ -433,6 +460,37 @@ fn mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_o
     };
     // One may be the machine's.
     assert!((0..30).filter(stalls).nth(1).is_none(), "two rounds took over 10 s");
+}
+
+#[test]
+fn mounts_that_write_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other() {
+    const LEN: usize = 8 << 20;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = ["first", "second"].map(|name| on_both(&cluster, name));
+    paths.iter().for_each(|it| fs::write(&it[0], vec![1; LEN]).unwrap());
+    let copy = |mount: usize| {
+        let (own, mut mapping) = (open(&paths[mount][mount]), map(&open(&paths[1 - mount][mount])));
+        let began = Instant::now();
+        let is_quick = |round| {
+            let called = Instant::now();
+            mapping[LEN - 1] = round;
+            own.write_all_at(&mapping, 0).is_ok() && called.elapsed() < Duration::from_secs(10)
+        };
+        (0..20).take_while(|_| began.elapsed() < Duration::from_secs(5)).all(is_quick)
+    };
+    with_own_descriptors(|| {
+        known_bug::sometimes("mappers-wait-for-each-other", || {
+            let are_quick = thread::scope(|threads| {
+                [0, 1, 0, 1, 0, 1]
+                    .map(|it| threads.spawn(move || copy(it)))
+                    .map(|it| it.join().unwrap())
+            });
+            are_quick.iter().all(|it| *it).then_some(()).ok_or("a write took over 10 s".to_string())
+        })
+    });
 }
 
 #[test]
