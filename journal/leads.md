@@ -4,15 +4,15 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- `an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all` failed once at a load of about 300: after the round of 256 MiB the file was not the old one. If those writes took 30 s, the timer has committed a part, as P10 allows. That is not known.
-- A mount's daemon once did not end after a clean `umount`. Another mount namespace may have kept a copy of the mount. It ended in 112 more tries.
-- A long write out of a mapping may still [wait 10 s for another mount's](bugs/mappers-wait-for-each-other.md), if its source has stores to write back into the bytes that the other is writing.
 - A rename between two links goes by their change time, which an unflushed write can mask if its node's clock is ahead.
 - A hold by `O_PATH` that begins in the 21 s before level 3 is switched on may be [missed at a quota](bugs/held-file-goes-for-a-quota.md).
 - While all managers were away, the space of truncated files did not come back. For deleted files that is meant.
 
 ## No bugs
 
+- **`an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all` failed once at a load of about 300.** With its writer stopped for 32 s it fails in just that way: the timer commits the first writes, as P10 allows. The failed run's log fits that, but does not prove it.
+  The test now demands the old file where the writes cannot have taken 30 s, and else a beginning of the new one and the rest of the old.
+- **A mount's daemon did not end after a clean `umount`.** It does not while another mount namespace has a copy of the mount, as that of a running `shoal-check` has. It ended 0.5 s after such a namespace did.
 - **A `link` through a descriptor gave `EPERM` where ext4 gives `ENOENT`.** In all 3 such calls of a traced run, the source was a directory, and the target's directory had been removed. Both errors apply, and POSIX allows either.
   `vfs_link` refuses a directory without a request.
 - **The short `recovery-storm` failed once at a load of about 300,** after it had struck in time and healed. Its verdict was not kept, so the cause is not proven. It passed 13 runs of 13 at loads of 150 to 280. With its 400 clients on one busy core at the lowest priority

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought};
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Rights};
 use tokio::time::{Instant, timeout};
 
@@ -27,8 +28,8 @@ use crate::walks::Retry;
 use crate::write_calls::WriteCalls;
 use crate::{convert, descriptors, inodes};
 
-/// How often an `fallocate` that waits for other mounts takes in how long they have made the file.
-const GROWTH_PERIOD: Duration = Duration::from_millis(50);
+/// How often a change of size that waits for other mounts looks what they have done to the file.
+pub const GROWTH_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct OpenFile {
     pub file: File,
@@ -218,7 +219,13 @@ impl Volume {
             let called = self.client().caught_up(open.file.id(), Some(seen)).await;
             // The shard notes where changes are from now on, so no page should be older. No fetch asks the
             // writers, so this waits for one that is silent and has yet to commit.
-            let _is_learnt = open.file.stat().await;
+            if let Ok(attr) = open.file.stat().await
+                && self.client().own_since(&attr).await > seen
+            {
+                let _is_left_to_come =
+                    timeout(LEASE, self.await_size(&open.mapping, attr.size)).await;
+            }
+            open.mapping.known.store(seen, SeqCst);
             let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
             tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
             Ok(notice)

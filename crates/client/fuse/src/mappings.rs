@@ -23,6 +23,8 @@ pub struct Mapping {
     pub originals: OnceLock<Originals>,
     /// Set before the kernel has a page to store into. From then on others' syncs wait for us.
     pub notice: OnceCell<Notice>,
+    /// With a notice, the version up to which we have caught up with others' changes.
+    pub known: AtomicU64,
     /// The session before which the kernel had no page to store into.
     pub first_fetch: OnceLock<SessionId>,
     /// How many losses of the file's writes the pages have been voided for.
@@ -64,6 +66,7 @@ impl Mappings {
                 turn: RwLock::default(),
                 originals: OnceLock::new(),
                 notice: OnceCell::new(),
+                known: AtomicU64::new(0),
                 first_fetch: OnceLock::new(),
                 losses: AtomicU64::new(0),
                 comparing: RwLock::default(),

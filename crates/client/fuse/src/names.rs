@@ -213,13 +213,8 @@ impl Volume {
             }
             _ => self.client().set_attr(caller, file, set).await,
         };
-        // Our kernel takes no size and writes no page back until this is answered. So if it has pages too, we
-        // wait for no other's, which may be waiting for ours. That one catches up by itself.
-        if let (Some(_), Ok(attr)) = (size, &attr)
-            && self.mappings.get(inode).is_none_or(|it| !it.notice.initialized())
-        {
-            let _is_left_to_them =
-                Box::pin(self.client().announce(file, attr.version, called)).await;
+        if let (Some(_), Ok(attr)) = (size, &attr) {
+            Box::pin(self.announce_cut(inode, attr, called)).await;
         }
         if size.is_some() || attr != Err(Errno::Stale) {
             let changed = self.inode(&attr?);

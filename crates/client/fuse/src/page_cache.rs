@@ -14,6 +14,7 @@ use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
@@ -34,7 +35,7 @@ use crate::cached::{Cached, Freshness, Unlanded};
 use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
-use crate::files::OpenFile;
+use crate::files::{GROWTH_PERIOD, OpenFile};
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
@@ -411,13 +412,14 @@ impl Volume {
         mut seen: u64,
         called: impl Future<Output = ()>,
     ) {
-        let (client, file, mut known) = (self.client(), self.file(inode), seen);
+        let (client, file) = (self.client(), self.file(inode));
         // It can fetch no page, so its next store would kill it before `msync` could tell it why.
         let has_lost_lock = |it: &Arc<OpenFile>| it.file.is_lost() && !it.file.has_lost_writes();
         let may_drop =
             || !mapping.upgrade().is_none_or(|it| self.storers(&it).iter().any(has_lost_lock));
+        let known = || mapping.upgrade().map(|it| it.known.load(SeqCst));
         called.await;
-        while mapping.strong_count() > 0 {
+        while let Some(known) = known() {
             match self.committed(inode).await {
                 Ok(attr) => {
                     seen = attr.version;
@@ -425,8 +427,10 @@ impl Volume {
                         && client.own_since(&attr).await > known
                         && may_drop()
                         && self.catch_up(0, attr).await.is_ok()
+                        && let Some(mapping) = mapping.upgrade()
                     {
-                        known = seen;
+                        let _unless_reset =
+                            mapping.known.compare_exchange(known, seen, SeqCst, SeqCst);
                     }
                 }
                 Err(_) => sleep(LONGEST_PAUSE).await,
@@ -435,6 +439,30 @@ impl Volume {
         }
         if self.mappings.get(inode).is_none_or(|next| !next.notice.initialized()) {
             drop(client.caught_up(file, None).await);
+        }
+    }
+
+    /// Ends a truncation of ours that has made `cut`: returns once other mounts' pages show it.
+    ///
+    /// Our kernel takes no size and writes no page back until it is answered. So we give up if we have
+    /// another's change to catch up with, as that one may be waiting for us.
+    pub async fn announce_cut(&self, inode: INodeNo, cut: &Attr, called: tokio::time::Instant) {
+        let mut announced = Box::pin(self.client().announce(cut.file, cut.version, called));
+        let Some(mapping) = self.mappings.get(inode).filter(|it| it.notice.initialized()) else {
+            let _is_left_to_them = announced.await;
+            return;
+        };
+        let latest_foreign = async || match self.committed(inode).await {
+            Ok(attr) => self.client().own_since(&attr).await,
+            Err(_) => u64::MAX,
+        };
+        let before = mapping.known.load(SeqCst);
+        while timeout(GROWTH_PERIOD, &mut announced).await.is_err()
+            && latest_foreign().await <= mapping.known.load(SeqCst)
+        {}
+        // The reply will undo the size of a later change that we have caught up with, or are about to.
+        if latest_foreign().await > cut.version {
+            mapping.known.store(before.min(cut.version).saturating_sub(1), SeqCst);
         }
     }
 
@@ -486,6 +514,21 @@ impl Volume {
             }
             probe.ask(held, resizing).await?;
         }
+    }
+
+    /// As [`Self::correct_size`], for a fetch. The kernel takes the size before it waits for pages, so this
+    /// returns as soon as that shows. The caller must not wait long: a truncation has the kernel take none.
+    pub async fn await_size(self: &Arc<Self>, mapping: &Arc<Mapping>, size: u64) -> Option<()> {
+        let (volume, ours) = (self.clone(), mapping.clone());
+        let descriptor = self.descriptor(0, mapping.inode).await?;
+        let held = || descriptors::held(&descriptor).ok().map(|it| it.stx_size);
+        let before = held()?;
+        let correction = tokio::spawn(async move { volume.correct_size(0, &ours, size).await });
+        while held()?.cmp(&size) == before.cmp(&size) && before != size && !correction.is_finished()
+        {
+            sleep(FIRST_PAUSE).await;
+        }
+        Some(())
     }
 
     /// With our own writes. It waits for no other client.

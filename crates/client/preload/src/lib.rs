@@ -1,6 +1,6 @@
 //! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
 //!
-//! Those that take a descriptor are not here, but for `isatty`, `fcntl` and `syncfs`. The descriptor is the kernel's, so they work as
+//! Those that take a descriptor are not here, but for a few. The descriptor is the kernel's, so they work as
 //! they are, and the kernel runs them in parallel.
 
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
@@ -72,6 +72,7 @@ macro_rules! replace {
 }
 
 type Text = *const c_char;
+type Offset = *mut libc::off_t;
 
 replace! {
     [open, open64](path: Text, flags: c_int, mode: mode_t) -> c_int =
@@ -122,6 +123,10 @@ replace! {
         None
     };
 
+    [sendfile, sendfile64](to: c_int, from: c_int, at: Offset, len: usize) -> isize = catch_up(from);
+    [splice, copy_file_range](from: c_int, at: Offset, to: c_int, to_at: Offset, len: usize, flags: c_uint) -> isize =
+        catch_up(from);
+
     // The kernel's part comes first, as it writes mapped pages back.
     [syncfs](descriptor: c_int) -> c_int = (libc::syscall(libc::SYS_syncfs, descriptor) == 0)
         .then(|| finish(shoal_bypass::sync(Some(BorrowedFd::borrow_raw(descriptor))).and(Ok(0))))
@@ -134,6 +139,12 @@ replace! {
     [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);
     [unlinkat](at: c_int, path: Text, flags: c_int) -> c_int =
         if flags == 0 { try_unlink(at, path) } else { None };
+}
+
+/// The call then goes to the kernel.
+fn catch_up(source: c_int) -> Option<isize> {
+    shoal_bypass::catch_up(source);
+    None
 }
 
 /// A path that means the same without `at`.

@@ -2,7 +2,8 @@
 //!
 //! A writer's sync announces its version, and waits until they have caught up. But a client that stands still
 //! cannot stop its kernel, so it is passed over after one lease. Every write lock tells if there are such
-//! sessions, since a new one has all others recalled. Nothing here is logged: each mapper speaks twice a lease.
+//! sessions, since a new one has all others recalled. Nothing here is logged: each mapper speaks twice a lease,
+//! and a new leader listens for one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -27,6 +28,8 @@ const MOST_RANGES: usize = 256;
 #[derive(Default)]
 pub struct Mappers {
     all: BTreeMap<(FileId, SessionId), Mapper>,
+    /// Until then the last leader may have known of more.
+    pub known_from: Time,
     sweep_at: Time,
     /// The latest to files with mappers, by the version that each has made.
     changes: BTreeMap<(FileId, u64), Changed>,
@@ -50,6 +53,14 @@ struct Mapper {
 }
 
 impl Mappers {
+    pub fn new(known_from: Time) -> Self {
+        Self { known_from, ..Self::default() }
+    }
+
+    pub fn is_surely_empty(&self, now: Time) -> bool {
+        self.known_from <= now && self.all.is_empty()
+    }
+
     pub fn has_other(&self, file: FileId, session: SessionId) -> bool {
         self.all.range(of_file(file)).any(|(key, _)| key.1 != session)
     }
@@ -141,6 +152,11 @@ impl Turn<'_, '_> {
         version: u64,
         waited_ms: u16,
     ) -> Answering {
+        let known_from = self.leader.mappers.known_from;
+        if self.cx.now < known_from {
+            return Err(self.block_until(id, known_from).into());
+        }
+        let arrived = arrived.max(known_from);
         // Who is a lease late already is waited for only until the writer's whole call has taken one.
         let soonest = arrived + LEASE.saturating_sub(Duration::from_millis(waited_ms.into()));
         let (mut behind, mut slowest) = (Vec::new(), None);

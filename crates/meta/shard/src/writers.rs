@@ -107,9 +107,10 @@ impl Turn<'_, '_> {
         ahead: Ahead,
     ) -> Answering {
         let (file, session) = (inode.attr.file, reader.asker.session);
-        // The last leader's cache locks cannot be recalled.
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from).into());
+        // The last leader's cache locks cannot be recalled, and a grant must tell of its mappers.
+        let grants_from = self.leader.changes_from.max(self.leader.mappers.known_from);
+        if self.cx.now < grants_from {
+            return Err(self.block_until(id, grants_from).into());
         }
         let (registered, token) = self.view().registration(inode, session).unzip();
         if registered < Some(generation) && reader.registered_at.is_none() {

@@ -159,6 +159,31 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
 }
 
 #[test]
+fn a_new_leader_answers_no_writer_before_the_mappers_have_had_time_to_speak() {
+    let changes: [fn(&mut World); 2] = [|it| it.fail_over(SHARD), |it| it.hand_over(SHARD, 1)];
+    for change_leader in changes {
+        let (mut world, file, other) = shared_file();
+        world.session = CREATOR;
+        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
+        world.pass(2 * LEASE);
+        let caught_up = |seen| Query::CaughtUp { file: file.file, seen: Some(seen) };
+        world.ask_as(READER, caught_up(0));
+        change_leader(&mut world);
+        let announce = Query::Announce { file: file.file, version: u64::MAX, waited_ms: 0 };
+        let sync = world.ask_as(CREATOR, announce);
+        let grant = world.ask_as(OTHER, write(other, FIRST, 0..1));
+        world.pass(LEASE / 2);
+        world.ask_as(READER, caught_up(0));
+        world.pass(LEASE);
+        assert!(world.poll(&sync).is_none() && world.page_recalls.contains(&READER));
+        world.ask_as(READER, caught_up(u64::MAX));
+        assert_eq!(world.finish(&sync).0, Ok(Answer::Done));
+        let Ok(Answer::Locked { ahead, .. }) = world.finish(&grant).0 else { panic!() };
+        assert_eq!(ahead, lock::Ahead::BESIDE_PAGES);
+    }
+}
+
+#[test]
 fn a_silent_mapper_is_waited_for_once_however_many_files_it_has() {
     let mut world = World::new(1, 1);
     let [first, second, third] = ["first", "second", "third"].map(|name| {

@@ -365,11 +365,14 @@ fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
         let source = File::options().read(true).write(true).open(&here).unwrap();
         let mut writer = File::options().append(true).open(&there).unwrap();
         writer.write_all(b"!").unwrap();
-        // The kernel goes by its size, and nobody knew that it would.
-        let found = String::from_utf8(sent(&cluster, &source)).unwrap();
+        // At the end that it knows the kernel asks nothing, and nobody knew that it would look.
+        let sink = File::create(cluster.scratch("copy")).unwrap();
+        let count = rustix::fs::sendfile(&sink, &source, Some(&mut 3), 1).unwrap();
         // It shows every time, but on kernels that pass it on as a read.
         known_bug::sometimes("sendfile-misses-writes", || {
-            (found == "old!").then_some(()).ok_or(format!("it gave {found:?} for \"old!\""))
+            (count == 1)
+                .then_some(())
+                .ok_or("it did not give the byte that was appended".to_string())
         });
         source.metadata().unwrap();
         assert_eq!(sent(&cluster, &source), b"old!");
@@ -378,6 +381,42 @@ fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
             assert_eq!(sent(&cluster, &source), b"");
             unless_late(&source, || writer.write_all(bytes).unwrap());
             assert_eq!(sent(&cluster, &source), bytes);
+        }
+    });
+}
+
+#[test]
+fn the_first_sendfile_through_a_writers_descriptor_reaches_the_end_that_another_mount_has_made() {
+    let cluster = cluster!(mounts: 2);
+    with_own_descriptors(|| {
+        for (name, size) in [("byte", 4), ("pages", 3 * PAGE), ("cut", 1), ("emptied", 0)] {
+            let [here, there] = on_both(&cluster, name);
+            fs::write(&there, [7; 3]).unwrap();
+            let source = File::options().read(true).write(true).open(&here).unwrap();
+            let mut writer = File::options().append(true).open(&there).unwrap();
+            match size.checked_sub(3) {
+                Some(more) => writer.write_all(&vec![7; more]).unwrap(),
+                None => writer.set_len(size as u64).unwrap(),
+            }
+            // Its fetch waits one lease for the kernel to take the size.
+            unless_late(&source, || drop(sent(&cluster, &source)));
+            assert_eq!(sent(&cluster, &source), vec![7; size], "{name}");
+        }
+    });
+}
+
+#[test]
+fn a_cut_by_a_mount_that_has_pages_too_shows_in_sendfile_when_it_returns() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&paths[1], [7; 20]).unwrap();
+        let [source, cutter] =
+            paths.each_ref().map(|it| File::options().read(true).write(true).open(it).unwrap());
+        assert_eq!(sent(&cluster, &cutter), sent(&cluster, &source));
+        for size in (10..20).rev() {
+            unless_late(&source, || cutter.set_len(size).unwrap());
+            assert_eq!(sent(&cluster, &source).len() as u64, size);
         }
     });
 }

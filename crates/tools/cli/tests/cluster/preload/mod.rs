@@ -303,3 +303,10 @@ fn git_tar_and_rsync_work() {
 fn a_preloaded_stat_drops_a_readers_old_pages() {
     readers::stat_drops_old_pages(&preloaded());
 }
+
+#[test]
+fn sendfile_and_its_like_reach_what_another_mount_has_appended() {
+    let cluster = cluster!(mounts: 2);
+    let program = compile(&cluster, "cc", "sent.c");
+    run(preloaded().command(program).args([cluster.mount(0), cluster.mount(1)]));
+}
