@@ -471,3 +471,22 @@ fn a_write_that_waits_behind_a_commit_leaves_no_room_past_the_limit() {
         assert_eq!(ends.try_recv(), Ok((Err(Errno::OverQuota), Ok(()))));
     });
 }
+
+#[test]
+fn a_write_that_waits_behind_a_long_one_counts_on_no_room_that_that_has_spent() {
+    const LIMIT: u64 = 2_000_000;
+    crate::eviction::tell(|cluster, user, _| {
+        let ends = user.run(cluster, async |client| {
+            prepare(client, [(Account::User(1000), Amount::new(LIMIT, 9))].into()).await;
+            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::WRITE.create(0o644));
+            let file = client.paths(&caller).open("/0/log", flags).await.unwrap();
+            file.write(0, b"!").await.unwrap();
+            let whole = file.begin_long_write(Some(0), LIMIT).await.unwrap();
+            let (file, bytes) = (&file, vec![2; LIMIT as usize]);
+            let fill = async move { file.write_as(Manner::PieceOf(&whole), Some(0), &bytes).await };
+            let (beyond, filled) = tokio::join!(biased; file.write(LIMIT - 1, &[1; 100_000]), fill);
+            (filled, beyond, file.save().await)
+        });
+        assert_eq!(ends, (Ok(0), Err(Errno::OverQuota), Ok(())));
+    });
+}

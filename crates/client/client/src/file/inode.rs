@@ -265,6 +265,10 @@ impl OpenInode {
         self.writing.lock().has_asked_room
     }
 
+    pub(super) fn has_room(&self, bytes: u64) -> bool {
+        self.writing.lock().room.is_none_or(|room| bytes <= room)
+    }
+
     /// Counts so many more bytes, if they may be left unflushed.
     pub(super) fn take_room(&self, bytes: u64) -> Option<Coming<'_>> {
         let Writing { room, taken, coming, .. } = &mut *self.writing.lock();

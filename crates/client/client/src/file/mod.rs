@@ -375,12 +375,12 @@ impl File {
             if awaits_long_writes {
                 binding.inode.commit_if_scattered().await?;
             }
-            let room = binding.inode.take_room(match edit {
+            let len = match edit {
                 Edit::Write { bytes, .. } | Edit::Append(bytes) => bytes.len() as u64,
                 Edit::Merge { len, .. } => len as u64,
                 Edit::Punch { .. } | Edit::Allocate { .. } => 0,
-            });
-            let has_room = room.is_some();
+            };
+            let has_room = binding.inode.has_room(len);
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
             let _between = match !has_room && awaits_long_writes {
                 true => Some(Box::pin(binding.inode.between_long_writes(&WHOLE_FILE)).await),
@@ -399,6 +399,12 @@ impl File {
             if matches!(manner, Manner::IfAlone) && binding.inode.own_end().is_none() {
                 return Err(Errno::WouldBlock);
             }
+            // Only now, or a write that went through alone meanwhile could have spent it.
+            let room = binding.inode.take_room(len);
+            if has_room && room.is_none() {
+                continue;
+            }
+            let has_room = room.is_some();
             let start = match edit {
                 Edit::Write { offset, bytes } => {
                     binding.inode.write(link, offset, bytes, has_room).await.and(Ok(offset))
