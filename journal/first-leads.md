@@ -28,5 +28,5 @@ The reviews of ff69997 also listed things that were only read, or seen once. Thi
 | `link` misses a source that is being replaced | [link-misses-a-replaced-source](bugs/link-misses-a-replaced-source.md) |
 | Setuid outlives an empty `chown`, and a write after `seteuid` | [setuid-outlives-a-change](bugs/setuid-outlives-a-change.md) |
 | Preloaded, a child of `vfork` leaks descriptors, and an `open` takes 9 KB of a signal stack | [preloaded-open-in-handler](bugs/preloaded-open-in-handler.md) |
-| Preloaded, `open(dir, O_CREAT)` gives `EACCES` for `EISDIR` | Fixed: the kernel now answers each create that the daemon would refuse so |
+| Preloaded, `open(dir, O_CREAT)` gives `EACCES` for `EISDIR` | [preloaded-create-hides-a-directory](bugs/preloaded-create-hides-a-directory.md) |
 | The guide's `maintain oss4` names nothing, and `resume DOMAIN` ends drains | [resume-ends-drains](bugs/resume-ends-drains.md) |

@@ -8,6 +8,6 @@ Rank 3. Breaks no promise. Fixed.
 
 **Fix.** It splits the directory first. Its counts and limits are unchanged.
 
-**Test.** That one.
+**Test.** `checking_permissions_in_a_split_directory_costs_no_request`.
 
 **Cost.** None.
