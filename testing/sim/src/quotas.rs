@@ -16,6 +16,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
 use shoal_proto::{Caller, Errno, SessionId};
+use shoal_testkit::known_bug;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -488,5 +489,27 @@ fn a_write_that_waits_behind_a_long_one_counts_on_no_room_that_that_has_spent() 
             (filled, beyond, file.save().await)
         });
         assert_eq!(ends, (Ok(0), Err(Errno::OverQuota), Ok(())));
+    });
+}
+
+#[test]
+fn a_writer_of_two_files_is_refused_by_the_write_that_does_not_fit() {
+    crate::eviction::tell(|cluster, user, _| {
+        let saves = user.run(cluster, async |client| {
+            prepare(client, [(Account::User(1000), Amount::new(2_000_000, 9))].into()).await;
+            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::WRITE.create(0o644));
+            let paths = client.paths(&caller);
+            let first = paths.open("/0/first", flags).await.unwrap();
+            let second = paths.open("/0/second", flags).await.unwrap();
+            for (file, piece) in (0..30).flat_map(|it| [(&first, it), (&second, it)]) {
+                if file.write(piece * 50_000, &[1; 50_000]).await.is_err() {
+                    break;
+                }
+            }
+            first.save().await.and(second.save().await)
+        });
+        known_bug::always("open-files-share-their-room", || {
+            saves.map_err(|errno| format!("writes that were taken gave {errno:?} when saved"))
+        });
     });
 }
