@@ -215,6 +215,15 @@ impl Inodes {
         inode
     }
 
+    /// The same for a file, but `earlier` will do if that is an alias of it which the kernel still has.
+    pub fn alias_again(&mut self, earlier: Option<INodeNo>, entry: Entry, place: Place) -> INodeNo {
+        let is_held = |inode: &INodeNo| self.numbers(entry.file).any(|it| it.inode == *inode);
+        match earlier.filter(is_held).filter(|it| plain(*it).is_none()) {
+            Some(inode) if entry.kind != Kind::Directory => self.show_as(inode, entry, place),
+            _ => self.alias(entry, place),
+        }
+    }
+
     /// No lookup finds `inode` until it is offered or settled.
     pub fn withhold(&mut self, inode: INodeNo) {
         self.number(inode).into_iter().for_each(|number| number.is_in_transit = true);

@@ -93,9 +93,11 @@ impl Volume {
             access = unless_gone(self.client().directory_access(caller, entry.file).await)?;
         }
         let moving = self.moving(thread, entry.file, &place);
+        // A name that is renamed to itself must be one inode both times.
+        let earlier = trail.found_at(dir, name).map(|it| it.inode);
         let mut inodes = self.inodes.lock();
         let ino = moving.unwrap_or_else(|| match needs_alias {
-            true => inodes.alias(entry, place),
+            true => inodes.alias_again(earlier, entry, place),
             false => inodes.show(entry, place),
         });
         attr.iter().for_each(|attr| inodes.remember(attr));

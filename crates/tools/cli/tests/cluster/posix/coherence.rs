@@ -186,6 +186,20 @@ fn a_directory_that_keeps_being_replaced_always_has_a_layout() {
 }
 
 #[test]
+fn anybody_may_rename_a_name_to_itself_just_after_a_look_at_another_link() {
+    let cluster = cluster!(mounts: 2);
+    let (name, [link, there]) = (cluster.mount(0).join("name"), on_both(&cluster, "dir/link"));
+    let dir = link.parent().unwrap();
+    fs::create_dir(dir).and(fs::write(&name, "")).and(fs::hard_link(&name, &link)).unwrap();
+    chmod(&cluster.mount(0), 0o755);
+    chmod(dir, 0o777);
+    as_user(1002, || {
+        let _held = rustix::fs::open(&link, rustix::fs::OFlags::PATH, rustix::fs::Mode::empty());
+        fs::remove_file(there).and_then(|()| fs::rename(&name, &name)).unwrap();
+    });
+}
+
+#[test]
 fn anybody_may_rename_one_link_of_a_file_to_another() {
     let cluster = cluster!(mounts: 1);
     let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
