@@ -7,9 +7,9 @@ use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
-use crate::panics;
 use crate::server::Drive;
-use crate::user::User;
+use crate::slips::swap;
+use crate::user::{User, tell_of, users};
 use crate::world::Host;
 
 /// Between them they have three to six object servers, and three or four metadata servers.
@@ -55,16 +55,11 @@ fn contents(number: u8) -> Vec<u8> {
 
 /// Tells `story` of several settled clusters, each with a writer and a reader.
 pub fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
-    for seed in SEEDS {
-        let outcome = panics::catch(|| {
-            let mut cluster = Cluster::boot(seed);
-            cluster.world.run_for(15_000);
-            let [writer, reader] = [0, 1].map(|at| cluster.clients[at]);
-            let [writer, reader] = [writer, reader].map(|host| User::start(&mut cluster, host));
-            story(&mut cluster, &writer, &reader);
-        });
-        assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
+    tell_of(SEEDS, |cluster| {
+        cluster.world.run_for(15_000);
+        let [writer, reader] = users(cluster);
+        story(cluster, &writer, &reader);
+    });
 }
 
 fn part_from_managers(cluster: &Cluster, these: &[Host]) {
@@ -181,9 +176,7 @@ fn reunite_the_founders(replace: fn(&Drive, &mut Rng) -> Drive) {
         let cut_off = [&founders[..], &[reader.host]].concat();
         cluster.part(&cut_off, &heirs);
         for (&host, spare) in leavers.iter().zip(spares) {
-            cluster.kill(host);
-            cluster.servers.get_mut(&host).unwrap().drive = spare;
-            cluster.start(host);
+            swap(cluster, &[host], vec![spare]);
         }
         cluster.world.run_for(2000);
         kill_managers(cluster);
@@ -218,8 +211,7 @@ fn cut_the_survivors(role: Role) {
         cluster.world.run_for(10_000);
         writer.save(cluster);
         reader.check(cluster);
-        let host = cluster.clients[2];
-        User::start(cluster, host);
+        User::on(cluster, 2);
     });
 }
 

@@ -3,9 +3,7 @@
 use shoal_client::{Client, OpenFlags};
 use shoal_proto::{Caller, Timestamp};
 
-use crate::cluster::Cluster;
-use crate::panics;
-use crate::user::User;
+use crate::user::{User, tell_of};
 
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 
@@ -18,34 +16,29 @@ async fn read(client: &Client) -> Timestamp {
 
 #[test]
 fn a_file_that_is_opened_from_the_cache_every_day_never_seems_old() {
-    let story = || {
-        let mut cluster = Cluster::boot(1);
+    tell_of(1..2, |cluster| {
         cluster.world.run_for(15_000);
-        let host = cluster.clients[0];
-        let reader = User::start(&mut cluster, host);
-        reader.run(&mut cluster, read);
+        let reader = User::on(cluster, 0);
+        reader.run(cluster, read);
         cluster.world.run_for(100);
-        let mut accessed = reader.run(&mut cluster, read);
+        let mut accessed = reader.run(cluster, read);
         for day in 1..=3 {
-            assert_eq!(reader.run(&mut cluster, read), accessed);
+            assert_eq!(reader.run(cluster, read), accessed);
             for host in cluster.world.hosts() {
                 cluster.world.step_wall_clock(host, DAY_SECONDS + 60);
             }
-            let earlier = std::mem::replace(&mut accessed, reader.run(&mut cluster, read));
+            let earlier = std::mem::replace(&mut accessed, reader.run(cluster, read));
             assert!(accessed.seconds > earlier.seconds + DAY_SECONDS, "day {day}");
         }
-    };
-    assert_eq!(panics::catch(story), Ok(()));
+    });
 }
 
 #[test]
 fn a_file_that_stays_open_for_days_does_not_seem_old_when_it_is_closed() {
-    let story = || {
-        let mut cluster = Cluster::boot(1);
+    tell_of(1..2, |cluster| {
         cluster.world.run_for(15_000);
-        let host = cluster.clients[0];
-        let reader = User::start(&mut cluster, host);
-        let opened = reader.run(&mut cluster, async |client: &Client| {
+        let reader = User::on(cluster, 0);
+        let opened = reader.run(cluster, async |client: &Client| {
             let accessed = read(client).await;
             let root = Caller::root();
             std::mem::forget(client.paths(&root).open("/input", OpenFlags::READ).await.unwrap());
@@ -55,10 +48,9 @@ fn a_file_that_stays_open_for_days_does_not_seem_old_when_it_is_closed() {
             cluster.world.step_wall_clock(host, 3 * DAY_SECONDS);
         }
         cluster.world.run_for(15_000);
-        let accessed = reader.run(&mut cluster, async |client: &Client| {
+        let accessed = reader.run(cluster, async |client: &Client| {
             client.paths(&Caller::root()).stat("/input").await.unwrap().accessed
         });
         assert!(accessed.seconds > opened.seconds + DAY_SECONDS);
-    };
-    assert_eq!(panics::catch(story), Ok(()));
+    });
 }

@@ -11,8 +11,7 @@ use shoal_session::{Options, Session};
 use tokio::sync::oneshot;
 
 use crate::cluster::Cluster;
-use crate::panics;
-use crate::user::User;
+use crate::user::{User, tell_of};
 use crate::world::{Host, Millis};
 
 /// Between them they have three and four metadata servers.
@@ -70,17 +69,12 @@ fn open_sessions(cluster: &mut Cluster, asker: &User) -> usize {
 }
 
 fn tell(story: impl Fn(&mut Cluster, Crowd, &User)) {
-    for seed in SEEDS {
-        let outcome = panics::catch(|| {
-            let mut cluster = Cluster::boot(seed);
-            cluster.world.run_for(15_000);
-            let host = cluster.clients[1];
-            let operator = User::start(&mut cluster, host);
-            let crowd = Crowd::start(&mut cluster);
-            story(&mut cluster, crowd, &operator);
-        });
-        assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
+    tell_of(SEEDS, |cluster| {
+        cluster.world.run_for(15_000);
+        let operator = User::on(cluster, 1);
+        let crowd = Crowd::start(cluster);
+        story(cluster, crowd, &operator);
+    });
 }
 
 #[test]

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::job::Habit;
 use crate::panics;
-use crate::user::User;
+use crate::user::users;
 use crate::world::Millis;
 
 /// Between them they have three and four metadata servers, and fast and slow disks.
@@ -50,8 +50,7 @@ fn a_stuck_holder_delays_its_rivals_under_two_seconds_and_bystanders_under_half_
     let story = |seed| {
         let mut cluster = Cluster::boot(seed);
         cluster.world.run_for(15_000);
-        let hosts = <[_; 3]>::try_from(cluster.clients.clone()).unwrap();
-        let [holder, rival, bystander] = hosts.map(|host| User::start(&mut cluster, host));
+        let [holder, rival, bystander] = users(&mut cluster);
         rival.run(&mut cluster, furnish).unwrap();
         let mut bystander = bystander.begin(stand_by);
         cluster.world.run_for(3000);

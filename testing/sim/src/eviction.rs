@@ -10,9 +10,10 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
 
+use crate::absence::kill_managers;
 use crate::cluster::Cluster;
-use crate::panics;
-use crate::user::User;
+use crate::slips::restart;
+use crate::user::{User, tell_of, users};
 use crate::world::{Host, Millis};
 
 pub const FLOCK: FileLock = FileLock {
@@ -31,17 +32,14 @@ const COLLECTION: Millis = 75_000;
 
 /// Tells `story` of a settled cluster of five metadata servers, a victim and another client.
 pub fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
-    let outcome = panics::catch(|| {
-        let mut cluster = Cluster::boot(0);
+    tell_of(0..1, |cluster| {
         while cluster.hosts_of(Some(Role::Meta)).len() < 5 {
             cluster.add_server(Role::Meta);
         }
         cluster.world.run_for(40_000);
-        let [victim, other] = [0, 1].map(|at| cluster.clients[at]);
-        let [victim, other] = [victim, other].map(|host| User::start(&mut cluster, host));
-        story(&mut cluster, &victim, &other);
+        let [victim, other] = users(cluster);
+        story(cluster, &victim, &other);
     });
-    assert_eq!(outcome, Ok(()));
 }
 
 /// A file in the root, and so on the root's shard.
@@ -229,7 +227,7 @@ fn an_unlinked_file_is_kept_for_a_silent_client_while_no_manager_is_there_to_evi
     tell(|cluster, victim, other| {
         let file = hold_open(cluster, victim, other);
         other.run(cluster, unlink);
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        kill_managers(cluster);
         pause(cluster, victim, COLLECTION);
         cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
         cluster.world.run_for(COLLECTION);
@@ -312,8 +310,7 @@ fn restart_until(
     mut is_done: impl FnMut() -> bool,
 ) -> bool {
     (0..limit / period).any(|_| {
-        servers.iter().for_each(|host| cluster.kill(*host));
-        servers.iter().for_each(|host| cluster.start(*host));
+        restart(cluster, servers);
         cluster.world.run_until(period, &mut is_done)
     })
 }
@@ -357,7 +354,7 @@ fn a_shard_evicts_a_silent_writer_through_its_own_elections_while_the_managers_a
     tell(|cluster, victim, other| {
         let (unflushed, is_appended) = append_behind(cluster, victim, other);
         let began = cluster.world.now();
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        kill_managers(cluster);
         let servers = cluster.hosts_of(Some(Role::Meta));
         assert!(restart_until(cluster, &servers, (15_000, 60_000), is_appended));
         assert!(cluster.world.now() - began >= 30_000);
@@ -372,7 +369,7 @@ fn a_shard_evicts_a_silent_writer_through_its_own_elections_while_the_managers_a
 #[test]
 fn a_shard_holds_no_silence_against_a_writer_that_has_spoken_since() {
     tell(|cluster, victim, other| {
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        kill_managers(cluster);
         for _ in 0..3 {
             let (unflushed, is_appended) = append_behind(cluster, victim, other);
             cluster.world.run_for(25_000);
@@ -416,7 +413,7 @@ fn a_holder_goes_on_changing_any_shard_while_the_managers_are_away() {
         let _held = holder.run(cluster, take_flock).unwrap();
         let (shard, _) = majority_of_another_shard(cluster, holder);
         let dir = holder.run(cluster, async move |client| directory_on(client, shard).await);
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        kill_managers(cluster);
         for round in 0..10 {
             cluster.world.run_for(4000);
             let path = format!("{dir}/{round}");
@@ -437,7 +434,7 @@ fn a_lock_call_outlasts_its_shards_absence_while_the_managers_are_away() {
         let file = user.run(cluster, async move |client| {
             open(client, &format!("{}/locked", directory_on(client, shard).await)).await
         });
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        kill_managers(cluster);
         cluster.world.run_for(4000);
         user.run(cluster, async |client| drop(open(client, "/challenged").await));
         down.iter().for_each(|host| cluster.kill(*host));

@@ -335,8 +335,7 @@ fn what_was_written_before_the_groups_had_widened_gets_its_parity() {
 #[test]
 fn a_file_that_is_overwritten_all_the_time_gets_its_parity() {
     let (mut site, bytes) = (Site::new(0, "A"), || vec![7; 8 << 20]);
-    let host = site.cluster.clients[1];
-    let writer = User::start(&mut site.cluster, host);
+    let writer = User::on(&mut site.cluster, 1);
     let _writing = writer.begin(async move |client| {
         let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
         let file = client.paths(&root).open("/busy", flags).await.unwrap();

@@ -9,8 +9,7 @@ use shoal_proto::meta::SetAttr;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::panics;
-use crate::user::User;
+use crate::user::{tell_of, users};
 use crate::world::{Host, Millis};
 
 const LOOKS: usize = 600;
@@ -19,12 +18,10 @@ const FAULT: Millis = 1500;
 
 /// `strike` begins or ends a fault of `victim`: each metadata server in turn, and then the reader.
 fn no_reader_misses_a_change(strike: impl Fn(&mut Cluster, Host, bool)) {
-    let story = || {
-        let mut cluster = Cluster::boot(1);
+    tell_of(1..2, |cluster| {
         cluster.world.run_for(15_000);
-        let [reader, changer] = [0, 1].map(|at| cluster.clients[at]);
-        let [reader, changer] = [reader, changer].map(|host| User::start(&mut cluster, host));
-        changer.run(&mut cluster, async |client| {
+        let [reader, changer] = users(cluster);
+        changer.run(cluster, async |client| {
             client.paths(&Caller::root()).mkdir("/watched", 0).await.unwrap();
         });
         let mut mode = 0;
@@ -35,7 +32,7 @@ fn no_reader_misses_a_change(strike: impl Fn(&mut Cluster, Host, bool)) {
                 let now = cluster.world.stopwatch();
                 let mut looks = reader.begin(async |client| watch(client, now).await);
                 cluster.world.run_for(1000 + phase);
-                strike(&mut cluster, victim, true);
+                strike(cluster, victim, true);
                 cluster.world.run_for(change_after);
                 let now = cluster.world.stopwatch();
                 let mut changed = changer.begin(async move |client| {
@@ -44,7 +41,7 @@ fn no_reader_misses_a_change(strike: impl Fn(&mut Cluster, Host, bool)) {
                     now()
                 });
                 cluster.world.run_for(FAULT - change_after);
-                strike(&mut cluster, victim, false);
+                strike(cluster, victim, false);
                 assert!(
                     cluster.world.run_until(60_000, || !looks.is_empty() && !changed.is_empty())
                 );
@@ -55,8 +52,7 @@ fn no_reader_misses_a_change(strike: impl Fn(&mut Cluster, Host, bool)) {
                 assert_eq!(stale, None, "{victim:?} at {phase}: mode {mode} since {changed}");
             }
         }
-    };
-    assert_eq!(panics::catch(story), Ok(()));
+    });
 }
 
 /// When each look began, and the mode that it saw.

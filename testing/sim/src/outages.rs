@@ -8,9 +8,9 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 
 use crate::cluster::Cluster;
-use crate::panics;
 use crate::server::Drive;
-use crate::user::User;
+use crate::slips::{copy, swap};
+use crate::user::{User, tell_of};
 use crate::world::{Host, Millis};
 
 const SERVERS: usize = 8;
@@ -26,23 +26,19 @@ fn contents(number: u8) -> Vec<u8> {
 /// Tells `story` of clusters whose files are spread over all their object servers. The first three
 /// of those have all the copies of the first file.
 fn tell(story: impl Fn(&mut Cluster, &[Host])) {
-    for seed in 0..2 {
-        let outcome = panics::catch(|| {
-            let mut cluster = Cluster::boot(seed);
-            while cluster.hosts_of(Some(Role::Object)).len() < SERVERS {
-                cluster.add_server(Role::Object);
-            }
-            await_health(&mut cluster, 60_000);
-            as_new_client(&mut cluster, async |client| save(client, 0).await);
-            let mut servers = cluster.hosts_of(Some(Role::Object));
-            servers.sort_by_key(|host| cluster.servers[host].drive.fragment_bytes() < 70_000);
-            for number in 1..FILES {
-                as_new_client(&mut cluster, async move |client| save(client, number).await);
-            }
-            story(&mut cluster, &servers);
-        });
-        assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
+    tell_of(0..2, |cluster| {
+        while cluster.hosts_of(Some(Role::Object)).len() < SERVERS {
+            cluster.add_server(Role::Object);
+        }
+        await_health(cluster, 60_000);
+        as_new_client(cluster, async |client| save(client, 0).await);
+        let mut servers = cluster.hosts_of(Some(Role::Object));
+        servers.sort_by_key(|host| cluster.servers[host].drive.fragment_bytes() < 70_000);
+        for number in 1..FILES {
+            as_new_client(cluster, async move |client| save(client, number).await);
+        }
+        story(cluster, &servers);
+    });
 }
 
 /// Each session starts in another placement group, and has nothing cached.
@@ -113,9 +109,7 @@ fn assert_survives(cluster: &mut Cluster, lost: &[Host]) {
 }
 
 fn restart_on(cluster: &mut Cluster, host: Host, drive: Drive) {
-    cluster.kill(host);
-    cluster.servers.get_mut(&host).unwrap().drive = drive;
-    cluster.start(host);
+    swap(cluster, &[host], vec![drive]);
 }
 
 /// Servers that have all come back on other disks are barred until an operator accepts those.
@@ -185,8 +179,7 @@ fn emptied_servers_are_not_healthy_until_the_lost_files_are_deleted() {
 #[test]
 fn servers_that_are_all_on_old_disks_are_not_healthy() {
     tell(|cluster, servers| {
-        let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
-        let old: Vec<_> = servers.iter().map(copy).collect();
+        let old = copy(cluster, servers);
         as_new_client(cluster, async |client| save(client, FILES).await);
         servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
         accept_their_disks(cluster, servers);
@@ -222,8 +215,7 @@ fn reads_wait_for_disks_whose_errors_pass() {
         let set_fault = |cluster: &Cluster, fault| {
             servers.iter().for_each(|it| cluster.servers[it].drive.set_fragments_fault(fault));
         };
-        let host = cluster.clients[1];
-        let reader = User::start(cluster, host);
+        let reader = User::on(cluster, 1);
         set_fault(cluster, Some(DiskFault::Errors));
         let mut reading = reader.begin(read_all);
         cluster.world.run_for(20_000);
@@ -359,8 +351,7 @@ fn a_compaction_whose_object_was_lost_is_not_committed_after_the_audit() {
         let file = user.run(cluster, async |client| {
             client.paths(&Caller::root()).open("/1", OpenFlags::READ).await.unwrap().id()
         });
-        let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
-        let old: Vec<_> = servers.iter().map(copy).collect();
+        let old = copy(cluster, servers);
         let stored = |cluster: &Cluster| -> u64 {
             servers.iter().map(|host| cluster.servers[host].drive.fragment_bytes()).sum()
         };

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::job::Habit;
-use crate::user::User;
+use crate::user::users;
 use crate::{PACK_SEEDS, panics};
 
 const FILES: u8 = 20;
@@ -53,8 +53,7 @@ fn files_are_overwritten_cut_and_renamed_while_their_pack_is_emptied_and_lose_no
     let story = |seed: u64| {
         let mut cluster = Cluster::boot(seed);
         cluster.world.run_for(15_000);
-        let hosts = <[_; 3]>::try_from(cluster.clients.clone()).unwrap();
-        let [writer, meddler, reader] = hosts.map(|host| User::start(&mut cluster, host));
+        let [writer, meddler, reader] = users(&mut cluster);
         writer.run(&mut cluster, write_one_pack_and_delete_most).unwrap();
 
         cluster.world.run_for(READER_GRACE.as_millis() as u64);

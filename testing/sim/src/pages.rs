@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::eviction::{open, tell};
 use crate::panics;
-use crate::user::User;
+use crate::user::users;
 
 const MOST_BYTES: usize = 20_000;
 
@@ -95,10 +95,7 @@ impl Play {
 fn play(seed: u64) {
     let (mut cluster, play) = (Cluster::boot(seed), Rc::<Play>::default());
     cluster.world.run_for(15_000);
-    let [mapper, writer] = [0, 1].map(|it| {
-        let host = cluster.clients[it];
-        User::start(&mut cluster, host)
-    });
+    let [mapper, writer] = users(&mut cluster);
     let (first, second, mut rng) = (play.clone(), play.clone(), Rng::with_seed(seed));
     let _maps = mapper.begin(async move |client| first.map(client).await);
     cluster.world.run_for(2000);

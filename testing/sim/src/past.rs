@@ -16,7 +16,7 @@ use crate::eviction::open;
 use crate::outages::await_health;
 use crate::server::Drive;
 use crate::slips::{copy, empty, restart, swap};
-use crate::user::User;
+use crate::user::{User, users};
 use crate::world::Host;
 
 #[track_caller]
@@ -58,8 +58,7 @@ fn boot_before_mounting(roles: &[Role], meanwhile: fn(&mut Cluster)) {
             swap(cluster, &[host], vec![drive]);
         }
         assert!(cluster.world.run_until(30_000, || reading.try_recv().is_ok()), "it has stalled");
-        let host = cluster.clients[2];
-        User::start(cluster, host).check(cluster);
+        User::on(cluster, 2).check(cluster);
     });
 }
 
@@ -93,8 +92,7 @@ fn managers_disks_from_the_release_before_join_no_file_system_that_was_formed_wi
             cluster.world.run_for(5000);
             swap(cluster, &[host], vec![drive.unmarked()]);
         }
-        let host = cluster.clients[2];
-        User::start(cluster, host).check(cluster);
+        User::on(cluster, 2).check(cluster);
     });
 }
 
@@ -113,8 +111,7 @@ fn an_empty_manager_carries_no_message_from_one_file_system_to_another() {
         swap(cluster, &[managers[2], managers[0]], vec![own.pop().unwrap(), Drive::empty()]);
         cluster.world.run_for(20_000);
         swap(cluster, &managers[..2], own);
-        let host = cluster.clients[2];
-        User::start(cluster, host).check(cluster);
+        User::on(cluster, 2).check(cluster);
     });
 }
 
@@ -139,7 +136,7 @@ fn shards_on_old_disks_wait_for_managers_that_are_slow_to_elect_after_a_loss_of_
 fn settle() -> (Cluster, [User; 2]) {
     let mut cluster = Cluster::boot(0);
     cluster.world.run_for(15_000);
-    let users = [0, 1].map(|at| cluster.clients[at]).map(|host| User::start(&mut cluster, host));
+    let users = users(&mut cluster);
     (cluster, users)
 }
 
@@ -223,8 +220,7 @@ fn managers_whose_disks_are_slow_still_open_sessions_and_notice_a_death() {
         }
         cluster.world.run_for(10_000);
         cluster.kill(cluster.hosts_of(Some(Role::Object))[0]);
-        let host = cluster.clients[2];
-        User::start(cluster, host);
+        User::on(cluster, 2);
         cluster.world.run_for(15_000);
         assert_status_says(cluster, "is down");
     }
@@ -340,8 +336,7 @@ fn no_object_dies_on_the_word_of_shards_that_went_back_while_the_managers_were_a
         cluster.world.run_for(20_000);
         swap(cluster, &metas, own);
         cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
-        let host = cluster.clients[2];
-        User::start(cluster, host).check(cluster);
+        User::on(cluster, 2).check(cluster);
     });
 }
 
@@ -509,8 +504,7 @@ fn lose_the_managers_majority(spares: fn(&mut Cluster, &[Host]) -> Vec<Drive>) {
         let laggard = victims.remove(0);
         let spares = spares(cluster, &victims);
         cluster.kill(laggard);
-        let host = cluster.clients[2];
-        let forgotten = User::start(cluster, host);
+        let forgotten = User::on(cluster, 2);
         cluster.world.run_for(10_000);
         swap(cluster, &victims, spares);
         cluster.start(laggard);

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::panics;
-use crate::user::User;
+use crate::user::users;
 use crate::world::Host;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -130,8 +130,7 @@ fn a_chmod_succeeds_though_its_split_directory_is_gone_before_the_stripes_are_as
 fn creates_for_live_stripes_do_not_wait_to_hear_of_the_split_from_a_dead_home() {
     let mut cluster = Cluster::boot(0);
     cluster.world.run_for(15_000);
-    let [owner, newcomer] = [0, 1].map(|at| cluster.clients[at]);
-    let [owner, newcomer] = [owner, newcomer].map(|host| User::start(&mut cluster, host));
+    let [owner, newcomer] = users(&mut cluster);
     let home = owner.run(&mut cluster, async |client| {
         client.split(&Caller::root(), FileId::ROOT, 0).await.unwrap();
         Host(client.map().shards[0][0].0 as usize)

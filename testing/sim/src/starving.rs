@@ -15,8 +15,7 @@ fn keeps_leaders(seed: u64, span: Millis, victims: impl Fn(&[Host]) -> &[Host]) 
     let story = || {
         let mut cluster = Cluster::boot(seed);
         cluster.world.run_for(15_000);
-        let host = cluster.clients[0];
-        let operator = User::start(&mut cluster, host);
+        let operator = User::on(&mut cluster, 0);
         let before = leaders(&mut cluster, &operator);
         let servers = cluster.hosts_of(Some(Role::Meta));
         for (is_starved, lasts) in [(true, span), (false, 500)] {

@@ -1,6 +1,7 @@
 //! A client for stories, in which faults come between its calls.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures_util::FutureExt;
@@ -9,12 +10,25 @@ use shoal_client::Client;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::Cluster;
+use crate::panics;
 use crate::world::{Host, Millis};
 
 /// The longest that a few calls may take, with all their stalls.
 const PROMPT: Millis = 15_000;
 
 type Task = Box<dyn for<'a> FnOnce(&'a Client) -> LocalBoxFuture<'a, ()>>;
+
+/// Tells `story` of each seed's cluster. A panic in any of its tasks fails the test.
+pub fn tell_of(seeds: Range<u64>, story: impl Fn(&mut Cluster)) {
+    for seed in seeds {
+        assert_eq!(panics::catch(|| story(&mut Cluster::boot(seed))), Ok(()), "seed {seed}");
+    }
+}
+
+/// One on each of the cluster's first clients.
+pub fn users<const N: usize>(cluster: &mut Cluster) -> [User; N] {
+    std::array::from_fn(|client| User::on(cluster, client))
+}
 
 /// A client that does as it is told.
 pub struct User {
@@ -24,6 +38,10 @@ pub struct User {
 }
 
 impl User {
+    pub fn on(cluster: &mut Cluster, client: usize) -> Self {
+        Self::start(cluster, cluster.clients[client])
+    }
+
     pub fn start(cluster: &mut Cluster, host: Host) -> Self {
         let ((tasks, mut inbox), is_busy) = (mpsc::channel::<Task>(1), Rc::new(Cell::new(true)));
         let user = Self { host, tasks, is_busy: is_busy.clone() };

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::panics;
 use crate::patience::committed_size;
-use crate::user::User;
+use crate::user::{User, tell_of};
 use crate::world::{Host, Millis};
 
 /// Between them they have three and four metadata servers, and clients with each way of routing.
@@ -84,19 +84,15 @@ async fn write(client: &Client) -> Vec<(File, Millis)> {
 /// A writer and a reader, once the cluster has formed.
 fn users(cluster: &mut Cluster) -> [User; 2] {
     cluster.world.run_for(15_000);
-    [0, 1].map(|at| cluster.clients[at]).map(|host| User::start(cluster, host))
+    crate::user::users(cluster)
 }
 
 /// Tells `story` of a writer and a reader in each cluster.
 fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
-    for seed in SEEDS {
-        let telling = || {
-            let mut cluster = Cluster::boot(seed);
-            let [writer, reader] = users(&mut cluster);
-            story(&mut cluster, &writer, &reader);
-        };
-        assert_eq!(panics::catch(telling), Ok(()), "seed {seed}");
-    }
+    tell_of(SEEDS, |cluster| {
+        let [writer, reader] = users(cluster);
+        story(cluster, &writer, &reader);
+    });
 }
 
 /// They are all on one shard.

@@ -5,7 +5,7 @@ use shoal_proto::manager::Status;
 
 use super::*;
 use crate::panics;
-use crate::user::User;
+use crate::user::{User, tell_of};
 
 /// Between them they have three or four metadata servers.
 const SEEDS: std::ops::Range<u64> = 0..3;
@@ -68,18 +68,13 @@ fn work_goes_on_while_a_leaders_disk_refuses_writes() {
 
 /// A settled cluster, and somebody to ask its managers.
 fn watch(story: impl Fn(&mut Cluster, &dyn Fn(&mut Cluster) -> Status)) {
-    for seed in SEEDS {
-        let outcome = panics::catch(|| {
-            let mut cluster = Cluster::boot(seed);
-            cluster.world.run_for(PRELUDE);
-            let host = cluster.clients[0];
-            let operator = User::start(&mut cluster, host);
-            story(&mut cluster, &|cluster| {
-                operator.run(cluster, async |it| it.session().managers().status().await).unwrap()
-            });
+    tell_of(SEEDS, |cluster| {
+        cluster.world.run_for(PRELUDE);
+        let operator = User::on(cluster, 0);
+        story(cluster, &|cluster| {
+            operator.run(cluster, async |it| it.session().managers().status().await).unwrap()
         });
-        assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
+    });
 }
 
 #[test]

@@ -26,6 +26,10 @@ impl SmallDisk {
         self.0.path()
     }
 
+    fn free_bytes(&self) -> u64 {
+        shoal_datadir::space(self.path()).unwrap().free_bytes
+    }
+
     pub fn mount() -> Self {
         let dir = TempDir::new().unwrap();
         mount(Some("disk"), dir.path(), Some("tmpfs"), MsFlags::empty(), Some("size=64m")).unwrap();
@@ -42,7 +46,7 @@ impl Drop for SmallDisk {
 #[test]
 fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
     let small = SmallDisk::mount();
-    let (folder, ballast) = (small.0.path().join("data"), small.0.path().join("ballast"));
+    let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
     let disk = open(&folder, "ours", 1).unwrap().disk();
     let mut file = File::create(&ballast).unwrap();
     let mut fill = || io::copy(&mut io::repeat(0), &mut file).unwrap_err();
@@ -64,7 +68,7 @@ fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
 fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole() {
     const KEPT: u64 = 10;
     let small = SmallDisk::mount();
-    let (folder, ballast) = (small.0.path().join("data"), small.0.path().join("ballast"));
+    let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
     let text = |index: u64| vec![index as u8; [3, 4096, 70_001, 700_001][index as usize % 4]];
     for indexes in [1..101, 101..201, 201..301] {
         let disk = open(&folder, "ours", 1).unwrap().disk();
@@ -98,13 +102,9 @@ fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole(
 /// Fills a table with rows of `bytes` until space is short, and deletes some from every file.
 fn deleting_makes_room(bytes: usize) {
     let small = SmallDisk::mount();
-    let disk = open(small.0.path(), "ours", 1).unwrap().disk();
+    let disk = open(small.path(), "ours", 1).unwrap().disk();
     let mut table = disk.table(GroupId(1));
-    let row = |number: u64| {
-        let mut value = vec![0; bytes];
-        fastrand::Rng::with_seed(number).fill(&mut value);
-        (number.to_be_bytes(), value)
-    };
+    let row = |number: u64| (number.to_be_bytes(), noise(number, bytes));
     let save = |table: &mut dyn Table| {
         table.advance(&Applied::default());
         table.checkpoint();
@@ -157,7 +157,7 @@ fn files_that_are_wholly_dead_are_freed_where_there_is_no_room_to_copy_another()
     }
     eventually(|| {
         table.checkpoint();
-        (shoal_datadir::space(small.path()).unwrap().free_bytes > 6 << 20).then_some(())
+        (small.free_bytes() > 6 << 20).then_some(())
     });
 }
 
@@ -201,11 +201,11 @@ fn survives_a_kill(test: &str, is_freed: bool) {
     }
     let small = SmallDisk::mount();
     let mut server = Command::new(std::env::current_exe().unwrap());
-    let output = server.args([test, "--nocapture"]).env(ROOT, small.0.path()).output().unwrap();
+    let output = server.args([test, "--nocapture"]).env(ROOT, small.path()).output().unwrap();
     let synced: u64 = String::from_utf8_lossy(&output.stderr).parse().expect("it was killed");
 
-    let folder = small.0.path().join("data");
-    let ballast = small.0.path().join("ballast");
+    let folder = small.path().join("data");
+    let ballast = small.path().join("ballast");
     let opening = thread::spawn(move || open(&folder, "ours", 1).unwrap().disk());
     if !is_freed {
         sleep(Duration::from_secs(2));
@@ -296,12 +296,11 @@ impl Rows {
 #[test]
 fn a_full_disks_log_takes_no_more_room_than_it_writes() {
     let small = SmallDisk::mount();
-    let free = || shoal_datadir::space(small.path()).unwrap().free_bytes;
-    let ballast = vec![1; free() as usize - (1200 << 10)];
+    let ballast = vec![1; small.free_bytes() as usize - (1200 << 10)];
     fs::write(small.path().join("ballast"), ballast).unwrap();
     let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
     Rows::open(&*disk).append();
-    assert!(free() > 600 << 10, "{} free", free());
+    assert!(small.free_bytes() > 600 << 10, "{} free", small.free_bytes());
 }
 
 /// A step is 64 KiB here, and 1 MiB on a large disk.
@@ -316,7 +315,7 @@ fn a_member_with_less_than_a_step_free_comes_to_replace_its_table() {
         io::copy(&mut io::repeat(0), &mut ballast).unwrap_err();
         ballast.set_len(ballast.metadata().unwrap().len() - (56 << 10)).unwrap();
         sleep(Duration::from_millis(100));
-        let is_left = shoal_datadir::space(small.path()).unwrap().free_bytes < 64 << 10;
+        let is_left = small.free_bytes() < 64 << 10;
         (is_left && disk.is_full() && table.ask_to_stage(false) != Staging::Later).then_some(())
     });
 }
@@ -346,7 +345,7 @@ fn a_surge_is_stopped_while_the_table_still_has_room_for_it() {
         rows.append();
         rows.table.expect(rows.last as usize * 60_000);
     }
-    let free = shoal_datadir::space(small.path()).unwrap().free_bytes;
+    let free = small.free_bytes();
     assert!(rows.last > 300 && free > rows.last * 60_000, "{} rows, {free} free", rows.last);
 }
 
@@ -355,9 +354,7 @@ fn a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time() {
     let small = SmallDisk::mount();
     let disk = open(small.path(), "ours", 1).unwrap().disk();
     let mut rows = Rows::open(&*disk);
-    while !disk.is_short_of_space()
-        || shoal_datadir::space(small.path()).unwrap().free_bytes > 5 << 20
-    {
+    while !disk.is_short_of_space() || small.free_bytes() > 5 << 20 {
         rows.append();
     }
     for index in 1..=rows.last {
@@ -410,9 +407,7 @@ fn recovers_from_a_full_log(is_doomed: fn(u64) -> bool, patience: Duration) -> b
     eventually(|| rows.cut().then_some(()));
     // The second time for the room of the dead log, which is freed once space is short.
     for _ in 0..2 {
-        while !disk.is_short_of_space()
-            || shoal_datadir::space(small.path()).unwrap().free_bytes > 1 << 20
-        {
+        while !disk.is_short_of_space() || small.free_bytes() > 1 << 20 {
             rows.append();
         }
         sleep(Duration::from_secs(3));

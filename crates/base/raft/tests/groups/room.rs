@@ -7,10 +7,7 @@ use shoal_raft::disk::Disk;
 use shoal_raft::memory::{MemoryDisk, Snapshots};
 
 use crate::cluster::Cluster;
-
-fn three() -> Cluster {
-    Cluster::found(1, 3, &[0, 1, 2])
-}
+use crate::stories::three;
 
 #[test]
 fn a_member_with_no_room_for_two_tables_drops_the_old_and_catches_up() {

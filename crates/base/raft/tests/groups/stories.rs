@@ -7,7 +7,7 @@ use shoal_raft::memory::MemoryDisk;
 
 use crate::cluster::{Cluster, ids};
 
-fn three() -> Cluster {
+pub fn three() -> Cluster {
     Cluster::found(1, 3, &[0, 1, 2])
 }
 
