@@ -128,9 +128,8 @@ impl Status {
 
     /// Anybody has every capability in a user namespace of their own, so those do not count.
     pub fn is_capable(&self, wanted: CapabilitySet) -> bool {
-        let namespace = || fs::metadata(format!("/proc/{}/ns/user", self.thread)).ok();
         self.capabilities("CapEff:\t").is_some_and(|effective| effective.contains(wanted))
-            && namespace().map(|it| it.ino()) == user_namespace()
+            && is_in_our_user_namespace(self.thread)
     }
 
     /// Whether the kernel would allow this thread all that we and the servers allow `caller`, who goes
@@ -144,6 +143,10 @@ impl Status {
                 false => self.numbers("Groups:").as_ref() == Some(&caller.groups),
             }
     }
+}
+
+pub fn is_in_our_user_namespace(thread: u32) -> bool {
+    fs::metadata(format!("/proc/{thread}/ns/user")).ok().map(|it| it.ino()) == user_namespace()
 }
 
 /// Whether `caller` is root to the servers, and the kernel would not trust its thread with `wanted`.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use procfs::ProcResult;
 use procfs::process::{Process, Syscall};
 use shoal_bypass::message::PATH_BYTES;
 use shoal_proto::Name;
@@ -28,6 +29,9 @@ const SLEEP_POLLS: usize = 50_000;
 const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 const MOST_TABLE_BYTES: u64 = 1 << 20;
 const MOST_SUBMITTED: u64 = 128;
+
+/// The number and the arguments of a system call.
+pub type Registers = (i64, [u64; 6]);
 
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,14 +182,10 @@ impl Threads for Procfs {
     }
 
     fn has_path(&self, thread: u32) -> Option<bool> {
-        let (number, registers) = match Process::new(thread as i32).and_then(|it| it.syscall()) {
-            Ok(Syscall::Blocked { syscall_number, argument_registers, .. }) => {
-                (syscall_number, argument_registers)
-            }
-            Ok(_) => return None,
-            Err(_) => return Some(false),
+        let Ok(call) = Process::new(thread as i32).and_then(|it| registers(&it)) else {
+            return Some(false);
         };
-        Some(match (number, registers) {
+        Some(match call? {
             (libc::SYS_newfstatat | libc::SYS_faccessat2, [_, _, _, flags, ..])
             | (libc::SYS_statx, [_, _, flags, ..]) => flags as i32 & libc::AT_EMPTY_PATH == 0,
             (libc::SYS_openat | libc::SYS_openat2 | libc::SYS_chdir | libc::SYS_faccessat, _)
@@ -231,12 +231,18 @@ fn kernel_stack(thread: u32) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&frames[..length]).into())
 }
 
+/// Those of the call that `process` is blocked in, if it is.
+pub fn registers(process: &Process) -> ProcResult<Option<Registers>> {
+    let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall()? else {
+        return Ok(None);
+    };
+    Ok(Some((syscall_number, argument_registers)))
+}
+
 /// The first argument of the system call that `thread` is blocked in, which is often a descriptor.
 pub fn first_argument(thread: u32) -> Option<u64> {
-    match Process::new(thread as i32).ok()?.syscall().ok()? {
-        Syscall::Blocked { argument_registers: [first, ..], .. } => Some(first),
-        _ => None,
-    }
+    let (_, [first, ..]) = registers(&Process::new(thread as i32).ok()?).ok()??;
+    Some(first)
 }
 
 /// Whether `thread` is already seen to wait in a `write` or `pwrite`. It is asked at nearly every such call.
@@ -248,16 +254,14 @@ pub fn writes_one_buffer(thread: u32) -> bool {
     matches!(number, Some(libc::SYS_write | libc::SYS_pwrite64))
 }
 
-/// The number and the arguments of the system call in which `thread` waits for us. This may block.
-pub fn blocked_call(thread: u32) -> Option<(i64, [u64; 6])> {
+/// The system call in which `thread` waits for us. This may block.
+pub fn blocked_call(thread: u32) -> Option<Registers> {
     let process = Process::new(thread as i32).ok()?;
     // Its call shows only once it has gone to sleep, which it does straight after asking us.
     for _ in 0..SLEEP_POLLS {
-        match process.syscall().ok()? {
-            Syscall::Blocked { syscall_number, argument_registers, .. } => {
-                return Some((syscall_number, argument_registers));
-            }
-            _ => std::thread::sleep(SLEEP_POLL_PERIOD),
+        match registers(&process).ok()? {
+            Some(call) => return Some(call),
+            None => std::thread::sleep(SLEEP_POLL_PERIOD),
         }
     }
     None
@@ -297,11 +301,7 @@ fn words(memory: &File, address: u64, count: u64) -> Option<Vec<u64>> {
 
 /// Where the call that `process` is blocked in has its path, and what it is for.
 fn call_in_progress(process: &Process) -> Option<(u64, Aim)> {
-    let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall().ok()?
-    else {
-        return None;
-    };
-    match (syscall_number, argument_registers) {
+    match registers(process).ok()?? {
         (libc::SYS_openat, [_, path, flags, ..]) => Some((path, Aim::of_open(flags as i32))),
         (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, Aim::Change)),
         (

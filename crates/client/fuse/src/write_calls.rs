@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use procfs::process::{LimitValue, Process, StatFlags, Syscall};
+use procfs::process::{LimitValue, Process, StatFlags};
 use shoal_client::{LongWrite, Manner};
 use shoal_proto::{Errno, HashMap};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +18,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
 use crate::originals::PAGE_BYTES;
-use crate::threads::{Submitted, blocked_call, pieces, submitted, writes_one_buffer};
+use crate::threads::{
+    Registers, Submitted, blocked_call, pieces, registers, submitted, writes_one_buffer,
+};
 use crate::users::User;
 
 /// A request of more bytes is as large as one can be.
@@ -34,8 +36,6 @@ const WATCH_PERIOD: Duration = Duration::from_millis(100);
 /// The two kinds of write in an `io_submit`.
 const AIO_WRITE: u16 = 1;
 const AIO_WRITE_VECTOR: u16 = 8;
-
-type Registers = (i64, [u64; 6]);
 
 /// Those through one descriptor of which requests are yet to come, by thread.
 #[derive(Default)]
@@ -156,9 +156,7 @@ async fn watch(
     let is_in_call = move || {
         let process = Process::new(thread as i32).ok()?;
         let is_exiting = process.stat().ok()?.flags & StatFlags::PF_EXITING.bits() != 0;
-        let is_elsewhere = matches!(process.syscall().ok()?,
-            Syscall::Blocked { syscall_number, argument_registers, .. }
-                if (syscall_number, argument_registers) != call);
+        let is_elsewhere = registers(&process).ok()?.is_some_and(|it| it != call);
         (!is_exiting && !is_elsewhere).then_some(())
     };
     loop {

@@ -11,8 +11,10 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use shoal_bypass::message::{OpenDirectory, user_namespace};
+use shoal_bypass::message::OpenDirectory;
 use shoal_proto::Name;
+
+use crate::caller::is_in_our_user_namespace;
 
 /// The fields that every descriptor has come first, and are shorter.
 const FDINFO_BYTES: u64 = 256;
@@ -32,8 +34,7 @@ impl Confinement {
     /// May block. `None` if the thread's table cannot be read or believed: in a user namespace one
     /// may `chroot`, and keep a directory open whose mounts the table then leaves out.
     pub fn of(thread: u32, is_trusted: bool, device: (u32, u32)) -> Option<Self> {
-        let namespace = fs::metadata(format!("/proc/{thread}/ns/user")).ok().map(|it| it.ino());
-        if namespace != user_namespace() && !is_trusted {
+        if !is_in_our_user_namespace(thread) && !is_trusted {
             return None;
         }
         Self::read(File::open(format!("/proc/{thread}/mountinfo")).ok()?, device)
