@@ -15,11 +15,6 @@ macro_rules! errnos {
             pub fn code(self) -> i32 {
                 match self { $(Self::$variant => libc::$code,)* }
             }
-
-            /// The name that C gives it, such as `EEXIST`.
-            pub fn name(self) -> &'static str {
-                match self { $(Self::$variant => stringify!($code),)* }
-            }
         }
     };
 }

@@ -150,23 +150,18 @@ impl Drop for Counted {
 /// Pauses between attempts that double up to a limit, with jitter.
 #[derive(Clone, Copy, Debug)]
 pub struct Backoff {
-    first: Duration,
     longest: Duration,
     next: Duration,
 }
 
 impl Backoff {
     pub const fn new(first: Duration, longest: Duration) -> Self {
-        Self { first, longest, next: first }
+        Self { longest, next: first }
     }
 
     pub fn next(&mut self, env: &Env) -> Duration {
         let pause = env.jitter(self.next);
         self.next = self.longest.min(self.next * 2);
         pause
-    }
-
-    pub fn reset(&mut self) {
-        self.next = self.first;
     }
 }

@@ -63,11 +63,6 @@ impl Link {
         self.outbox.send(message, &payload)
     }
 
-    /// Waits until the queue has room.
-    pub async fn ready(&self) {
-        self.outbox.ready().await;
-    }
-
     pub fn is_up(&self) -> bool {
         self.health.is_up.load(Relaxed)
     }
