@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::update::{MapUpdate, Revisions, Updates};
 use crate::group::Groups;
-use crate::level::{Levels, Switch};
+use crate::level::{Level, Levels, Switch};
 use crate::{Membership, NameKey, NodeId, SessionId, ShardId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
@@ -56,6 +56,11 @@ impl ClusterMap {
     /// for dozens of round trips, and an idle one has not begun to count them.
     pub fn has_recovered(&self, stood_down: &BTreeSet<NodeId>, link: [NodeId; 2]) -> bool {
         link.iter().any(|end| stood_down.contains(end) && !self.stood_down.contains(end))
+    }
+
+    /// Whether what level 3 brings may be sent and stored.
+    pub fn has_safeguards(&self) -> bool {
+        self.level.active >= Level::SAFEGUARDS
     }
 
     /// The managers' addresses, and then the other `configured` ones: either may be the older.

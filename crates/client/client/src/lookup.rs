@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::board::Proof;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
@@ -217,7 +216,7 @@ impl Client {
         caller: &Caller,
         dir: FileId,
     ) -> Result<(Attr, BTreeMap<Bytes, Bytes>), Errno> {
-        if self.map().level.active < Level::SAFEGUARDS {
+        if !self.map().has_safeguards() {
             return Err(Errno::Stale);
         }
         let ask = |shard| async move {
@@ -256,7 +255,7 @@ impl Client {
             let second = try_join_all(home.stripes.shards(dir).map(ask)).await?;
             // Versions only rise, so each stripe was like this between the rounds.
             let is_still = second[0].1 == *home && second[1..] == first;
-            match is_still || self.session().map().level.active < Level::SAFEGUARDS {
+            match is_still || !self.session().map().has_safeguards() {
                 true => Ok(second.into()),
                 false => self.cut_stripes(caller, home).await,
             }

@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Intent, Query, Refusal};
 use shoal_proto::timeouts::RETRY_PERIOD;
 use shoal_proto::{Caller, Errno, FileId, Name, SessionId, ShardId};
@@ -117,7 +116,7 @@ impl Client {
     /// A change must not land after it has failed, and a shard that has not heard of an eviction would go on
     /// with it. Commits need no such wait: until then their write lock holds everybody else up.
     async fn await_end(&self, shard: ShardId, session: SessionId) {
-        while self.map().level.require(Level::SAFEGUARDS).is_ok()
+        while self.map().has_safeguards()
             && !*self.0.is_closed.lock().await
             && self.query(shard, &Caller::root(), Query::AwaitEnd(session)).await.is_err()
         {

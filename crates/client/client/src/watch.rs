@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{LockKey, Release};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::{LEASE, RENEWAL_NOTICE, RENEWAL_PERIOD, STUCK_CLIENT_LIMIT};
@@ -90,6 +89,6 @@ impl Client {
     }
 
     fn has_alerts(&self) -> bool {
-        self.map().level.active >= Level::SAFEGUARDS
+        self.map().has_safeguards()
     }
 }

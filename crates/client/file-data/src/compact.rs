@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, SEGMENT_BYTES, Source};
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
 
 use crate::batch::Batch;
@@ -134,7 +133,7 @@ impl Data {
             return Ok(None);
         }
         let (map, segment, version) = (self.0.objects.map(), index, segment.version);
-        let mode = match map.level.active >= Level::SAFEGUARDS {
+        let mode = match map.has_safeguards() {
             true => CommitMode::CompactSince { segment, version, epoch: map.epoch },
             false => CommitMode::Compact { segment, version },
         };

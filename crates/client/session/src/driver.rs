@@ -10,7 +10,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
-use shoal_proto::level::Level;
 use shoal_proto::manager::Request;
 use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
@@ -263,7 +262,7 @@ impl Shared {
 
 /// It goes ahead of all requests, so the answer is known before anything is cached.
 fn ask_squash(map: &ClusterMap, outbox: &Outbox) {
-    if map.level.active >= Level::SAFEGUARDS {
+    if map.has_safeguards() {
         let _asked_again_on_the_next_connection = outbox.send(&ToRelay::AskSquash, &Bytes::new());
     }
 }

@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::group::{Group, Incarnation};
-use shoal_proto::level::Level;
 use shoal_proto::manager::Ages;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::timeouts::GONE_AFTER;
@@ -53,7 +52,7 @@ impl Disks {
         let standing = map.groups.servers.get(&server);
         let is_in = standing.is_some_and(|standing| standing.incarnation == Some(run));
         // Below that level nothing is logged, and only an empty disk can be told.
-        let has_had_a_disk = standing.is_some() && map.level.active < Level::SAFEGUARDS;
+        let has_had_a_disk = standing.is_some() && !map.has_safeguards();
         let unlogged = Disk { age: has_had_a_disk.into(), is_stand_in: false };
         let known = self.records.get(&server).copied().unwrap_or(unlogged);
         // Heartbeats of one run may overtake each other.

@@ -208,7 +208,7 @@ impl<Ticket> Lead<Ticket> {
                 self.waiting.extract_if(.., |(_, wish)| !wish.vouches_for_managers(cluster));
             cx.outputs.extend(unmet.map(|(ticket, _)| (ticket, Err(Refusal::NotReady))));
         }
-        let may_log = cluster.map.level.require(Level::SAFEGUARDS).is_ok();
+        let may_log = cluster.map.has_safeguards();
         if let Some(seen) = forgotten.filter(|seen| may_log && !state.shown.covers(*seen)) {
             return self.propose(cx, Entry::Shown(seen), Vec::new());
         }
@@ -412,7 +412,7 @@ impl<Ticket> Lead<Ticket> {
             return Err(Refusal::Impostor);
         }
         if !self.watch.admits_disk(now, &cluster.map, &beat, age) {
-            let is_known = cluster.map.level.active >= Level::SAFEGUARDS;
+            let is_known = cluster.map.has_safeguards();
             return Err(if is_known { Refusal::Barred } else { Refusal::NotReady });
         }
         if let Report::Meta(report) = &mut beat.report {

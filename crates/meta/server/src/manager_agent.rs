@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_config::NodeConfig;
-use shoal_proto::level::Level;
 use shoal_proto::manager::{
     Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Request, Space, Waits,
 };
@@ -162,7 +161,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
     }
 
     fn is_witnessed(&self) -> bool {
-        self.kept.as_ref().is_some_and(|kept| kept.map.level.active >= Level::SAFEGUARDS)
+        self.kept.as_ref().is_some_and(|kept| kept.map.has_safeguards())
     }
 
     /// No shard waits for managers that are away.

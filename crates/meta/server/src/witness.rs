@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::manager::Ages;
 use shoal_proto::map::{Node, Role};
 use shoal_proto::object::{Reply, Request};
@@ -51,7 +50,7 @@ impl Witness {
                 server_disk.keep_ages(Ages::clone(&ages));
                 (saved, save_due) = (ages.clone(), Instant::now() + SAVE_PERIOD);
             }
-            let Some(map) = maps.map().filter(|map| map.level.active >= Level::SAFEGUARDS) else {
+            let Some(map) = maps.map().filter(|map| map.has_safeguards()) else {
                 continue;
             };
             // One that the managers call down may be cut off from them alone.

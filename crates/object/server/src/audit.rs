@@ -14,7 +14,6 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::data::{Object, PlacementGroupId};
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Intent, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
@@ -60,7 +59,7 @@ pub async fn run(server: &Server, session: &Session) {
 async fn bar_compactions(session: &Session, map: &ClusterMap, shard: ShardId, epoch: u64) -> bool {
     let bar =
         || session.change(shard, Caller::root(), Vec::new(), Change::BarCompactions { epoch });
-    map.level.active < Level::SAFEGUARDS
+    !map.has_safeguards()
         || timeout(TIMEOUT, bar()).await.is_ok_and(|outcome| outcome.result.is_ok())
 }
 
@@ -71,7 +70,7 @@ async fn flush_writers(
     shard: ShardId,
     rows_read: &mut u32,
 ) -> Option<()> {
-    let intent = if map.level.active < Level::SAFEGUARDS { Intent::Stat } else { Intent::Audit };
+    let intent = if map.has_safeguards() { Intent::Audit } else { Intent::Stat };
     let is_flushed = async |row| {
         let Row::Inode(attr) = row else { return false };
         let stat = Query::Inode { file: attr.file, intent, silent: Vec::new() };

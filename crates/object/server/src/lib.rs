@@ -36,7 +36,6 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
-use shoal_proto::level::Level;
 use shoal_proto::manager::{Orders, Report, Request, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
 use shoal_session::{Edition, Gossip, Options, Reporter, Session};
@@ -195,7 +194,7 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
     loop {
         // A disk that has just died must not seem to have shrunk.
         space = server.store.space().unwrap_or(space);
-        let is_active = server.map().is_some_and(|map| map.level.active >= Level::SAFEGUARDS);
+        let is_active = server.map().is_some_and(|map| map.has_safeguards());
         let wrap = |heartbeat| match server.age.get() {
             0 if !is_active => Request::Heartbeat(heartbeat),
             age => Request::AgedHeartbeat(heartbeat, age),

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use shoal_proto::level::Level;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Caller, Errno, FileId};
@@ -16,7 +15,7 @@ use crate::{Client, File};
 impl Client {
     /// Whether the cluster's level has any of this.
     pub fn has_announcements(&self) -> bool {
-        self.map().level.active >= Level::SAFEGUARDS
+        self.map().has_safeguards()
     }
 
     /// The bytes that others have changed between two versions, if the shard knows.

@@ -13,7 +13,6 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_file_data::FileData;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
@@ -280,7 +279,7 @@ impl OpenInode {
 
     /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
     async fn ask_room(&self, by: &Permit, len: u64, end: u64) -> Result<Option<Coming<'_>>, Errno> {
-        if self.session.map().level.active < Level::SAFEGUARDS {
+        if !self.session.map().has_safeguards() {
             return Ok(None);
         }
         let (bytes, end) = (self.writing.lock().taken + len, self.data.size().max(end));

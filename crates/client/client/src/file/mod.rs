@@ -27,7 +27,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Ahead, WHOLE_FILE};
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
@@ -133,7 +132,7 @@ impl Client {
             standing: Standing::new(binding),
             pattern: Mutex::default(),
         };
-        if let Some(query) = query.filter(|_| self.map().level.active >= Level::SAFEGUARDS) {
+        if let Some(query) = query.filter(|_| self.map().has_safeguards()) {
             Box::pin(self.query(file.id().shard(), caller, query)).await?;
         }
         Ok(file)

@@ -1,7 +1,6 @@
 //! Opening and creating regular files.
 
 use bytes::Bytes;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Intent, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
@@ -90,7 +89,7 @@ impl Client {
     /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
     pub(crate) async fn open_again(&self, old: &Permit) -> Result<Node, Errno> {
         let Permit { caller, capability, .. } = old;
-        if self.map().level.require(Level::SAFEGUARDS).is_err() {
+        if !self.map().has_safeguards() {
             return self.node(caller, capability.file, Intent::Open(capability.rights)).await;
         }
         unpack!(self.query(capability.file.shard(), caller, old.reopening()).await?, Node(node) => node)

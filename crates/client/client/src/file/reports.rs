@@ -11,7 +11,6 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::lock::CensusId;
 use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
@@ -138,7 +137,7 @@ impl Client {
 
     async fn report_page(&self, open: Vec<FileId>) -> Result<(), Errno> {
         let shard = open[0].shard();
-        let query = match self.map().level.active >= Level::SAFEGUARDS {
+        let query = match self.map().has_safeguards() {
             true => Query::Hold { open, closed: Vec::new() },
             false => Query::Renew { open },
         };
