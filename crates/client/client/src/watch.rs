@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 
-/// How often a watcher looks without an alert. None comes from a client that dies just after its change.
+/// How often a watcher looks without an alert. None comes from a client that dies just after its `chown`.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
@@ -40,8 +40,8 @@ impl Watchers {
 }
 
 impl Client {
-    /// Runs `look` at once, and then before each [`Self::alert`] about `file` returns. It never ends,
-    /// and keeps a lease alive. A file has one watcher at a time.
+    /// Runs `look` at once, and then before each [`Self::alert`] about `file` returns, or another client's
+    /// move or removal of that directory. It never ends, and keeps a lease alive. A file has one watcher at a time.
     pub async fn watch<F: Future<Output = ()>>(&self, file: FileId, look: impl Fn() -> F) {
         loop {
             let Ok(state) = self.session_state().await else {
@@ -79,7 +79,7 @@ impl Client {
         }
     }
 
-    /// For one who has just moved or removed `file`, or given it a new owner. That stands, whether or not this works.
+    /// For one who has just given `file` a new owner, or has moved it and watches it too. That stands, whether or not this works.
     pub async fn alert(&self, file: FileId) {
         if self.has_alerts() {
             let root = Caller::root();

@@ -186,6 +186,12 @@ impl Inodes {
             .collect()
     }
 
+    /// The directories that the kernel has for `name` in `dir`.
+    pub fn directories_at(&self, dir: FileId, name: &Name) -> Vec<FileId> {
+        let shown = self.numbers(dir).filter_map(|it| self.places.get(&(it.inode, name.clone())));
+        shown.map(|&inode| self.file(inode)).collect()
+    }
+
     /// The number for a reply that shows `entry` in `place`.
     pub fn show(&mut self, entry: Entry, place: Place) -> INodeNo {
         let own = INodeNo(entry.file.0);

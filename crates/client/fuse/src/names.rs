@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, INodeNo};
-use futures_util::future::join_all;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr, SetTime};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
@@ -263,7 +262,7 @@ impl Volume {
         self.displace(walker, &place, remove).await?;
         let found = walker.trail.found_at(dir, &place.1);
         self.inodes.lock().removed(&place, found);
-        self.alert_watchers([found, None]).await;
+        self.alert_own_watches(found.map(|it| it.entry.file)).await;
         Ok(())
     }
 
@@ -288,14 +287,9 @@ impl Volume {
             (walker.trail.found_at(dir, &from.1), walker.trail.found_at(to_dir, &to.1));
         let is_exchange = mode == RenameMode::Exchange;
         self.inodes.lock().renamed((from, source), (to, target), is_exchange);
-        self.alert_watchers([source, target]).await;
+        let dirs = source.into_iter().chain(target).filter(|it| it.entry.kind == Kind::Directory);
+        self.alert_own_watches(Vec::from_iter(dirs.map(|it| it.entry.file))).await;
         Ok(())
-    }
-
-    /// For the directories among these, which have been moved or removed.
-    async fn alert_watchers(&self, found: [Option<Found>; 2]) {
-        let dirs = found.into_iter().flatten().filter(|it| it.entry.kind == Kind::Directory);
-        join_all(dirs.map(|it| self.client().alert(it.entry.file))).await;
     }
 
     /// The kernel names the source by its inode. If another client has replaced that since its lookup, it

@@ -39,7 +39,13 @@ impl Volume {
             purpose => purpose,
         };
         match purpose {
-            Purpose::Walk | Purpose::Unknown => self.step_out(&walker, inode, purpose).await?,
+            Purpose::Walk | Purpose::Unknown => {
+                self.step_out(&walker, inode, purpose).await?;
+                // A kernel that may keep attributes need not ask for a `chdir` at all.
+                if purpose == Purpose::Unknown && !is_cached {
+                    Box::pin(self.watch_if_chdir(&walker, inode)).await;
+                }
+            }
             Purpose::Access => self.enter_directory(&walker, inode).await?,
             Purpose::Chdir => {
                 self.enter_directory(&walker, inode).await?;

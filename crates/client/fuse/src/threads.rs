@@ -245,6 +245,16 @@ pub fn first_argument(thread: u32) -> Option<u64> {
     Some(first)
 }
 
+/// True unless `thread` is seen to wait in another call.
+pub fn may_be_chdir(thread: u32) -> bool {
+    match Process::new(thread as i32).and_then(|it| it.syscall()) {
+        Ok(Syscall::Blocked { syscall_number, .. }) => {
+            matches!(syscall_number, libc::SYS_chdir | libc::SYS_fchdir)
+        }
+        _ => true,
+    }
+}
+
 /// Whether `thread` is already seen to wait in a `write` or `pwrite`. It is asked at nearly every such call.
 pub fn writes_one_buffer(thread: u32) -> bool {
     let mut text = [0; 4];

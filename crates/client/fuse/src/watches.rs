@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use fuser::INodeNo;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use shoal_client::LOOK_PERIOD;
@@ -20,14 +20,17 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::removed::Walker;
+use crate::threads::may_be_chdir;
 use crate::volume::Volume;
 
 /// How soon a file is watched after its open. Most are closed by then.
 const OPEN_PERIOD: Duration = Duration::from_secs(1);
 /// A watch ends when nothing has wanted it for this long. What is watched wants its parent at each look.
 const LIFETIME: Duration = scale(LOOK_PERIOD, 5, 2);
-/// Beyond so many watches only working directories get one, and not at once.
+/// Beyond so many watches open files get none, and a thread adds no more than as many again.
 const MOST_WATCHES: usize = 2048;
+const CROWDED_PAUSE: Duration = scale(LIFETIME, 1, MOST_WATCHES as u64);
 
 #[derive(Default)]
 pub struct Watches {
@@ -74,7 +77,7 @@ impl Volume {
     /// Before `inode` becomes a working directory.
     pub async fn watch_directory(&self, caller: &Caller, inode: INodeNo) {
         let dir = self.file(inode);
-        self.watch_way_to(caller, dir, MOST_WATCHES).await;
+        self.watch_in_turn(caller, dir).await;
         self.watches.all.lock().entry(dir).and_modify(|watch| watch.entered = Some(inode));
         // A watch that has just been without its lease may have missed a move.
         let (mut next, mut seen) = (Some(inode), HashSet::default());
@@ -85,10 +88,32 @@ impl Volume {
         self.give_name_to(caller, inode).await;
     }
 
+    /// For a check whose purpose is unknown. Its thread may hold the kernel's locks.
+    pub async fn watch_if_chdir(&self, walker: &Walker, inode: INodeNo) {
+        let is_directory = self.inodes.lock().is_directory(inode);
+        if is_directory && self.watches.volume.get().is_some() && may_be_chdir(walker.thread) {
+            self.watch_in_turn(&walker.caller, self.file(inode)).await;
+        }
+    }
+
+    async fn watch_in_turn(&self, caller: &Caller, dir: FileId) {
+        let is_crowded = |all: &HashMap<_, _>| all.len() >= MOST_WATCHES && !all.contains_key(&dir);
+        if dir != FileId::ROOT && is_crowded(&self.watches.all.lock()) {
+            sleep(CROWDED_PAUSE).await;
+        }
+        self.watch_way_to(caller, dir).await;
+    }
+
+    /// For directories that we have moved or removed. Of that the shards tell all watchers but us.
+    pub async fn alert_own_watches(&self, dirs: impl IntoIterator<Item = FileId>) {
+        let watched = dirs.into_iter().filter(|dir| self.watches.all.lock().contains_key(dir));
+        join_all(watched.map(|dir| self.client().alert(dir))).await;
+    }
+
     /// Returns once `dir` and all above it are watched and in place, unless that takes long.
-    async fn watch_way_to(&self, caller: &Caller, dir: FileId, most: usize) {
+    async fn watch_way_to(&self, caller: &Caller, dir: FileId) {
         if dir != FileId::ROOT
-            && let Some(mut has_looked) = self.watch(caller, dir, most)
+            && let Some(mut has_looked) = self.watch(caller, dir, usize::MAX)
         {
             let _later = timeout(STUCK_CLIENT_LIMIT, has_looked.wait_for(|it| *it)).await;
         }
@@ -130,7 +155,7 @@ impl Volume {
             self.keep_in_place(caller, inode).await;
             let whereabouts = self.inodes.lock().whereabouts(inode);
             if let Some((parent, _)) = whereabouts {
-                self.watch_way_to(caller, parent, usize::MAX).await;
+                self.watch_way_to(caller, parent).await;
             }
             if self.inodes.lock().numbers_of(file).contains(&inode) {
                 let _looked_at_again = self.update_owner(caller, inode).await;

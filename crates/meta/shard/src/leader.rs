@@ -20,6 +20,7 @@ use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
 use shoal_state_machine::{Context, VOUCH_LEAP};
 
+use crate::alerts::AlertOp;
 use crate::atimes::PendingAtimes;
 use crate::census::Census;
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
@@ -46,6 +47,7 @@ pub enum Op {
     Change(ChangeOp),
     Part(Part),
     Probe(ProbeOp),
+    Alert(AlertOp),
 }
 
 /// The operation has arranged to be woken.
@@ -294,7 +296,10 @@ impl Turn<'_, '_> {
             Message::Prepare(age, session, steps) => self.on_prepare(age, session, steps),
             Message::Vote(txn, ticket) => self.on_vote(from, txn, ticket),
             Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
-            Message::Resolved(txn) => self.leader.deliveries.acknowledge(txn, from),
+            Message::Resolved(txn) => {
+                self.leader.deliveries.acknowledge(txn, from);
+                self.leader.waits.signal(Event::Acknowledged(txn));
+            }
             Message::Inquire(txn) => self.on_inquiry(from, txn),
             Message::Join => self.leader.quotas.master.on_join(from),
             Message::Limits(limits) => self.on_limits(limits),
@@ -329,7 +334,7 @@ impl Turn<'_, '_> {
             let progress = match &mut *op {
                 Op::Change(change) => self.on_change_applied(id, change, applied),
                 Op::Part(part) => self.on_part_applied(id, part, applied),
-                Op::Query(_) | Op::Probe(_) => unreachable!("reading logs nothing"),
+                Op::Query(_) | Op::Probe(_) | Op::Alert(_) => unreachable!("these log nothing"),
             };
             if progress.is_err() {
                 self.leader.ops.insert(id, op);
@@ -453,6 +458,7 @@ impl Turn<'_, '_> {
             Op::Change(change) => self.advance_change(id, change),
             Op::Part(part) => self.advance_part(id, part),
             Op::Probe(probe) => self.advance_probe(id, probe),
+            Op::Alert(alert) => self.advance_alert(id, alert),
         };
         if progress.is_err() {
             self.leader.ops.insert(id, op);

@@ -16,6 +16,7 @@
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
+mod alerts;
 mod atimes;
 mod census;
 mod change;

@@ -20,7 +20,7 @@ use crate::waits::{Event, OpId};
 
 pub struct Part {
     age: Age,
-    /// Whose change it is. That matters only until it is prepared.
+    /// Whose change it is, unless an earlier leader prepared it.
     session: Option<SessionId>,
     steps: Vec<Step>,
     footprint: Footprint,
@@ -149,7 +149,7 @@ impl Turn<'_, '_> {
         if part.holdings.claimed.is_none() {
             if self.leader.claims.enqueue(age, claims).is_err() {
                 mark!("a younger transaction gave way to an older");
-                return self.end_part(part, Some(Message::Vote(age.txn, None)));
+                return self.vote_against(part);
             }
             part.holdings.claimed = Some((age, claims.clone()));
         }
@@ -157,7 +157,7 @@ impl Turn<'_, '_> {
             return Err(self.block_on(id, Event::Unclaimed(subject)));
         }
         if self.vouch_idle(&part.steps).is_err() {
-            return self.end_part(part, Some(Message::Vote(age.txn, None)));
+            return self.vote_against(part);
         }
         part.stage = Stage::Preparing;
         self.leader.log.push(
@@ -193,9 +193,13 @@ impl Turn<'_, '_> {
                 self.send(txn.coordinator, Message::Vote(txn, Some(ticket)));
                 Err(self.doubt(id, part, ticket, self.cx.now + OUTCOME_TIMEOUT))
             }
-            (Stage::Preparing, _) => self.end_part(part, Some(Message::Vote(txn, None))),
+            (Stage::Preparing, _) => self.vote_against(part),
             (Stage::Resolving { committed }, Applied::Noted) => {
-                self.end_part(part, committed.map(|_| Message::Resolved(txn)))
+                self.end_part(part);
+                if committed.is_some() {
+                    self.acknowledge(txn, &part.steps, part.session);
+                }
+                Ok(())
             }
             // Its record is right behind.
             _ => {
@@ -221,7 +225,9 @@ impl Turn<'_, '_> {
                 return;
             }
             self.leader.ops.insert(id, op);
-        } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket()) {
+        } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket())
+            && self.cx.now >= self.old_watches_end()
+        {
             mark!("a commit came that was resolved already");
             // Our store has had that vote and has it no more. A deposed leader, which may never
             // have had it, must not say that it is resolved.
@@ -236,7 +242,10 @@ impl Turn<'_, '_> {
         committed: Option<Ticket>,
     ) -> Result<(), Blocked> {
         match part.stage {
-            Stage::Clearing => return self.end_part(part, None),
+            Stage::Clearing => {
+                self.end_part(part);
+                return Ok(());
+            }
             Stage::Resolving { .. } => {}
             Stage::Preparing | Stage::InDoubt { .. } => {
                 part.stage = Stage::Resolving { committed };
@@ -250,16 +259,18 @@ impl Turn<'_, '_> {
         Err(Blocked)
     }
 
-    fn end_part(&mut self, part: &mut Part, last_word: Option<Message>) -> Result<(), Blocked> {
+    fn vote_against(&mut self, part: &mut Part) -> Result<(), Blocked> {
+        self.end_part(part);
+        self.send(part.age.txn.coordinator, Message::Vote(part.age.txn, None));
+        Ok(())
+    }
+
+    fn end_part(&mut self, part: &mut Part) {
         self.let_go(&mut part.holdings);
         self.leader.txns.remove(&part.age.txn);
         for (key, ticket) in part.spoiled_keys().zip(part.ticket.into_iter().cycle()) {
             self.leader.doubts.remove(&(key, ticket));
             self.leader.waits.signal(Event::Resolved(key));
         }
-        if let Some(word) = last_word {
-            self.send(part.age.txn.coordinator, word);
-        }
-        Ok(())
     }
 }

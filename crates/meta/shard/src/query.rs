@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_locks::{Purpose, Round, Scope};
+use shoal_locks::Purpose;
 use shoal_namespace::{Inode, Summary, Ticket, View};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
@@ -20,6 +20,7 @@ use shoal_state_machine::LEADER_TURN;
 use smallvec::SmallVec;
 
 use crate::Output;
+use crate::alerts::Alert;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Turn};
 use crate::waits::{Event, OpId};
@@ -60,7 +61,7 @@ pub struct Reader {
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
     /// The recall that its alert has made.
-    alerted: Option<Round>,
+    alerted: Option<Alert>,
     /// To be probed along with the answer.
     pub listed_writers: Vec<SessionId>,
 }
@@ -267,7 +268,11 @@ impl Turn<'_, '_> {
                 reader.locks.push(LockKey::Watch(file));
                 Answer::Done
             }
-            Query::Alert(file) => self.alert(id, reader, file)?,
+            Query::Alert(file) => {
+                let alert = reader.alerted.get_or_insert_with(|| self.alert(&[file], None));
+                self.await_watchers(id, alert)?;
+                Answer::Done
+            }
             Query::Xattrs(file) => {
                 let attr = self.settled(id, reader, file)?.attr;
                 visible_xattrs(&reader.caller, (attr, self.view().xattrs(file)))
@@ -524,20 +529,6 @@ impl Turn<'_, '_> {
         closed.iter().for_each(|file| _ = unlinked.set_holder(*file, session, false));
         let held = open.iter().filter(|file| unlinked.set_holder(**file, session, true));
         Ok(held.filter_map(|file| View(self.cx.store).attr(*file)).collect())
-    }
-
-    /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so
-    /// misses no later alert.
-    fn alert(&mut self, id: OpId, reader: &mut Reader, file: FileId) -> Answering {
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from).into());
-        }
-        let (locks, scope) = (&mut self.leader.cache_locks, Scope::One(LockKey::Watch(file)));
-        let round = *reader.alerted.get_or_insert_with(|| locks.recall(self.cx.now, scope, None));
-        match locks.is_clear(scope, round) {
-            true => Ok(Answer::Done),
-            false => Err(self.block_on(id, Event::Cleared(scope)).into()),
-        }
     }
 
     /// Asks for the lock on an inode, unless it would hide unflushed writes, or only be recalled by

@@ -7,6 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use shoal_locks::{Obstacle, Scope};
+use shoal_namespace::TxnId;
 use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, HashMap, SessionId, Time};
 
@@ -32,6 +33,8 @@ pub enum Event {
     Unclaimed(Subject),
     /// A prepared transaction that would change this has its outcome.
     Resolved(LockKey),
+    /// A shard has acknowledged this commit.
+    Acknowledged(TxnId),
     /// A directory's split is over.
     Split(FileId),
     /// A file's `flock` or `fcntl` locks have changed.

@@ -188,7 +188,12 @@ impl Volume {
             let name = name.ok()?;
             Some(match how {
                 Removal::Unlink => client.unlink(caller, dir, &name).await,
-                Removal::Directory => client.remove_dir(caller, dir, &name, None).await,
+                Removal::Directory => {
+                    let shown = self.inodes.lock().directories_at(dir, &name);
+                    let removed = client.remove_dir(caller, dir, &name, None).await;
+                    self.alert_own_watches(shown).await;
+                    removed
+                }
                 Removal::Expire(expiry) => client.expire(caller, dir, &name, expiry).await,
             })
         };

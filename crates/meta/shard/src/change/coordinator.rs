@@ -68,6 +68,10 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
+    pub fn is_owed(&self, txn: TxnId, by: ShardId) -> bool {
+        self.pending.get(&txn).is_some_and(|(_, votes)| votes.iter().any(|(shard, _)| *shard == by))
+    }
+
     pub fn acknowledge(&mut self, txn: TxnId, from: ShardId) {
         let Some((_, votes)) = self.pending.get_mut(&txn) else { return };
         votes.retain(|(shard, _)| *shard != from);

@@ -5,7 +5,7 @@
 //! 3. If the steps are all here and nobody has claimed what they touch, as with any ordinary
 //!    create, go to 5. Otherwise **claim** it.
 //! 4. Have the other shards **prepare** their steps (`coordinator`).
-//! 5. **Log** one record, and answer when it has applied.
+//! 5. **Log** one record, and answer when it has applied, and the watchers of what it moves know (`alerts`).
 //!
 //! After any wait before 4 it starts from the top, since the world may have moved. Should the
 //! record find its facts outdated, or a shard vote against, it lets go of all and tries again.
@@ -28,6 +28,7 @@ use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
 
+use crate::alerts::moved_directories;
 use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
@@ -73,6 +74,8 @@ pub struct ChangeOp {
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
     claimed_at: u64,
+    /// The directories that its latest plan moves or removes, if they can have watchers.
+    moved: Vec<FileId>,
 }
 
 enum Stage {
@@ -97,6 +100,13 @@ impl Task {
     fn request_id(&self) -> Option<RequestId> {
         let &Self::Request { asker: Asker { session, seq }, slot, .. } = self else { return None };
         Some(RequestId { session, slot, seq })
+    }
+
+    fn may_move(&self) -> bool {
+        matches!(
+            self,
+            Self::Request { change: Change::Rename { .. } | Change::RemoveDir { .. }, .. }
+        )
     }
 
     /// For how long its record may wait for others.
@@ -153,6 +163,7 @@ impl Turn<'_, '_> {
             shared: None,
             inquiry: None,
             claimed_at: 0,
+            moved: Vec::new(),
         }
     }
 
@@ -190,6 +201,9 @@ impl Turn<'_, '_> {
     fn attempt(&mut self, id: OpId, op: &mut ChangeOp, is_admitted: bool) -> Result<(), Blocked> {
         let request = op.task.request_id();
         if let Some(past) = request.and_then(|id| self.namespace.past_outcome(self.cx.store, id)) {
+            if op.task.may_move() && self.cx.now < self.old_watches_end() {
+                return Err(self.block_until(id, self.old_watches_end()));
+            }
             return self.on_change_applied(id, op, past);
         }
         if request.is_some() && self.cx.now >= op.began + CHANGE_LIFETIME {
@@ -224,6 +238,9 @@ impl Turn<'_, '_> {
                 return Ok(());
             }
         };
+        if self.namespace.ledger().standing().has_joined {
+            op.moved = moved_directories(&steps);
+        }
         let (mut here, mut elsewhere) =
             (Vec::with_capacity(steps.len()), BTreeMap::<_, Vec<_>>::new());
         for (shard, step) in steps {

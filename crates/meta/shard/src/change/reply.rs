@@ -40,6 +40,10 @@ impl Turn<'_, '_> {
             Task::Request { change: Change::SetLimit(set), .. } if is_done => {
                 self.leader.quotas.master.announce(set.account);
             }
+            Task::Request { asker, .. } if is_done && !op.moved.is_empty() => {
+                self.retire(op);
+                return self.answer_mover(asker, &op.moved, txn);
+            }
             Task::Request { asker, ref change, .. } => {
                 if let Outcome::Committed(Committed { attr, .. }) | Outcome::Updated(attr, _) =
                     &outcome

@@ -181,20 +181,59 @@ fn a_holder_that_a_split_has_passed_does_not_wait_for_its_own_lock() {
     assert!(!own.is_empty() && own.iter().all(|call| world.poll(call).is_some()));
 }
 
+fn watch(world: &mut World, dir: FileId) {
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    let call = world.send(dir.shard(), Body::Query(Query::Watch(dir)));
+    world.session = others;
+    assert_eq!(world.poll(&call).unwrap().grant.unwrap().locks[..], [lock::LockKey::Watch(dir)]);
+}
+
+/// The mover sends nothing but its change, so it may as well be of an old release, or die.
+#[test]
+fn a_move_or_removal_of_a_directory_is_answered_once_its_watchers_have_seen_it() {
+    for (shards, way) in [1, 4].into_iter().flat_map(|it| (0..16).map(move |way| (it, way))) {
+        let mut world = World::new(shards, way);
+        let [old, other] = ["old", "other"].map(|it| format!("{it}{way}"));
+        let dir = world.mkdir(ROOT, &old);
+        let elsewhere = world.mkdir(ROOT, &other);
+        world.pass(2 * LEASE);
+        watch(&mut world, dir);
+        let call = world.begin(match way % 4 {
+            0 => rename(ROOT, &old, ROOT, "new"),
+            1 => rename(ROOT, &old, elsewhere, "new"),
+            2 => rename(ROOT, &other, ROOT, &old),
+            _ => Change::RemoveDir { dir: ROOT, name: name(&old), only: None },
+        });
+        world.pass(LEASE * 3 / 4);
+        assert!(!world.recalls.is_empty() && world.poll(&call).is_none(), "{shards} {way}");
+        assert_ne!(world.view(ROOT.shard()).entry(ROOT, &name(&old)).map(|it| it.file), Some(dir));
+        world.answer_recalls();
+        world.pass(LEASE / 10);
+        assert_eq!(world.poll(&call).unwrap().result, Ok(Answer::Done));
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn a_mover_does_not_wait_for_its_own_watch() {
+    let mut world = World::new(4, 1);
+    for text in ["a", "b", "c", "d"] {
+        let dir = world.mkdir(ROOT, text);
+        world.pass(2 * LEASE);
+        watch(&mut world, dir);
+        let others = std::mem::replace(&mut world.session, HOLDER);
+        let call = world.begin(Change::RemoveDir { dir: ROOT, name: name(text), only: None });
+        world.session = others;
+        world.pass(LEASE / 2);
+        assert_eq!(world.poll(&call).unwrap().result, Ok(Answer::Done));
+    }
+}
+
 #[test]
 fn an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once() {
     let mut world = world_with_holder();
-    let watch = |world: &mut World| {
-        let others = std::mem::replace(&mut world.session, HOLDER);
-        let call = world.send(ROOT.shard(), Body::Query(Query::Watch(ROOT)));
-        world.session = others;
-        assert_eq!(
-            world.poll(&call).unwrap().grant.unwrap().locks[..],
-            [lock::LockKey::Watch(ROOT)]
-        );
-    };
     for is_silent in [false, true] {
-        watch(&mut world);
+        watch(&mut world, ROOT);
         let alert = world.send(ROOT.shard(), Body::Query(Query::Alert(ROOT)));
         world.pass(LEASE / 2);
         assert!(world.poll(&alert).is_none());

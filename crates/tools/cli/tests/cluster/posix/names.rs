@@ -1,5 +1,6 @@
 //! What a node holds stays itself, and shows where it is, while other mounts move and remove names.
 
+use std::cell::RefCell;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
@@ -199,14 +200,62 @@ fn getcwd_tells_no_old_place_while_its_daemon_is_paused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved() {
     let cluster = cluster!(mounts: 1);
-    let (old, client) = (cluster.mount(0).join("old"), cluster.client().await);
-    fs::create_dir(&old).unwrap();
-    let (_idle, link) = idle_in(&old);
-    client.paths(&ROOT).rename("/old", "/new", RenameMode::Replace).await.unwrap();
-    known_bug::sometimes("moved-directory-parent", || {
-        let is_moved = fs::read_link(&link).unwrap() != old;
-        is_moved.then_some(()).ok_or("the working directory has its old name".into())
+    let (here, client) = (cluster.mount(0), cluster.client().await);
+    fs::create_dir(here.join("0")).unwrap();
+    let (_idle, link) = idle_in(&here.join("0"));
+    let rename = |turn: u32| {
+        let ([from, to], paths) =
+            ([turn - 1, turn].map(|it| format!("/{it}")), client.paths(&ROOT));
+        let renamed = paths.rename(&*from, &*to, RenameMode::Replace);
+        tokio::runtime::Handle::current().block_on(renamed).unwrap();
+    };
+    let is_right = |turn: u32| fs::read_link(&link).unwrap() == here.join(turn.to_string());
+    tokio::task::block_in_place(|| assert_at_once(&cluster, rename, is_right));
+}
+
+/// In each turn a program enters a new directory of the first mount, and `change` is given its name.
+fn assert_at_once_after_a_chdir(cluster: &TestCluster, change: impl Fn(&str)) {
+    let idle = RefCell::new(None);
+    let dir = |turn: u32| cluster.mount(0).join(turn.to_string());
+    let enter_and_change = |turn| {
+        fs::create_dir(dir(turn)).unwrap();
+        idle.replace(Some(idle_in(&dir(turn))));
+        change(&turn.to_string());
+    };
+    let is_right = |turn| fs::read_link(&idle.borrow().as_ref().unwrap().1).unwrap() != dir(turn);
+    assert_at_once(cluster, enter_and_change, is_right);
+}
+
+fn rename_through_the_second_mount(cluster: &TestCluster, name: &str) {
+    let there = cluster.mount(1);
+    fs::rename(there.join(name), there.join(format!("{name} moved"))).unwrap();
+}
+
+#[test]
+fn getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed() {
+    let cluster = cluster!(mounts: 1);
+    assert_at_once_after_a_chdir(&cluster, |name| {
+        run(cluster.shoal("rm -r").arg(cluster.mount(0).join(name)));
     });
+}
+
+#[test]
+fn getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_blind(&cluster);
+    assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
+}
+
+/// Each directory above a working directory has a watch.
+#[test]
+fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
+    let cluster = cluster!(mounts: 2);
+    let _crowd = Vec::from_iter((0..70).map(|number| {
+        let dir = cluster.mount(0).join(format!("deep{number}/{}", "d/".repeat(29)));
+        fs::create_dir_all(&dir).unwrap();
+        idle_in(&dir)
+    }));
+    assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
 #[test]
@@ -237,17 +286,21 @@ fn the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options() 
 }
 
 /// In a namespace of process ids of its own, a daemon is not even told which thread asks.
-#[test]
-fn the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_by(&cluster, "rw", |mount| {
+fn remount_blind(cluster: &TestCluster) -> Daemon {
+    remount_by(cluster, "rw", |mount| {
         let start = || {
             // SAFETY: it bears only on this thread's children.
             assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWPID) }, 0);
             mount.spawn()
         };
         thread::scope(|threads| threads.spawn(start).join().unwrap())
-    });
+    })
+}
+
+#[test]
+fn the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_blind(&cluster);
     assert_eq!(beside_a_moved_directory(&cluster), "new\n");
 }
 

@@ -1,0 +1,116 @@
+//! Tells the watchers of a directory that it has been moved or removed, before the mover is answered.
+//!
+//! The directory's home recalls their locks once the change has applied there. If another shard took the
+//! request, the home holds back its acknowledgment of the commit, and that shard waits for it.
+
+use shoal_locks::{Round, Scope};
+use shoal_namespace::{Step, TxnId};
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::Answer;
+use shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
+use shoal_proto::{FileId, Kind, SessionId, ShardId, Time};
+
+use crate::leader::{Asker, Blocked, Op, Turn};
+use crate::peer::Message;
+use crate::waits::{Event, OpId};
+
+/// The watches that have been recalled.
+pub struct Alert(Vec<(Scope, Round)>);
+
+pub struct AlertOp {
+    alert: Alert,
+    waiter: Waiter,
+}
+
+enum Waiter {
+    /// The change stands, so a home that is away is awaited only `until` then.
+    Mover {
+        asker: Asker,
+        homes: Vec<(TxnId, ShardId)>,
+        until: Time,
+    },
+    Coordinator(TxnId),
+}
+
+/// The directories that lose a name by a plan's steps.
+pub fn moved_directories(steps: &[(ShardId, Step)]) -> Vec<FileId> {
+    let moved = steps.iter().filter_map(|(_, step)| match step {
+        Step::Bind { from: Some(from), .. } if from.kind == Kind::Directory => Some(from.file),
+        _ => None,
+    });
+    moved.collect()
+}
+
+impl Turn<'_, '_> {
+    /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so
+    /// misses no later alert.
+    pub fn alert(&mut self, files: &[FileId], spared: Option<SessionId>) -> Alert {
+        let ours = files.iter().filter(|file| file.shard() == self.config.id);
+        let scopes = ours.map(|file| Scope::One(LockKey::Watch(*file)));
+        let locks = &mut self.leader.cache_locks;
+        Alert(scopes.map(|scope| (scope, locks.recall(self.cx.now, scope, spared))).collect())
+    }
+
+    pub fn await_watchers(&mut self, id: OpId, Alert(recalls): &Alert) -> Result<(), Blocked> {
+        if self.cx.now < self.leader.changes_from {
+            return Err(self.block_until(id, self.leader.changes_from));
+        }
+        let locks = &self.leader.cache_locks;
+        match recalls.iter().find(|(scope, round)| !locks.is_clear(*scope, *round)) {
+            Some((scope, _)) => Err(self.block_on(id, Event::Cleared(*scope))),
+            None => Ok(()),
+        }
+    }
+
+    /// Answers a change that has applied. The mover's own watches are spared: its kernel is locked by this very call.
+    pub fn answer_mover(&mut self, asker: Asker, moved: &[FileId], txn: Option<TxnId>) {
+        let homes = moved.iter().filter_map(|dir| Some((txn?, dir.shard()))).collect();
+        let waiter = Waiter::Mover { asker, homes, until: self.cx.now + STUCK_CLIENT_LIMIT };
+        let (id, alert) = (self.new_op(), self.alert(moved, Some(asker.session)));
+        self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter })));
+    }
+
+    /// Acknowledges a commit of `mover`'s, whose `steps` have applied.
+    pub fn acknowledge(&mut self, txn: TxnId, steps: &[Step], mover: Option<SessionId>) {
+        let moved = Vec::from_iter(steps.iter().filter_map(|step| match *step {
+            Step::Renamed { file, .. } | Step::RemoveStripe(file) => Some(file),
+            _ => None,
+        }));
+        if moved.is_empty() {
+            return self.send(txn.coordinator, Message::Resolved(txn));
+        }
+        let (id, alert) = (self.new_op(), self.alert(&moved, mover));
+        // Or a repeat of the commit would be acknowledged at once.
+        self.leader.txns.insert(txn, id);
+        self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter: Waiter::Coordinator(txn) })));
+    }
+
+    pub fn advance_alert(&mut self, id: OpId, op: &AlertOp) -> Result<(), Blocked> {
+        self.await_watchers(id, &op.alert)?;
+        match op.waiter {
+            Waiter::Mover { asker, ref homes, until } => {
+                let deliveries = &self.leader.deliveries;
+                let owed = homes.iter().find(|(txn, home)| deliveries.is_owed(*txn, *home));
+                if let Some(&(txn, _)) = owed.filter(|_| self.cx.now < until) {
+                    self.leader.waits.wake_at(id, until);
+                    return Err(self.block_on(id, Event::Acknowledged(txn)));
+                }
+                self.reply(asker, Ok(Answer::Done), []);
+            }
+            Waiter::Coordinator(txn) => {
+                self.leader.txns.remove(&txn);
+                self.send(txn.coordinator, Message::Resolved(txn));
+            }
+        }
+        Ok(())
+    }
+
+    /// Until then a client may trust a watch of the last leader's, whose alert we know nothing of.
+    pub fn old_watches_end(&self) -> Time {
+        self.leader
+            .cache_locks
+            .handed_over_until()
+            .unwrap_or_default()
+            .max(self.leader.changes_from)
+    }
+}
