@@ -47,11 +47,12 @@ struct Held {
     age: Duration,
 }
 
-/// What is no directory, and no lookup has found for `time` at least.
+/// What no lookup has found for `time` at least.
 pub struct Idle {
     pub inode: INodeNo,
     pub time: Duration,
     pub is_kept: bool,
+    pub is_directory: bool,
 }
 
 struct Number {
@@ -334,18 +335,17 @@ impl Inodes {
         files.map(|(file, _)| *file).collect()
     }
 
-    /// To be called once in each `period`.
-    pub fn age_files(&mut self, period: Duration) -> Vec<Idle> {
-        let files = self
-            .held
-            .iter_mut()
-            .filter(|(_, it)| it.last.as_ref().is_some_and(|it| it.kind != Kind::Directory));
+    /// To be called once in each `period`. It leaves out the root, and directories whose remains we have.
+    pub fn age(&mut self, period: Duration) -> Vec<Idle> {
         let age = |(file, held): (&FileId, &mut Held)| {
+            let is_directory = held.last.as_ref()?.kind == Kind::Directory;
             let time = held.age;
             held.age += period;
-            Idle { inode: INodeNo(file.0), time, is_kept: held.kept.is_some() }
+            let idle =
+                Idle { inode: INodeNo(file.0), time, is_kept: held.kept.is_some(), is_directory };
+            (*file != FileId::ROOT && held.xattrs.is_none()).then_some(idle)
         };
-        files.map(age).collect()
+        self.held.iter_mut().filter_map(age).collect()
     }
 
     pub fn last(&self, file: FileId) -> Option<Attr> {

@@ -184,7 +184,6 @@ impl Mount {
         let _losses = AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_losses()));
         let _watches = AbortOnDropHandle::new(names.spawn(volume.clone().tend_watches()));
         let _unopened = AbortOnDropHandle::new(names.spawn(volume.clone().keep_unopened_files()));
-        let _open = AbortOnDropHandle::new(names.spawn(volume.clone().outlive_open_directories()));
         let (end, ended) = oneshot::channel();
         let (_, minor) = volume.page_cache().device;
         std::thread::Builder::new().name("mount".into()).spawn(move || {

@@ -120,6 +120,19 @@ impl PageCache {
 
     /// Has the kernel drop those names of `inodes` that nothing holds. It then forgets all that have no other.
     pub async fn prune(&self, inodes: Vec<INodeNo>) -> io::Result<()> {
+        let Err(refusal) = self.prune_only(inodes).await else { return Ok(()) };
+        // Before Linux 6.18 only a remount does that, for all names at once. This one changes nothing else.
+        let device = self.device;
+        let remount = move || {
+            let (top, _) = own_mounts(device).next().ok_or(refusal)?;
+            let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
+            Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
+        };
+        spawn_blocking(remount).await?
+    }
+
+    /// As [`Self::prune`], but it fails if it would drop other names too.
+    pub async fn prune_only(&self, inodes: Vec<INodeNo>) -> io::Result<()> {
         const FUSE_NOTIFY_PRUNE: u32 = 9;
         let channel = self.channel.clone().ok_or(io::ErrorKind::Unsupported)?;
         let send = move |inodes: &[INodeNo]| -> io::Result<()> {
@@ -131,15 +144,7 @@ impl PageCache {
             let message = Vec::from_iter(head.into_iter().flatten().chain(numbers));
             Ok(rustix::io::write(&channel, &message).map(drop)?)
         };
-        // Before Linux 6.18 only a remount does that, for all names at once. This one changes nothing else.
-        let device = self.device;
-        let remount = move |refusal| {
-            let (top, _) = own_mounts(device).next().ok_or(refusal)?;
-            let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
-            Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
-        };
-        spawn_blocking(move || inodes.chunks(PAGE_ITEMS).try_for_each(send).or_else(remount))
-            .await?
+        spawn_blocking(move || inodes.chunks(PAGE_ITEMS).try_for_each(send)).await?
     }
 
     /// Has the kernel take a name for removed, until it looks it up again. It waits for the directory's lock.

@@ -5,23 +5,12 @@
 //! lookup and the rest of one call. It takes `ESTALE` as a hint to walk the path again, but only if
 //! there is one, and only once. Any other call is answered from the last that we have learnt of the inode.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use fuser::INodeNo;
-use futures_util::future::join_all;
-use shoal_proto::timeouts::{READER_GRACE, fit};
-use shoal_proto::{Access, Attr, Caller, Errno, FileId, HashSet, Kind};
-use tokio::time::{sleep, timeout};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind};
 
 use crate::inodes::{Place, Xattrs};
 use crate::volume::Volume;
 use crate::walks::{Retry, Trail};
-
-/// How often we ask whether a directory that stays open has been removed.
-const OPEN_PERIOD: Duration = Duration::from_secs(10);
-
-const _: () = assert!(fit(&[OPEN_PERIOD, OPEN_PERIOD, OPEN_PERIOD], READER_GRACE));
 
 /// The thread behind a request, and how it came to the inode.
 pub struct Walker {
@@ -60,17 +49,6 @@ impl Volume {
             }
         }
         Ok(self.inodes.lock().with_last(file, act))
-    }
-
-    /// Fetches the remains of open directories while the shards have them.
-    pub async fn outlive_open_directories(self: Arc<Self>) {
-        let mut before = HashSet::default();
-        loop {
-            let open = HashSet::from_iter(self.open_directories().map(|(_, dir)| dir));
-            let asked = join_all(open.intersection(&before).map(|dir| self.last_of(*dir)));
-            let _asked_again = tokio::join!(timeout(OPEN_PERIOD, asked), sleep(OPEN_PERIOD));
-            before = open;
-        }
     }
 
     /// As `access_and_xattrs` of the client, also for what has been removed.
@@ -133,6 +111,8 @@ impl Volume {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use shoal_proto::{Entry, Name};
 
     use super::*;

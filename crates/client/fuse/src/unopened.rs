@@ -2,19 +2,22 @@
 //! their unlink on any node, and a file whose name is only cached must not.
 //!
 //! No request tells the two apart. So we have the kernel drop the cached names of files that lie idle,
-//! and ask the shards about those that it still does not forget.
+//! and ask the shards about those that it still does not forget. So it goes with directories too, open or not,
+//! whose remains we fetch while the shards have them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
 use futures_util::future::{join_all, try_join_all};
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
 use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cached::Freshness;
+use crate::inodes::Idle;
 use crate::volume::Volume;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
@@ -30,7 +33,7 @@ const _: () =
     assert!(fit(&[SWEEP_PERIOD, SWEEP_PERIOD, FORGETTING, OPEN_REPORT_PERIOD], READER_GRACE));
 
 impl Volume {
-    /// Does nothing while we cannot have the kernel drop names, as before Linux 6.18 without `CAP_SYS_ADMIN`.
+    /// It keeps no file while we cannot have the kernel drop names, as before Linux 6.18 without `CAP_SYS_ADMIN`.
     pub async fn keep_unopened_files(self: Arc<Self>) {
         let volume = Arc::downgrade(&self);
         self.client().search_in_each_census(Box::new(move |shard, open| {
@@ -41,28 +44,58 @@ impl Volume {
         loop {
             next += SWEEP_PERIOD;
             sleep_until(next).await;
-            let mut idle = self.inodes.lock().age_files(SWEEP_PERIOD);
-            idle.retain(|it| !it.time.is_zero() && self.mappings.get(it.inode).is_none());
-            let has_pages = |inode| self.page_cache().is_stale(inode, Freshness::Current);
-            let due = idle
-                .iter()
-                .filter(|it| it.is_kept || it.time > PAGES_LIFETIME || !has_pages(it.inode));
-            let due = HashSet::from_iter(due.map(|it| it.inode));
-            let numbers = due.iter().flat_map(|it| self.inodes.lock().numbers_of(FileId(it.0)));
-            if let Err(error) = self.page_cache().prune(numbers.collect()).await {
-                tracing::debug!(%error, "a file that is held but not open will not outlive its unlink elsewhere");
-                continue;
+            let idle = self.inodes.lock().age(SWEEP_PERIOD).into_iter();
+            let (dirs, files) =
+                idle.filter(|it| !it.time.is_zero()).partition(|it| it.is_directory);
+            tokio::join!(self.sweep_files(files), self.sweep_directories(dirs));
+        }
+    }
+
+    async fn sweep_files(&self, mut idle: Vec<Idle>) {
+        idle.retain(|it| self.mappings.get(it.inode).is_none());
+        let has_pages = |inode| self.page_cache().is_stale(inode, Freshness::Current);
+        let due =
+            idle.iter().filter(|it| it.is_kept || it.time > PAGES_LIFETIME || !has_pages(it.inode));
+        let due = HashSet::from_iter(due.map(|it| it.inode));
+        let numbers = due.iter().flat_map(|it| self.inodes.lock().numbers_of(FileId(it.0)));
+        if let Err(error) = self.page_cache().prune(numbers.collect()).await {
+            tracing::debug!(%error, "a file that is held but not open will not outlive its unlink elsewhere");
+            return;
+        }
+        idle.retain(|it| !it.is_kept);
+        self.ask_about_survivors(&idle, |files| self.keep_survivors(files, &due)).await;
+    }
+
+    /// The drop only spares us questions, which is not worth all the pages that a remount takes.
+    async fn sweep_directories(&self, idle: Vec<Idle>) {
+        if self.client().map().level.active < Level::SAFEGUARDS {
+            return;
+        }
+        let numbers = idle.iter().flat_map(|it| self.inodes.lock().numbers_of(FileId(it.inode.0)));
+        let _or_all_survive = self.page_cache().prune_only(numbers.collect()).await;
+        self.ask_about_survivors(&idle, |dirs| self.fetch_remains(dirs)).await;
+    }
+
+    /// Gives `ask` those of `idle` that the kernel does not forget, in pages that are of one shard each.
+    async fn ask_about_survivors<F: Future>(&self, idle: &[Idle], ask: impl Fn(Vec<FileId>) -> F) {
+        sleep(FORGETTING).await;
+        let mut files = Vec::from_iter(idle.iter().map(|it| FileId(it.inode.0)));
+        files.retain(|file| !self.inodes.lock().numbers_of(*file).is_empty());
+        files.sort_unstable_by_key(|file| file.shard());
+        let mut pages = Vec::new();
+        for files in files.chunk_by(|one, next| one.shard() == next.shard()) {
+            pages.extend(files.chunks(PAGE_ITEMS).map(|page| ask(page.to_vec())));
+        }
+        let _asked_again = timeout(SWEEP_PERIOD - FORGETTING, join_all(pages)).await;
+    }
+
+    async fn fetch_remains(&self, dirs: Vec<FileId>) {
+        let Ok(attrs) = self.attrs(&dirs).await else { return };
+        let live = HashSet::from_iter(attrs.iter().map(|attr| attr.file));
+        for dir in dirs {
+            if !live.contains(&dir) {
+                let _asked_again = self.last_of(dir).await;
             }
-            sleep(FORGETTING).await;
-            let mut files =
-                Vec::from_iter(idle.iter().filter(|it| !it.is_kept).map(|it| self.file(it.inode)));
-            files.retain(|file| !self.inodes.lock().numbers_of(*file).is_empty());
-            files.sort_unstable_by_key(|file| file.shard());
-            let pages = files
-                .chunk_by(|one, next| one.shard() == next.shard())
-                .flat_map(|it| it.chunks(PAGE_ITEMS));
-            let asked = join_all(pages.map(|files| self.keep_survivors(files, &due)));
-            let _asked_again = timeout(SWEEP_PERIOD - FORGETTING, asked).await;
         }
     }
 
@@ -97,8 +130,8 @@ impl Volume {
     }
 
     /// Those of `files` that were `pruned` are surely held, and are reported from now on.
-    async fn keep_survivors(&self, files: &[FileId], pruned: &HashSet<INodeNo>) {
-        let (client, Ok(attrs)) = (self.client(), self.attrs(files).await) else { return };
+    async fn keep_survivors(&self, files: Vec<FileId>, pruned: &HashSet<INodeNo>) {
+        let (client, Ok(attrs)) = (self.client(), self.attrs(&files).await) else { return };
         let mut kept = Vec::new();
         for attr in
             attrs.iter().filter(|attr| attr.links == 0 || pruned.contains(&INodeNo(attr.file.0)))

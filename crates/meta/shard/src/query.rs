@@ -191,12 +191,13 @@ impl Turn<'_, '_> {
         if self.namespace.fences().has_ended(reader.asker.session) {
             return Err(Unanswered::Refused(Refusal::Evicted));
         }
-        let shows_files = matches!(
-            query,
-            Query::Attrs(_)
-                | Query::List { with_attrs: true, .. }
-                | Query::Page { with_attrs: true, .. }
-        );
+        let is_file =
+            |file: &FileId| self.view().attr(*file).is_some_and(|it| it.kind == Kind::File);
+        let shows_files = match query {
+            Query::Attrs(files) => files.iter().take(PAGE_ITEMS).any(is_file),
+            Query::List { with_attrs, .. } | Query::Page { with_attrs, .. } => *with_attrs,
+            _ => false,
+        };
         if shows_files {
             self.admit_readers(id, [reader.asker.session].into_iter(), false)?;
         }

@@ -461,9 +461,7 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
 
     let [open, by_path] = [open, by_path].map(|it| xattr::get_deref(path_of(&it), "user.label"));
     assert_eq!(open.unwrap().unwrap(), b"kept");
-    known_bug::sometimes("removed-directory-forgets", || {
-        by_path.ok().flatten().map(drop).ok_or("held by O_PATH, it has lost its label".into())
-    });
+    assert_eq!(by_path.unwrap().unwrap(), b"kept");
 }
 
 /// After `umount -l` a daemon can no more remount than one that is not root's.
