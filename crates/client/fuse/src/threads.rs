@@ -125,6 +125,10 @@ pub trait Threads: Send + Sync {
 impl Volume {
     /// `thread` must be waiting for us.
     pub async fn purpose(&self, thread: u32) -> Purpose {
+        // One of ours, whose id may mean another thread in our `/proc`.
+        if self.moves.caller(thread).is_some() {
+            return Purpose::Stat;
+        }
         for look in 0..QUICK_LOOKS + SLOW_LOOKS {
             match self.threads.purpose(thread) {
                 Some(purpose) => return purpose,

@@ -235,7 +235,7 @@ fn rename_through_the_second_mount(cluster: &TestCluster, name: &str) {
 fn getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed() {
     let cluster = cluster!(mounts: 1);
     assert_at_once_after_a_chdir(&cluster, |name| {
-        run(cluster.shoal("rm -r").arg(cluster.mount(0).join(name)));
+        run(cluster.tool("rm -r").arg(cluster.mount(0).join(name)));
     });
 }
 
