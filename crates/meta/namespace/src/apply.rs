@@ -310,6 +310,13 @@ impl Writer<'_> {
         }
     }
 
+    fn recharge_remains(&mut self, dir: FileId, before: Charge, after: Charge) {
+        if before != after {
+            self.shard.ledger.recharge(before, after);
+            self.discards.recharged.push((dir, after));
+        }
+    }
+
     fn fence(&mut self, fences: Arc<Fences>) {
         self.discards.has_new_fences = true;
         // A fence is for good, whatever a later list leaves out.
@@ -594,7 +601,8 @@ impl Writer<'_> {
             assert_eq!(inode.attr.links, 0, "inode {file} was reaped while it had a name");
             UNLINKED.delete(self.store, &file);
             self.remove(inode);
-        } else if self.view().remains(file).is_some() {
+        } else if let Some(charge) = self.view().remains(file).as_ref().map(Charge::of_remains) {
+            self.recharge_remains(file, charge, charge.ended());
             UNLINKED.delete(self.store, &file);
             REMAINS.delete(self.store, &file);
         }
@@ -603,11 +611,12 @@ impl Writer<'_> {
     fn remove_stripe(&mut self, dir: FileId) {
         let inode = self.existing(dir);
         if self.shard.ledger.standing().has_joined {
-            // They count against no quota, so they must be few.
             let xattrs = (inode.attr.xattrs > 0).then(|| self.view().xattrs(dir));
-            let xattrs = xattrs.filter(|xattrs| xattr_charge(xattrs) == 0);
             let attr = Attr { changed: self.now, ..inode.attr.clone() };
-            REMAINS.put(self.store, &dir, &(attr, xattrs.unwrap_or_default()));
+            let remains = (attr, xattrs.unwrap_or_default());
+            let charge = Charge::of_remains(&remains);
+            self.recharge_remains(dir, charge.ended(), charge);
+            REMAINS.put(self.store, &dir, &remains);
             UNLINKED.put(self.store, &dir, &dir);
             self.discards.unlinked.push(dir);
         }

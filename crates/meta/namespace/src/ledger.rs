@@ -94,6 +94,11 @@ impl Charge {
         Self(Account::all_of(&attr.access), amount)
     }
 
+    /// Of a removed directory only the extended attributes count.
+    pub fn of_remains((attr, xattrs): &(Attr, BTreeMap<Bytes, Bytes>)) -> Self {
+        Self(Account::all_of(&attr.access), Amount::new(xattr_charge(xattrs), 0))
+    }
+
     pub fn ended(self) -> Self {
         Self(self.0, Amount::ZERO)
     }

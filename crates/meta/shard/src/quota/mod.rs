@@ -179,7 +179,10 @@ impl Turn<'_, '_> {
     }
 
     pub fn charge_of(&self, file: FileId) -> Option<Charge> {
-        Some(Charge::of(self.view(), &self.view().inode(file)?, self.config.id))
+        match self.view().inode(file) {
+            Some(inode) => Some(Charge::of(self.view(), &inode, self.config.id)),
+            None => self.view().remains(file).as_ref().map(Charge::of_remains),
+        }
     }
 
     fn ask_master(&mut self) {

@@ -58,9 +58,11 @@ impl Unlinked {
         self.unheld.iter().map(|(accounts, (sum, _))| Charge(*accounts, *sum))
     }
 
+    /// Without the remains of directories, whose holders no census finds. Those wait out their grace.
     pub fn unheld_files(&self, wanted: impl Fn(&Account) -> bool) -> BTreeSet<FileId> {
         let owners = self.unheld.iter().filter(|(accounts, _)| accounts.iter().any(&wanted));
-        owners.flat_map(|(_, (_, files))| files).copied().collect()
+        let all = owners.flat_map(|(_, (_, files))| files).copied();
+        all.filter(|file| self.charges[file].1.inodes > 0).collect()
     }
 
     /// Keeps `unheld` in step with a change to the charge or the holders of `file`.

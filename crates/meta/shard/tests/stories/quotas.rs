@@ -530,6 +530,38 @@ fn extended_attributes_count_beyond_their_first_four_kib() {
     assert_eq!(reported(&mut world)[&ALICE], Amount::new(0, 1));
 }
 
+#[test]
+fn a_removed_directory_keeps_its_extended_attributes_and_a_write_waits_for_their_room() {
+    for has_failover in [false, true] {
+        let (mut world, dir) = world_with_dir(2, 1);
+        limit(&mut world, ALICE, 1000, 0);
+        let (file, removed) = (world.make(dir, "file", Kind::File), world.mkdir(dir, "dir"));
+        let value = Some(vec![1; 4096 + 600].into());
+        let label = Change::SetXattr {
+            file: removed,
+            name: "user.a".into(),
+            value,
+            mode: XattrMode::Either,
+        };
+        world.change(label).unwrap();
+        world.change(Change::RemoveDir { dir, name: name("dir"), only: None }).unwrap();
+        if has_failover {
+            world.fail_over(removed.shard());
+        }
+        let call = world.begin(write(&file, 0, 1000));
+        for _ in 0..10 {
+            world.pass(Duration::from_secs(1));
+            world.answer_recalls();
+        }
+        assert!(world.poll(&call).is_none());
+        let remains = world.query(removed.shard(), Query::Remains(removed));
+        assert!(matches!(remains, Ok(Answer::Xattrs { xattrs, .. }) if xattrs.len() == 1));
+        world.pass(timeouts::READER_GRACE);
+        world.poll(&call).unwrap().result.unwrap();
+        assert_eq!(reported(&mut world)[&ALICE], Amount::new(1000, 1));
+    }
+}
+
 /// Alice has room for 1,000 bytes, and has just truncated all her files. Returns one that is still being
 /// reclaimed, and one that never had bytes.
 fn just_after_large_truncations() -> (World, Node, Node) {
