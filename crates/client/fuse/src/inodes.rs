@@ -14,7 +14,9 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
-use shoal_proto::{Access, Attr, Caller, Entry, FileId, HashMap, Kind, Name, ShardId, Timestamp};
+use shoal_proto::{
+    Access, Attr, Caller, Entry, FileId, HashMap, HashSet, Kind, Name, ShardId, Timestamp,
+};
 
 use crate::walks::Found;
 
@@ -155,8 +157,15 @@ impl Inodes {
     }
 
     /// Whether the kernel has been shown something else under a directory's name.
-    pub fn is_displaced(&self, inode: INodeNo) -> bool {
+    fn is_displaced(&self, inode: INodeNo) -> bool {
         self.place(inode).is_some_and(|place| self.places.get(place) != Some(&inode))
+    }
+
+    /// Whether neither it nor any directory above it is displaced. Old places can form a cycle.
+    pub fn is_reachable(&self, inode: INodeNo) -> bool {
+        let mut seen = HashSet::default();
+        let way = std::iter::successors(Some(inode), |it| self.parent(*it));
+        way.take_while(|it| seen.insert(*it)).all(|it| !self.is_displaced(it))
     }
 
     /// The place of a directory that the kernel is to lose, unless it has been shown another there since.

@@ -100,13 +100,25 @@ impl Volume {
         }
     }
 
-    /// `getcwd` fails in a directory whose name the kernel has for another number of it.
+    /// `getcwd` fails in a directory whose name the kernel has for another number of it. Below such a one
+    /// it would miss the kernel's own renames.
     pub async fn give_name_to(&self, caller: &Caller, inode: INodeNo) {
-        let has_name = || !self.inodes.lock().is_displaced(inode);
+        let has_name = || self.inodes.lock().is_reachable(inode);
         if !has_name() {
             let bring = self.bring(caller, inode, SHORT_PATIENCE, || ready(Ok(has_name())));
             let _or_getcwd_fails = bring.await;
         }
+    }
+
+    /// Which of a directory's numbers its path leads to.
+    pub async fn number_with_name(&self, caller: &Caller, numbers: &[INodeNo]) -> Option<INodeNo> {
+        for &inode in numbers.iter().rev() {
+            let is_reachable = self.inodes.lock().is_reachable(inode);
+            if is_reachable && self.is_in_place(caller, inode).await == Ok(true) {
+                return Some(inode);
+            }
+        }
+        None
     }
 
     async fn is_removed(&self, caller: &Caller, inode: INodeNo) -> bool {

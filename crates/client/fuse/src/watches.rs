@@ -40,8 +40,9 @@ pub struct Watches {
 }
 
 struct Watch {
-    /// The number that last became a working directory.
-    entered: Option<INodeNo>,
+    /// The number that is to have the name, as the kernel's own renames move no other. It is the last that
+    /// became a working directory, or else the first that we found with the name.
+    named: Option<INodeNo>,
     wanted: Instant,
     has_looked: watch::Receiver<bool>,
     _task: AbortOnDropHandle<()>,
@@ -78,7 +79,7 @@ impl Volume {
     pub async fn watch_directory(&self, caller: &Caller, inode: INodeNo) {
         let dir = self.file(inode);
         self.watch_in_turn(caller, dir).await;
-        self.watches.all.lock().entry(dir).and_modify(|watch| watch.entered = Some(inode));
+        self.watches.all.lock().entry(dir).and_modify(|watch| watch.named = Some(inode));
         // A watch that has just been without its lease may have missed a move.
         let (mut next, mut seen) = (Some(inode), HashSet::default());
         while let Some(inode) = next.filter(|it| *it != INodeNo::ROOT && seen.insert(*it)) {
@@ -126,7 +127,7 @@ impl Volume {
             let (tell, has_looked) = watch::channel(false);
             let _task =
                 AbortOnDropHandle::new(tokio::spawn(volume.keep_watch(caller.clone(), file, tell)));
-            all.insert(file, Watch { entered: None, wanted: Instant::now(), has_looked, _task });
+            all.insert(file, Watch { named: None, wanted: Instant::now(), has_looked, _task });
         }
         let watch = all.get_mut(&file)?;
         watch.wanted = Instant::now();
@@ -151,6 +152,15 @@ impl Volume {
     /// The kernel may have a directory under several numbers, and a working directory below any of them.
     async fn look_at(&self, caller: &Caller, file: FileId) {
         let inodes = self.inodes.lock().numbers_of(file);
+        let named = || self.watches.all.lock().get(&file).and_then(|watch| watch.named);
+        if named().is_none_or(|it| !inodes.contains(&it)) {
+            let (before, found) = (named(), self.number_with_name(caller, &inodes).await);
+            if let Some(watch) =
+                self.watches.all.lock().get_mut(&file).filter(|it| it.named == before)
+            {
+                watch.named = found;
+            }
+        }
         for &inode in &inodes {
             self.keep_in_place(caller, inode).await;
             let whereabouts = self.inodes.lock().whereabouts(inode);
@@ -161,9 +171,8 @@ impl Volume {
                 let _looked_at_again = self.update_owner(caller, inode).await;
             }
         }
-        let entered = self.watches.all.lock().get(&file).and_then(|watch| watch.entered);
-        if let Some(entered) = entered {
-            self.give_name_to(caller, entered).await;
+        if let Some(named) = named() {
+            self.give_name_to(caller, named).await;
         }
     }
 

@@ -246,6 +246,23 @@ fn getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks() {
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
+/// The kernel has the directory twice: where it was, and where it is.
+#[test]
+fn getcwd_follows_its_own_mounts_rename_of_a_directory_that_another_had_moved() {
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], idle) = ([0, 1].map(|it| cluster.mount(it)), RefCell::new(None));
+    fs::create_dir(here.join("new")).unwrap();
+    let change = |turn: u32| {
+        let [old, new, last] = ["", "new/", "new/last"].map(|it| format!("{it}{turn}"));
+        fs::create_dir_all(here.join(&old).join("job")).unwrap();
+        fs::rename(there.join(old), there.join(&new)).unwrap();
+        idle.replace(Some(idle_in(&here.join(&new).join("job"))));
+        fs::rename(here.join(new), here.join(last)).unwrap();
+    };
+    let told = || fs::read_link(&idle.borrow().as_ref().unwrap().1).unwrap();
+    assert_at_once(&cluster, change, |turn| told() == here.join(format!("new/last{turn}/job")));
+}
+
 /// Each directory above a working directory has a watch.
 #[test]
 fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
