@@ -272,6 +272,12 @@ impl CacheLocks {
         (!self.handed_over.is_empty()).then_some(self.handed_over_until)
     }
 
+    /// The same if there are watches among them. An alert of those may have been under way.
+    pub fn watches_handed_over_until(&self) -> Option<Time> {
+        let watches = LockKey::Watch(FileId(0))..=LockKey::Watch(FileId(u64::MAX));
+        self.handed_over.range(watches).next().map(|_| self.handed_over_until)
+    }
+
     pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
         // A release that is older than the grant is of an earlier lock on the same thing.
         let term = self.last_stamp.term;

@@ -73,7 +73,8 @@ impl Turn<'_, '_> {
     /// Acknowledges a commit of `mover`'s, whose `steps` have applied.
     pub fn acknowledge(&mut self, txn: TxnId, steps: &[Step], mover: Option<SessionId>) {
         let moved = Vec::from_iter(steps.iter().filter_map(|step| match *step {
-            Step::Renamed { file, .. } | Step::RemoveStripe(file) => Some(file),
+            Step::Renamed { file, .. } => self.view().attr(file)?.parent.map(|_| file),
+            Step::RemoveStripe(dir) if dir.shard() == self.config.id => Some(dir),
             _ => None,
         }));
         if moved.is_empty() {
@@ -103,14 +104,5 @@ impl Turn<'_, '_> {
             }
         }
         Ok(())
-    }
-
-    /// Until then a client may trust a watch of the last leader's, whose alert we know nothing of.
-    pub fn old_watches_end(&self) -> Time {
-        self.leader
-            .cache_locks
-            .handed_over_until()
-            .unwrap_or_default()
-            .max(self.leader.changes_from)
     }
 }

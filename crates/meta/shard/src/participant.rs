@@ -226,7 +226,7 @@ impl Turn<'_, '_> {
             }
             self.leader.ops.insert(id, op);
         } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket())
-            && self.cx.now >= self.old_watches_end()
+            && self.leader.cache_locks.watches_handed_over_until().is_none()
         {
             mark!("a commit came that was resolved already");
             // Our store has had that vote and has it no more. A deposed leader, which may never

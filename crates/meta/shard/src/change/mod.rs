@@ -201,8 +201,9 @@ impl Turn<'_, '_> {
     fn attempt(&mut self, id: OpId, op: &mut ChangeOp, is_admitted: bool) -> Result<(), Blocked> {
         let request = op.task.request_id();
         if let Some(past) = request.and_then(|id| self.namespace.past_outcome(self.cx.store, id)) {
-            if op.task.may_move() && self.cx.now < self.old_watches_end() {
-                return Err(self.block_until(id, self.old_watches_end()));
+            let until = self.leader.cache_locks.watches_handed_over_until();
+            if let Some(until) = until.filter(|it| op.task.may_move() && self.cx.now < *it) {
+                return Err(self.block_until(id, until));
             }
             return self.on_change_applied(id, op, past);
         }

@@ -215,6 +215,24 @@ fn a_move_or_removal_of_a_directory_is_answered_once_its_watchers_have_seen_it()
 }
 
 #[test]
+fn a_move_waits_for_its_watchers_through_a_handover() {
+    let mut world = World::new(4, 1);
+    for text in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        let dir = world.mkdir(ROOT, text);
+        world.pass(2 * LEASE);
+        watch(&mut world, dir);
+        let call = world.begin(rename(ROOT, text, ROOT, &format!("{text} moved")));
+        world.pass(LEASE / 10);
+        world.hand_over(dir.shard(), 1);
+        for _ in 0..7 {
+            assert!(world.poll(&call).is_none(), "{text}");
+            world.pass(LEASE / 10);
+        }
+        assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+    }
+}
+
+#[test]
 fn a_mover_does_not_wait_for_its_own_watch() {
     let mut world = World::new(4, 1);
     for text in ["a", "b", "c", "d"] {
