@@ -9,7 +9,7 @@ POSIX does not say which of two errors a call gives. A directory's size, and wha
 
 | Departure | Evidence |
 |---|---|
-| `getcwd` on a node that does not answer | [moved-directory-parent](bugs/moved-directory-parent.md). Its delay after the Rust library's changes is a choice. |
+| `getcwd` on a node that does not answer | [moved-directory-parent](bugs/moved-directory-parent.md). |
 | A moved directory that the daemon cannot reach | `follow_dotdot` takes the parent from the kernel's tree, and only a lookup in the new parent moves a directory there (`d_splice_alias`). No notification does. The check before a step does not say which step it is. |
 | A held file before Linux 6.18, without root | [unlinked-fifo](bugs/unlinked-fifo.md) |
 | `link` of a source that changes its kind | [link-misses-a-replaced-source](bugs/link-misses-a-replaced-source.md) |
@@ -21,7 +21,7 @@ These have no such evidence.
 
 | Departure | What a cure would take |
 |---|---|
-| Changes to a removed directory are one node's | Shards would take changes to its remains. Mounts would report every directory that their kernels have cached ([removed-directory-forgets](bugs/removed-directory-forgets.md)). |
+| Changes to a removed directory are one node's | Shards would take changes to its remains, and keep those while any mount holds it ([removed-directory-forgets](bugs/removed-directory-forgets.md)). |
 | A new owner's `fchmod` | A watch from each `open` on ([stale-owner-and-acl](bugs/stale-owner-and-acl.md)). Only its case of a silent node is forced. |
 | A listing's limit of memory | Snapshots that outlast a failover. |
 | No move below 4,096 levels | A check for cycles that does not log each ancestor. |

@@ -4,7 +4,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- A rename between two links goes by their change time, which an unflushed write can mask if its node's clock is ahead.
 - A hold by `O_PATH` that begins in the 21 s before level 3 is switched on may be [missed at a quota](bugs/held-file-goes-for-a-quota.md).
 - While all managers were away, the space of truncated files did not come back. For deleted files that is meant.
 
@@ -15,6 +14,8 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - **A mount's daemon did not end after a clean `umount`.** It does not while another mount namespace has a copy of the mount, as that of a running `shoal-check` has. It ended 0.5 s after such a namespace did.
 - **A `link` through a descriptor gave `EPERM` where ext4 gives `ENOENT`.** In all 3 such calls of a traced run, the source was a directory, and the target's directory had been removed. Both errors apply, and POSIX allows either.
   `vfs_link` refuses a directory without a request.
+- **A rename between two links goes by their change time,** which an unflushed write was thought to mask if its node's clock is ahead. It cannot. A node's own writes are laid over attributes only in `OpenFiles::reconcile`, on a copy, and
+  `Client::are_links` does not pass through that. It compares what the shard has stored. Each link, unlink and rename sets that to the leader's time (`Writer::edit`), whatever it was, and no client's time is ever stored there.
 - **The short `recovery-storm` failed once at a load of about 300,** after it had struck in time and healed. Its verdict was not kept, so the cause is not proven. It passed 13 runs of 13 at loads of 150 to 280. With its 400 clients on one busy core at the lowest priority
   it fails in just that way, twice of twice: the job takes over 40 s, and the orphans are collected before they are counted. All 40,000 files were right.
 - **A wedged member may drop its table though another member has just died.** It does, but that table was no copy any more: it drops only what is committed, which the survivor has, and it borrows from that one without a leader.

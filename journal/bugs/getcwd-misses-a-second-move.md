@@ -8,6 +8,6 @@ Rank 3. Breaks P2. Fixed.
 
 **Fix.** The shard notes such a session's `Watch` locks, and recalls them, but still renews no lease and sends no grant. The watcher no longer waits for the grant before it looks.
 
-**Test.** `a_watch_that_is_asked_for_in_debt_is_recalled_and_renews_nothing`.
+**Test.** `a_watch_that_is_asked_for_in_debt_is_recalled_and_renews_nothing`. It fails with the change to `CacheLocks::grant` taken out.
 
 **Cost.** None.

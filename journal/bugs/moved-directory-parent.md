@@ -15,7 +15,8 @@ done the step gives `ESTALE`. A daemon that cannot read kernel stacks does so fo
 the new name does the same, so a `flock` holds. Each user has a turn of their own at this, so nobody can hold up another's.
 
 For `getcwd` the kernel makes no request. So the daemon *watches* its node's working directories and all above them (`watches.rs`), by a cache lock that
-covers nothing. A mount that has renamed or removed a directory has those locks recalled before the call returns, and a watcher answers once its kernel has moved the inode.
+covers nothing. The shards recall those locks when they have moved or removed a directory, and answer the mover only then (`alerts.rs`). A watcher answers once its kernel has moved the inode.
+So it does not matter who the mover is: the Rust library, a bulk removal, a mount of release 0.2, or one that dies just then. Every `chdir` gets its watch, however many there are. A daemon that cannot read kernel stacks watches for each check that may be one.
 
 A watcher moves no directory that its own kernel is about to rename: it waits for the parent's lock first. Otherwise the kernel's move would come last, and go unnoticed.
 
@@ -28,19 +29,22 @@ A watcher moves no directory that its own kernel is about to rename: it waits fo
   which is wrong in both cases and detaches all that is mounted below (`d_invalidate`).
 - So the rename would have to wait for that node for ever, which P7 forbids.
 
-**Still open,** with no cure tried: a move or removal that sends no alert shows within 5 s: one by a mount that dies just then, by a mount of release 0.2 or the Rust library, and a preloaded `shoal rm -r`. So does any under a `chdir` that a daemon without kernel stacks could not see, or that found its node with 2,048 watches.
-Below level 3 it takes 0.5 s.
+**Still open** is a working directory that `/proc/*/cwd` does not show to the daemon: of a thread that has one of its own, or of a process outside the daemon's namespace. Its watch ends after 12.5 s.
+Below level 3 there are no watch locks, and a move shows in 0.5 s.
 
 **Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`, `the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options`,
 `the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,
 `getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `getcwd_fails_in_a_directory_that_another_mount_has_removed`,
+`getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved`, `getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed`, `getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches`,
+`getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks`, `a_move_or_removal_of_a_directory_is_answered_once_its_watchers_have_seen_it`, `a_move_waits_for_its_watchers_through_a_handover`,
 `a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
-Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused` and `getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved`.
+Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
 
 **Cost.** `single_user` no longer makes paths quicker. On a mount that is not root's each step now costs as much as a `stat`, and a call that meets a move under the
 kernel's locks waits 1 s. Each step looks the directory's own name up, nearly always in the cache, so a relative path needs that shard too. The first step after a move waits
 for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
 relative paths give `ESTALE`.
 
-A directory's rename or removal takes one more request, and waits for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself. A `chdir` takes one for each directory above it that is not yet watched, and needs their shards.
+From level 3, any client's rename or removal of a directory waits until the directory's home has logged it too, 2 s at most, and for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself.
+Beyond 2,048 watches a `chdir` into a new directory waits 6 ms. If a daemon can read neither a thread's stack nor its call, each directory that the thread passes costs as much as a `chdir`. A `chdir` takes a request for each directory above it that is not yet watched, and needs their shards.
 A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries.

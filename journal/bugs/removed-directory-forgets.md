@@ -1,18 +1,17 @@
 # A removed directory that was held open had the times of 1970
 
-Rank 3. Breaks P24. Partly fixed.
+Rank 3. Breaks P24. Fixed.
 
 **How it showed.** In a comparison with ext4. One mount opened a directory, and another removed it. `fstat` then gave a time of 0, `fgetxattr` gave `ENODATA`, and a `chmod` from before the removal was missed.
 
 **Cause.** Shards kept nothing of a removed directory. The daemon answered from what it had last told the kernel, and an `opendir` fetches only the mode and owner.
 
-**Fix.** From level 3 on a shard keeps a removed directory's last attributes for 45 s, in a table that no plan reads. A daemon fetches them when it is asked, or by itself for a directory that is open or a working directory.
+**Fix.** From level 3 on a shard keeps a removed directory's last attributes for 45 s, in a table that no plan reads. A daemon fetches them when it is asked, and by itself in the [sweep for held files](unlinked-fifo.md): it has its kernel drop idle directories, and asks about all that are left, whatever holds them.
 It keeps them until the kernel forgets the inode, and applies its own node's changes to them.
 
-Left: a directory that is held only by `O_PATH` or a bind mount, if nobody asks about it in those 45 s. The daemon cannot tell it from one that is cached, and a drop of unused names does not help, as any cached name in it holds it too.
-It could ask every 10 s about each directory that its kernel has cached. That has not been tried.
-Extended attributes of over 4 KiB in all, which is more than ext4 takes, are not kept, since no quota would count them.
+Extended attributes beyond 4 KiB count against their quotas until the 45 s are over.
 
-**Test.** `a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes`, and the end of `what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not`, whose step for `O_PATH` is expected to fail.
+**Test.** `a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes`, and the end of `what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not`, and `a_removed_directory_keeps_its_extended_attributes_and_a_write_waits_for_their_room`.
 
-**Cost.** Two more rows for each removed stripe, for 45 s. One request every 10 s for each directory that stays open. Level 3 has one more table and one more query.
+**Cost.** Two more rows for each removed stripe, for 45 s. Every 10 s, one request for each 1,024 idle directories of a shard that a kernel keeps: those that are held or have a cached name in them, and before Linux 6.18 all that it has cached.
+The kernel keeps an idle directory's name for 20 s at most. At a quota, a change waits up to 45 s for the room of such attributes. Level 3 has one more table and one more query.

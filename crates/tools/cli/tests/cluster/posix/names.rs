@@ -213,12 +213,12 @@ async fn getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved() {
     tokio::task::block_in_place(|| assert_at_once(&cluster, rename, is_right));
 }
 
-/// In each turn a program enters a new directory of the first mount, and `change` is given its name.
+/// In each turn a program enters a new directory of the first mount, and `change` is given its parent's name.
 fn assert_at_once_after_a_chdir(cluster: &TestCluster, change: impl Fn(&str)) {
     let idle = RefCell::new(None);
-    let dir = |turn: u32| cluster.mount(0).join(turn.to_string());
+    let dir = |turn: u32| cluster.mount(0).join(format!("{turn}/job"));
     let enter_and_change = |turn| {
-        fs::create_dir(dir(turn)).unwrap();
+        fs::create_dir_all(dir(turn)).unwrap();
         idle.replace(Some(idle_in(&dir(turn))));
         change(&turn.to_string());
     };
