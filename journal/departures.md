@@ -9,7 +9,7 @@ POSIX does not say which of two errors a call gives. A directory's size, and wha
 
 | Departure | Evidence |
 |---|---|
-| `getcwd` on a node that does not answer | [moved-directory-parent](bugs/moved-directory-parent.md). |
+| `getcwd` on a node that does not answer | [moved-directory-parent](bugs/moved-directory-parent.md). That of [a working directory which `/proc` hides](bugs/getcwd-hidden-from-proc.md) is not forced. |
 | A moved directory that the daemon cannot reach | `follow_dotdot` takes the parent from the kernel's tree, and only a lookup in the new parent moves a directory there (`d_splice_alias`). No notification does. The check before a step does not say which step it is. |
 | A held file before Linux 6.18, without root | [unlinked-fifo](bugs/unlinked-fifo.md) |
 | `link` of a source that changes its kind | [link-misses-a-replaced-source](bugs/link-misses-a-replaced-source.md) |

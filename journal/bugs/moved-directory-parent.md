@@ -1,6 +1,6 @@
 # After another client moved a directory, `..` led to its old parent
 
-Rank 1. Breaks P2, P41. Partly fixed.
+Rank 1. Breaks P2, P41. Given up.
 
 **How it showed.** A process worked in `old/job`, and another mount moved that to `new/job`. `../result` then read and removed the
 file of `old`. Two processes of the node held the directory's `flock`, a sound rename gave `EINVAL`, and `getcwd` told the old
@@ -29,8 +29,7 @@ A watcher moves no directory that its own kernel is about to rename: it waits fo
   which is wrong in both cases and detaches all that is mounted below (`d_invalidate`).
 - So the rename would have to wait for that node for ever, which P7 forbids.
 
-**Still open** is a working directory that `/proc/*/cwd` does not show to the daemon: of a thread that has one of its own, or of a process outside the daemon's namespace. Its watch ends after 12.5 s.
-Below level 3 there are no watch locks, and a move shows in 0.5 s.
+A working directory that the daemon cannot find in `/proc` is [a bug of its own](getcwd-hidden-from-proc.md). Below level 3 there are no watch locks, and a move shows in 0.5 s.
 
 **Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`, `the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options`,
 `the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,

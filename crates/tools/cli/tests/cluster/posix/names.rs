@@ -275,6 +275,26 @@ fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
+/// By then the daemon has not found it among the working directories of processes, and has ended its watch.
+#[test]
+fn getcwd_tells_no_old_place_to_an_idle_thread_with_a_working_directory_of_its_own() {
+    let cluster = cluster!(mounts: 2);
+    let old = cluster.mount(0).join("old");
+    fs::create_dir(&old).unwrap();
+    let story = || {
+        // SAFETY: it bears only on this thread, which ends here.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
+        std::env::set_current_dir(&old).unwrap();
+        thread::sleep(Duration::from_secs(15));
+        rename_through_the_second_mount(&cluster, "old");
+        std::env::current_dir().unwrap()
+    };
+    let told = thread::scope(|threads| threads.spawn(story).join().unwrap());
+    known_bug::sometimes("getcwd-hidden-from-proc", || {
+        (told != old).then_some(()).ok_or("the working directory has its old name".into())
+    });
+}
+
 #[test]
 fn a_lock_on_a_directory_keeps_other_mounts_out() {
     let cluster = cluster!(mounts: 2);
