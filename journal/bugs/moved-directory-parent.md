@@ -44,6 +44,6 @@ kernel's locks waits 1 s. Each step looks the directory's own name up, nearly al
 for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
 relative paths give `ESTALE`.
 
-From level 3, any client's rename or removal of a directory waits until the directory's home has logged it too, 2 s at most, and for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself.
+From level 3, any client's rename or removal of a watched directory waits until the directory's home has logged it too, 2 s at most, and for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself.
 Beyond 2,048 watches a `chdir` into a new directory waits 6 ms. If a daemon can read neither a thread's stack nor its call, each directory that the thread passes costs as much as a `chdir`. A `chdir` takes a request for each directory above it that is not yet watched, and needs their shards.
-A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries.
+A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries, and one more kind of vote.

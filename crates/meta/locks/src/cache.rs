@@ -236,6 +236,11 @@ impl CacheLocks {
                 .is_none()
     }
 
+    /// Whether some client may have a lock in `scope`.
+    pub fn is_out(&self, scope: Scope) -> bool {
+        self.holders(scope).next().is_some() || !self.is_clear(scope, self.last_round)
+    }
+
     /// Takes over a lock that another shard has recalled. That shard renews its holder's lease no
     /// more, so it ends within one lease from now.
     pub fn inherit(&mut self, now: Time, key: LockKey, holder: SessionId) {

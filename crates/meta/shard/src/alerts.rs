@@ -1,14 +1,16 @@
 //! Tells the watchers of a directory that it has been moved or removed, before the mover is answered.
 //!
 //! The directory's home recalls their locks once the change has applied there. If another shard took the
-//! request, the home holds back its acknowledgment of the commit, and that shard waits for it.
+//! request, the home says with its vote that it has watchers. It then holds back its acknowledgment of the
+//! commit, and that shard waits for it. After any other vote it takes no watcher until it has the outcome.
 
 use shoal_locks::{Round, Scope};
 use shoal_namespace::{Step, TxnId};
+use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
-use shoal_proto::{FileId, Kind, SessionId, ShardId, Time};
+use shoal_proto::{FileId, SessionId, ShardId, Time};
 
 use crate::leader::{Asker, Blocked, Op, Turn};
 use crate::peer::Message;
@@ -32,21 +34,27 @@ enum Waiter {
     Coordinator(TxnId),
 }
 
-/// The directories that lose a name by a plan's steps.
-pub fn moved_directories(steps: &[(ShardId, Step)]) -> Vec<FileId> {
-    let moved = steps.iter().filter_map(|(_, step)| match step {
-        Step::Bind { from: Some(from), .. } if from.kind == Kind::Directory => Some(from.file),
-        _ => None,
-    });
-    moved.collect()
-}
-
 impl Turn<'_, '_> {
+    /// The directories with their home here that these steps move or remove.
+    pub fn moved_by(&self, steps: &[Step]) -> Vec<FileId> {
+        let moved = steps.iter().filter_map(|step| match *step {
+            Step::Renamed { file, .. } => self.view().attr(file)?.parent.map(|_| file),
+            Step::RemoveStripe(dir) if dir.shard() == self.config.id => Some(dir),
+            _ => None,
+        });
+        moved.collect()
+    }
+
+    pub fn is_watched(&self, dirs: &[FileId]) -> bool {
+        let is_out =
+            |dir: &FileId| self.leader.cache_locks.is_out(Scope::One(LockKey::Watch(*dir)));
+        self.config.level >= Level::SAFEGUARDS && dirs.iter().any(is_out)
+    }
+
     /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so
     /// misses no later alert.
     pub fn alert(&mut self, files: &[FileId], spared: Option<SessionId>) -> Alert {
-        let ours = files.iter().filter(|file| file.shard() == self.config.id);
-        let scopes = ours.map(|file| Scope::One(LockKey::Watch(*file)));
+        let scopes = files.iter().map(|file| Scope::One(LockKey::Watch(*file)));
         let locks = &mut self.leader.cache_locks;
         Alert(scopes.map(|scope| (scope, locks.recall(self.cx.now, scope, spared))).collect())
     }
@@ -63,24 +71,18 @@ impl Turn<'_, '_> {
     }
 
     /// Answers a change that has applied. The mover's own watches are spared: its kernel is locked by this very call.
-    pub fn answer_mover(&mut self, asker: Asker, moved: &[FileId], txn: Option<TxnId>) {
-        let homes = moved.iter().filter_map(|dir| Some((txn?, dir.shard()))).collect();
+    pub fn answer_mover(&mut self, asker: Asker, moved: &[FileId], homes: Vec<(TxnId, ShardId)>) {
         let waiter = Waiter::Mover { asker, homes, until: self.cx.now + STUCK_CLIENT_LIMIT };
         let (id, alert) = (self.new_op(), self.alert(moved, Some(asker.session)));
         self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter })));
     }
 
-    /// Acknowledges a commit of `mover`'s, whose `steps` have applied.
-    pub fn acknowledge(&mut self, txn: TxnId, steps: &[Step], mover: Option<SessionId>) {
-        let moved = Vec::from_iter(steps.iter().filter_map(|step| match *step {
-            Step::Renamed { file, .. } => self.view().attr(file)?.parent.map(|_| file),
-            Step::RemoveStripe(dir) if dir.shard() == self.config.id => Some(dir),
-            _ => None,
-        }));
-        if moved.is_empty() {
+    /// Acknowledges a commit of `mover`'s that has applied.
+    pub fn acknowledge(&mut self, txn: TxnId, moved: &[FileId], mover: Option<SessionId>) {
+        if !self.is_watched(moved) {
             return self.send(txn.coordinator, Message::Resolved(txn));
         }
-        let (id, alert) = (self.new_op(), self.alert(&moved, mover));
+        let (id, alert) = (self.new_op(), self.alert(moved, mover));
         // Or a repeat of the commit would be acknowledged at once.
         self.leader.txns.insert(txn, id);
         self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter: Waiter::Coordinator(txn) })));

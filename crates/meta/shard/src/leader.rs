@@ -294,7 +294,8 @@ impl Turn<'_, '_> {
             Message::Probe(op, probes) => self.on_probe(from, op, probes),
             Message::Facts(op, facts) => self.on_facts(from, op, facts),
             Message::Prepare(age, session, steps) => self.on_prepare(age, session, steps),
-            Message::Vote(txn, ticket) => self.on_vote(from, txn, ticket),
+            Message::Vote(txn, ticket) => self.on_vote(from, txn, ticket, false),
+            Message::WatchedVote(txn, ticket) => self.on_vote(from, txn, Some(ticket), true),
             Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
             Message::Resolved(txn) => {
                 self.leader.deliveries.acknowledge(txn, from);

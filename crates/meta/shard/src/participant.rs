@@ -8,7 +8,7 @@ use shoal_locks::Scope;
 use shoal_namespace::{Applied, Prepared, Probe, Record, Step, Ticket, TxnId};
 use shoal_proto::lock::LockKey;
 use shoal_proto::timeouts::OUTCOME_TIMEOUT;
-use shoal_proto::{SessionId, ShardId, Time, Timestamp, mark};
+use shoal_proto::{FileId, SessionId, ShardId, Time, Timestamp, mark};
 
 use crate::claims::Age;
 use crate::footprint::Footprint;
@@ -28,6 +28,9 @@ pub struct Part {
     stage: Stage,
     /// Present once the prepare has applied.
     ticket: Option<Ticket>,
+    /// The directories here that it moves, and whether any was watched when it was prepared.
+    moved: Vec<FileId>,
+    is_watched: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -59,9 +62,11 @@ impl Part {
         self.steps.iter().any(|step| matches!(step, Step::Inherit(_)))
     }
 
-    fn spoiled_keys(&self) -> impl Iterator<Item = LockKey> {
+    fn doubted_keys(&self) -> impl Iterator<Item = LockKey> {
         let keys = self.footprint.spoils.iter();
+        let unwatched = self.moved.iter().filter(|_| !self.is_watched);
         keys.filter_map(|scope| if let Scope::One(key) = scope { Some(*key) } else { None })
+            .chain(unwatched.map(|dir| LockKey::Watch(*dir)))
     }
 }
 
@@ -90,8 +95,8 @@ impl Turn<'_, '_> {
     pub fn on_prepare(&mut self, age: Age, session: Option<SessionId>, steps: Vec<Step>) {
         let txn = age.txn;
         match self.leader.txns.get(&txn).map(|id| &*self.leader.ops[id]) {
-            Some(Op::Part(Part { stage: Stage::InDoubt { .. }, ticket, .. })) => {
-                self.send(txn.coordinator, Message::Vote(txn, *ticket));
+            Some(Op::Part(part @ Part { stage: Stage::InDoubt { .. }, .. })) => {
+                self.send(txn.coordinator, self.vote_for(part));
             }
             Some(_) => {}
             None => {
@@ -122,7 +127,20 @@ impl Turn<'_, '_> {
         let (id, footprint) = (self.new_op(), Footprint::of(&steps, self.config.name_key));
         self.leader.txns.insert(age.txn, id);
         let (holdings, stage) = (Holdings::default(), Stage::Clearing);
-        (id, Part { age, session, steps, footprint, holdings, stage, ticket: None })
+        (
+            id,
+            Part {
+                age,
+                session,
+                steps,
+                footprint,
+                holdings,
+                stage,
+                ticket: None,
+                moved: Vec::new(),
+                is_watched: false,
+            },
+        )
     }
 
     pub fn advance_part(&mut self, id: OpId, part: &mut Part) -> Result<(), Blocked> {
@@ -190,14 +208,15 @@ impl Turn<'_, '_> {
                         _ => {}
                     }
                 }
-                self.send(txn.coordinator, Message::Vote(txn, Some(ticket)));
-                Err(self.doubt(id, part, ticket, self.cx.now + OUTCOME_TIMEOUT))
+                let blocked = self.doubt(id, part, ticket, self.cx.now + OUTCOME_TIMEOUT);
+                self.send(txn.coordinator, self.vote_for(part));
+                Err(blocked)
             }
             (Stage::Preparing, _) => self.vote_against(part),
             (Stage::Resolving { committed }, Applied::Noted) => {
                 self.end_part(part);
                 if committed.is_some() {
-                    self.acknowledge(txn, &part.steps, part.session);
+                    self.acknowledge(txn, &part.moved, part.session);
                 }
                 Ok(())
             }
@@ -211,7 +230,9 @@ impl Turn<'_, '_> {
 
     fn doubt(&mut self, id: OpId, part: &mut Part, ticket: Ticket, inquire_at: Time) -> Blocked {
         assert!(part.holdings.claimed.is_some(), "a prepared transaction holds no claims");
-        self.leader.doubts.extend(part.spoiled_keys().map(|key| (key, ticket)));
+        part.moved = self.moved_by(&part.steps);
+        part.is_watched = self.is_watched(&part.moved);
+        self.leader.doubts.extend(part.doubted_keys().map(|key| (key, ticket)));
         (part.stage, part.ticket) = (Stage::InDoubt { inquire_at }, Some(ticket));
         self.block_until(id, inquire_at)
     }
@@ -259,6 +280,13 @@ impl Turn<'_, '_> {
         Err(Blocked)
     }
 
+    fn vote_for(&self, part: &Part) -> Message {
+        match part.ticket.filter(|_| part.is_watched || self.is_watched(&part.moved)) {
+            Some(ticket) => Message::WatchedVote(part.age.txn, ticket),
+            None => Message::Vote(part.age.txn, part.ticket),
+        }
+    }
+
     fn vote_against(&mut self, part: &mut Part) -> Result<(), Blocked> {
         self.end_part(part);
         self.send(part.age.txn.coordinator, Message::Vote(part.age.txn, None));
@@ -268,7 +296,7 @@ impl Turn<'_, '_> {
     fn end_part(&mut self, part: &mut Part) {
         self.let_go(&mut part.holdings);
         self.leader.txns.remove(&part.age.txn);
-        for (key, ticket) in part.spoiled_keys().zip(part.ticket.into_iter().cycle()) {
+        for (key, ticket) in part.doubted_keys().zip(part.ticket.into_iter().cycle()) {
             self.leader.doubts.remove(&(key, ticket));
             self.leader.waits.signal(Event::Resolved(key));
         }

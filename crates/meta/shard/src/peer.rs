@@ -39,6 +39,8 @@ pub enum Message {
     Limits(Vec<(Account, Amount)>),
     /// As `Holdings`, from level 3 on, with how much of each may be about to be freed.
     FallingHoldings(Stamp, Vec<Holding>, Vec<Amount>),
+    /// From level 3 on, a vote for a change that moves a directory which is watched.
+    WatchedVote(TxnId, Ticket),
 }
 
 #[test]

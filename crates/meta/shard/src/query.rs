@@ -266,6 +266,7 @@ impl Turn<'_, '_> {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }
             Query::Watch(file) => {
+                self.await_outcome(id, LockKey::Watch(file), Ticket(u64::MAX))?;
                 reader.locks.push(LockKey::Watch(file));
                 Answer::Done
             }

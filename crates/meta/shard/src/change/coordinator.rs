@@ -120,7 +120,7 @@ impl Turn<'_, '_> {
         Err(Blocked)
     }
 
-    pub fn on_vote(&mut self, from: ShardId, txn: TxnId, ticket: Option<Ticket>) {
+    pub fn on_vote(&mut self, from: ShardId, txn: TxnId, ticket: Option<Ticket>, is_watched: bool) {
         let Some(&id) = self.leader.txns.get(&txn) else {
             // The transaction is over. A voter that was late must not be left in doubt.
             if ticket.is_some() {
@@ -133,6 +133,7 @@ impl Turn<'_, '_> {
             && let Stage::Voting(ballot) = &mut op.stage
             && ballot.awaited.remove(&from).is_some()
         {
+            op.watched.extend(is_watched.then_some((txn, from)));
             ballot.is_lost |= ticket.is_none();
             ballot.votes.extend(ticket.map(|ticket| (from, ticket)));
             if ballot.is_lost || ballot.awaited.is_empty() {

@@ -22,13 +22,12 @@ use coordinator::Ballot;
 pub use coordinator::Deliveries;
 pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
-use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
+use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId};
 use shoal_proto::meta::{Change, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
 
-use crate::alerts::moved_directories;
 use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
@@ -74,8 +73,10 @@ pub struct ChangeOp {
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
     claimed_at: u64,
-    /// The directories that its latest plan moves or removes, if they can have watchers.
+    /// The directories here that its latest plan moves or removes.
     moved: Vec<FileId>,
+    /// The other shards that have watchers of such directories.
+    watched: Vec<(TxnId, ShardId)>,
 }
 
 enum Stage {
@@ -164,6 +165,7 @@ impl Turn<'_, '_> {
             inquiry: None,
             claimed_at: 0,
             moved: Vec::new(),
+            watched: Vec::new(),
         }
     }
 
@@ -239,15 +241,14 @@ impl Turn<'_, '_> {
                 return Ok(());
             }
         };
-        if self.namespace.ledger().standing().has_joined {
-            op.moved = moved_directories(&steps);
-        }
         let (mut here, mut elsewhere) =
             (Vec::with_capacity(steps.len()), BTreeMap::<_, Vec<_>>::new());
         for (shard, step) in steps {
             if shard == self.config.id { &mut here } else { elsewhere.entry(shard).or_default() }
                 .push(step);
         }
+
+        (op.moved, op.watched) = (self.moved_by(&here), Vec::new());
 
         let ledger = self.namespace.ledger();
         let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);

@@ -40,9 +40,11 @@ impl Turn<'_, '_> {
             Task::Request { change: Change::SetLimit(set), .. } if is_done => {
                 self.leader.quotas.master.announce(set.account);
             }
-            Task::Request { asker, .. } if is_done && !op.moved.is_empty() => {
+            Task::Request { asker, .. }
+                if is_done && (!op.watched.is_empty() || self.is_watched(&op.moved)) =>
+            {
                 self.retire(op);
-                return self.answer_mover(asker, &op.moved, txn);
+                return self.answer_mover(asker, &op.moved, std::mem::take(&mut op.watched));
             }
             Task::Request { asker, ref change, .. } => {
                 if let Outcome::Committed(Committed { attr, .. }) | Outcome::Updated(attr, _) =

@@ -232,6 +232,23 @@ fn a_move_waits_for_its_watchers_through_a_handover() {
     }
 }
 
+/// Nobody would wait for such a watcher, so it must not look before the move.
+#[test]
+fn a_directory_whose_move_is_in_doubt_gets_no_first_watcher() {
+    let mut world = World::new(2, 1);
+    let made = ["a", "b", "c", "d", "e", "f"].map(|text| (text, world.mkdir(ROOT, text)));
+    let (text, dir) = *made.iter().find(|it| it.1.shard() != ROOT.shard()).unwrap();
+    world.pass(2 * LEASE);
+    world.deaf = Some(ROOT.shard());
+    let call = world.begin(rename(ROOT, text, ROOT, "new"));
+    world.pass(LEASE / 10);
+    let watch = world.send(dir.shard(), Body::Query(Query::Watch(dir)));
+    world.pass(LEASE / 10);
+    assert!(world.poll(&call).is_none() && world.poll(&watch).is_none());
+    world.deaf = None;
+    assert_eq!([&call, &watch].map(|it| world.finish(it).0), [Ok(Answer::Done), Ok(Answer::Done)]);
+}
+
 #[test]
 fn a_mover_does_not_wait_for_its_own_watch() {
     let mut world = World::new(4, 1);
