@@ -8,6 +8,6 @@ Rank 2. Breaks P22. Fixed.
 
 **Fix.** It goes by the name alone. The call gives `ENOENT`, as it does on a local disk when its directory is removed. So it does if the source's directory goes.
 
-**Test.** `a_link_into_a_directory_that_keeps_being_replaced_is_never_stale`.
+**Test.** `a_link_into_a_directory_that_keeps_being_replaced_is_never_stale` and `a_link_whose_sources_directory_is_replaced_under_both_tries_is_not_stale`.
 
 **Cost.** None.

@@ -306,8 +306,7 @@ impl Volume {
         let named = relink.names.iter().rfind(|it| it.2.file == file && file != relink.first);
         let (dir, name, mut tried) = named.cloned().ok_or(Errno::NotFound)?;
         while is_gone(&linked) {
-            let next = unless_gone(self.client().lookup(caller, dir, &name).await)?;
-            let next = next.ok_or(Errno::NotFound)?;
+            let next = self.client().lookup(caller, dir, &name).await?;
             if next == tried || next.kind != tried.kind {
                 return Err(Errno::NotFound);
             }

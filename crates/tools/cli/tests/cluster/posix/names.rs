@@ -703,6 +703,38 @@ fn a_link_into_a_directory_that_keeps_being_replaced_is_never_stale() {
     });
 }
 
+/// Each of the kernel's two tries finds the source, and is then held up on its way to the target, in a paused mount.
+#[test]
+fn a_link_whose_sources_directory_is_replaced_under_both_tries_is_not_stale() {
+    let cluster = cluster!(mounts: 4);
+    let (root, gate) = (cluster.mount(0), cluster.scratch("gate"));
+    let dir = cluster.mount(3).join("dir");
+    let make = || fs::create_dir(&dir).and_then(|()| fs::write(dir.join("source"), "")).unwrap();
+    make();
+    symlink(&root, root.join("back")).unwrap();
+    let lead_through = |mount| {
+        let new = cluster.scratch("new");
+        symlink(cluster.mount(mount).join("back"), &new)
+            .and_then(|()| fs::rename(new, &gate))
+            .unwrap();
+        cluster.pause(&format!("mount{mount}"));
+    };
+    lead_through(1);
+    let paths = (root.join("dir/source"), gate.join("link"));
+    let linking = thread::spawn(move || fs::hard_link(paths.0, paths.1));
+    for mount in [1, 2] {
+        thread::sleep(Duration::from_secs(1));
+        fs::remove_dir_all(&dir).unwrap();
+        if mount == 1 {
+            make();
+            lead_through(2);
+        }
+        cluster.resume(&format!("mount{mount}"));
+    }
+    let failure = linking.join().unwrap().err().and_then(|it| it.raw_os_error());
+    assert!(matches!(failure, None | Some(libc::ENOENT)), "{failure:?}");
+}
+
 /// The kernel refuses an answer of another kind, though the link is made by then.
 #[test]
 fn a_link_finds_a_source_that_keeps_changing_its_kind() {
