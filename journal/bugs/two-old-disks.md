@@ -18,6 +18,7 @@ Take two histories. In one, a change is acknowledged by two members,
 its client dies, and the two come back on copies from just before it. In the other, the client dies before it sends the change, and the two restart. Every disk and node is then alike in both, and the second must go on (P11, P65).
 Only a sync outside the group before each answer would make them differ. That would be a fourth copy in every change's path, and the same argument holds for three old disks of four.
 So no design without a further sync closes the window.
+That proof is for the last changes. While the managers are away, another witness, such as the object servers, could keep the window as short as it is with them. That was not built.
 
 A client that had the answer and lives cannot close it either. To the shard, one that is cut off or paused is like the dead one above, so the shard would have to serve others before it has heard that client, or break P7 at each restart.
 Such a witness could only tell of some losses after the fact. It would put a position into every reply and request, and let any client stop a shard. It was not built.

@@ -19,7 +19,10 @@ Three, four and five servers that were left with 3 to 40 MiB also recovered, in 
 2. The entries of one batch of the log have one checksum. So none of their room can be freed until all their rows are in the table, or in a copy of the batch.
 3. So with less room than its oldest batch needs, the disk has no next state. The release before has left 6 MiB free, and has written batches of 10 to 19 MiB.
 
-Freeing a file batch by batch would help only where the room lies between a batch and a file, and was not built. In two runs the release before did not wedge a lone server; the test below stages that state.
+Freeing a file batch by batch was built, and did not help. It punched the entries of each dead batch out of the oldest file, and left the headers and footers, which are all that a start reads of them.
+On the test's disk, whose files have 1 MiB, it stayed full with 0.5 and 1 MiB free, as it does without that. With 1.5 MiB and more it recovers without. The table's steps leave room for logging the deletions, and that is about a file's worth itself.
+
+In two runs the release before did not wedge a lone server; the test below stages that state.
 
 **Test.** `wedged_tables_are_replaced_one_at_a_time` and `the_last_of_three_wedged_members_goes_first_whoever_leads`, in `crates/base/raft/tests/groups/room.rs`, and `a_batch_that_never_fits_is_returned_though_small_ones_pass_it`.
 For one copy, `a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_older_rows` in `full.rs` is expected to fail.

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Waker;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use nix::errno::Errno;
 use nix::sys::resource::{Resource, setrlimit};
 use shoal_raft::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position};
 use shoal_raft::{GroupId, Platform};
+use shoal_testkit::known_bug;
 
 use crate::full::{SmallDisk, fill};
 use crate::native::{eventually, open, wait_until_closed};
@@ -401,6 +403,43 @@ fn a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them() {
         assert!(!disk.has_replaced_damage());
     };
     assert_eq!(tell("a_log_that_lacks_the_descriptors", |_| {}, story), 1);
+}
+
+/// While this is set, the first sync of the log's second file takes all descriptors, as another thread might.
+static IS_GREEDY: AtomicBool = AtomicBool::new(false);
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(file: i32) -> i32 {
+    let path = || fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    if IS_GREEDY.load(Relaxed) && path().to_string_lossy().ends_with("2.raftlog") {
+        std::iter::from_fn(|| fs::File::open("/").ok()).for_each(std::mem::forget);
+        IS_GREEDY.store(false, Relaxed);
+    }
+    // SAFETY: the argument is the caller's, for the same call.
+    unsafe { libc::syscall(libc::SYS_fdatasync, file) as i32 }
+}
+
+#[test]
+fn a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file() {
+    let story = |root: &Path, start| {
+        if start > 1 {
+            return;
+        }
+        let (disk, starts) = (disk(root), root.join("starts"));
+        let mut log = log(&*disk, GROUP);
+        // A server would abort, and be started again.
+        std::panic::set_hook(Box::new(move |_| _ = nix::unistd::truncate(&starts, 2)));
+        setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
+        IS_GREEDY.store(true, Relaxed);
+        thread::spawn(move || (1..=20).for_each(|it| append(&mut *log, it, 100_000, 20)));
+        eventually(|| (!IS_GREEDY.load(Relaxed)).then_some(()));
+        sleep(Duration::from_secs(1));
+        std::mem::forget(disk);
+    };
+    let starts = tell("a_log_outlasts_the_loss", |_| {}, story);
+    known_bug::sometimes("table-files-outgrow-the-limit", || {
+        (starts == 1).then_some(()).ok_or("the server has ended".into())
+    });
 }
 
 #[test]
