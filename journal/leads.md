@@ -4,8 +4,7 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- A hold by `O_PATH` that begins in the 21 s before level 3 is switched on may be [missed at a quota](bugs/held-file-goes-for-a-quota.md).
-- While all managers were away, the space of truncated files did not come back. For deleted files that is meant.
+None is left.
 
 ## No bugs
 
@@ -18,6 +17,9 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
   `Client::are_links` does not pass through that. It compares what the shard has stored. Each link, unlink and rename sets that to the leader's time (`Writer::edit`), whatever it was, and no client's time is ever stored there.
 - **The short `recovery-storm` failed once at a load of about 300,** after it had struck in time and healed. Its verdict was not kept, so the cause is not proven. It passed 13 runs of 13 at loads of 150 to 280. With its 400 clients on one busy core at the lowest priority
   it fails in just that way, twice of twice: the job takes over 40 s, and the orphans are collected before they are counted. All 40,000 files were right.
+- **The space of truncated files does not come back while all managers are away.** That is meant, as for deleted ones: a reader may still use those objects, and nobody evicts a silent one. The quota had its room at once.
+  The disks had theirs 17 s after the managers' return, and 18 s with ff69997, which kept it meanwhile too.
+- **Object servers that are all cut off from the managers, and then all restarted, take no writes until the cut ends.** They have no map, and so know no detour. P64 is for one fault alone. With the cut alone, or with two of them restarted, writes went on in the simulator.
 - **A wedged member may drop its table though another member has just died.** It does, but that table was no copy any more: it drops only what is committed, which the survivor has, and it borrows from that one without a leader.
   With one member wedged and one dead, no quorum is promised. Nothing is lost even if the dead one comes back empty (`nothing_is_lost_if_a_disk_dies_while_a_wedged_table_is_replaced`).
 - **`shoal fsck` seemed to take 245 s to fail, with both object servers of two paused.** It takes 2.9 s. The probe had started it from a process with unsaved files open, and the child closed those in turn before it ran, each within its limit. `true` took 241 s there.

@@ -8,7 +8,7 @@ Rank 3. Breaks P23. Fixed.
 Release 0.2 lost it too, after 45 s and under no quota.
 
 **Fix.** A session counts as a reader from the first regular file that it is shown, but for an object server's audit, which says so (`Intent::Audit`, at level 3). Before a mount answers a census, it asks the shard which of its kernel's files have no name, and has the kernel drop those. What the kernel keeps is reported.
-Below level 3 only an open makes a reader, so a hold that began before its activation is as safe as it was. A lookup that a census overtakes makes sure that its file still has a name. To refuse the write until the file's grace is over would have broken P56. Only root can ask a kernel before 6.18, which is what is left of [unlinked-fifo](unlinked-fifo.md).
+So it does [below level 3](hold-before-level-3.md). A lookup that a census overtakes makes sure that its file still has a name. To refuse the write until the file's grace is over would have broken P56. Only root can ask a kernel before 6.18, which is what is left of [unlinked-fifo](unlinked-fifo.md).
 
 **Test.** `a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota` was the expected failure. Its control is `a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink`.
 There is also `a_file_that_has_long_been_held_keeps_its_room`. No test stages the overtaken lookup.

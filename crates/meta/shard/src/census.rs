@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_namespace::{ALL_READERS, Namespace, Record};
-use shoal_proto::level::Level;
 use shoal_proto::lock::CensusId;
 use shoal_proto::meta::FromShard;
 use shoal_proto::timeouts::{READER_GRACE, RESEND_PERIOD};
@@ -75,12 +74,7 @@ impl Turn<'_, '_> {
         &mut self,
         id: OpId,
         sessions: impl Iterator<Item = SessionId>,
-        opens: bool,
     ) -> Result<(), Blocked> {
-        // Until then an audit looks like any `stat`.
-        if !opens && self.config.level < Level::SAFEGUARDS {
-            return Ok(());
-        }
         let unlogged = sessions.filter(|session| self.note_reader(*session)).count();
         if unlogged > 0 { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
     }

@@ -199,7 +199,7 @@ impl Turn<'_, '_> {
             _ => false,
         };
         if shows_files {
-            self.admit_readers(id, [reader.asker.session].into_iter(), false)?;
+            self.admit_readers(id, [reader.asker.session].into_iter())?;
         }
         Ok(match *query {
             Query::Lookup { dir, ref name, intent, with_siblings, ref silent } => {
@@ -437,7 +437,7 @@ impl Turn<'_, '_> {
         }
         if attr.kind == Kind::File && intent != Intent::Audit {
             let riders = reader.riders.iter().map(|rider| rider.session);
-            self.admit_readers(id, riders.chain([session]), rights.is_some())?;
+            self.admit_readers(id, riders.chain([session]))?;
             self.await_reaping(id, &attr)?;
             if rights.is_some_and(|it| it != Rights::WRITE) && !reader.caller.leaves_atimes {
                 self.renew_old_atime(id, reader, &attr)?;

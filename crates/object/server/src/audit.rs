@@ -14,11 +14,12 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::data::{Object, PlacementGroupId};
+use shoal_proto::lock::CensusId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Intent, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
 use shoal_proto::{Caller, NodeId, ShardId};
-use shoal_session::Session;
+use shoal_session::{Notice, Notices, Session};
 use tokio::time::{sleep, timeout};
 
 use crate::collect::{TIMEOUT, ask};
@@ -52,6 +53,18 @@ pub async fn run(server: &Server, session: &Session) {
             }
         }
         sleep(PAUSE + REST_PER_ROW * rows).await;
+    }
+}
+
+/// Below level 3 an audit looks like any `stat`, so a census may later ask what the session holds. That is
+/// nothing. Returns when the session has ended.
+pub async fn answer_censuses(session: &Session, mut notices: Notices) {
+    while let Some(notice) = notices.next().await {
+        if let Notice::Recall(shard, recall) = notice
+            && let Some(census) = CensusId::of(&recall)
+        {
+            let _asked_again = ask(session, shard, Query::Reported(census)).await;
+        }
     }
 }
 

@@ -180,8 +180,13 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
             continue;
         }
         match Session::open(endpoint, options.clone()).await {
-            Ok((session, _recalls)) => {
-                tokio::join!(biased; collect::run(server, &session), audit::run(server, &session));
+            Ok((session, notices)) => {
+                tokio::join!(
+                    biased;
+                    collect::run(server, &session),
+                    audit::run(server, &session),
+                    audit::answer_censuses(&session, notices),
+                );
             }
             Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
         }

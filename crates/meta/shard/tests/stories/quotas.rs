@@ -15,7 +15,10 @@ const OVER: Result<Answer, Refusal> = Err(Refusal::Errno(Errno::OverQuota));
 
 /// A directory on all shards, in which the caller is now Alice.
 fn world_with_dir(shards: u16, seed: u64) -> (World, FileId) {
-    let mut world = World::new(shards, seed);
+    with_dir(World::new(shards, seed))
+}
+
+fn with_dir(mut world: World) -> (World, FileId) {
     let dir = world.split_dir(ROOT, "run");
     world.change(set(dir, SetAttr { mode: Some(0o777), ..SetAttr::default() })).unwrap();
     world.caller = Caller { groups: [71].into_iter().collect(), ..Caller::new(1000, 70) };
@@ -416,10 +419,10 @@ fn an_unlinked_file_counts_while_a_session_that_has_not_reported_it_has_it_open(
     }
 }
 
-#[test]
-fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
+/// A session looks a file up and holds it. After `meanwhile` it is unlinked, and a write needs its room.
+fn assert_a_hold_outlasts(level: level::Level, meanwhile: fn(&mut World, ShardId)) {
     for seed in 0..10 {
-        let (mut world, dir) = world_with_dir(1, seed);
+        let (mut world, dir) = with_dir(World::at_level(level, 1, seed));
         let [held, next] = ["held", "next"].map(|text| world.make(dir, text, Kind::File));
         let mut last = write(&held, 0, 600);
         let Change::Commit { is_last, .. } = &mut last else { unreachable!() };
@@ -429,12 +432,22 @@ fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is
         world.lookup(dir, "held").unwrap();
         world.open.push((READER, file));
         world.session = writer;
-        world.fail_over(file.shard());
+        meanwhile(&mut world, file.shard());
         world.change(unlink(dir, "absent")).unwrap_err();
         limit(&mut world, ALICE, 1000, 0);
         world.change(unlink(dir, "held")).unwrap();
         assert_eq!(world.change(write(&next, 0, 600)), OVER, "seed {seed}");
     }
+}
+
+#[test]
+fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
+    assert_a_hold_outlasts(level::Level::SAFEGUARDS, World::fail_over);
+}
+
+#[test]
+fn a_session_that_was_shown_a_file_before_level_3_is_asked() {
+    assert_a_hold_outlasts(level::Level(2), |world, shard| world.tell_of_shards(shard, 1));
 }
 
 #[test]

@@ -133,8 +133,8 @@ pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
     Change::Rename { dir, name: name(from), to_dir, to_name: name(to), to_stripes, mode }
 }
 
-fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Shard {
-    Shard::new(Config {
+fn config(id: ShardId, shards: u16, seed: u64) -> Config {
+    Config {
         id,
         name_key: NAME_KEY,
         shards,
@@ -143,21 +143,26 @@ fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Sha
         fenced_until: Time(Duration::MAX),
         capability_key: CAPABILITY_KEY,
         squash_root: false,
-        thresholds,
+        thresholds: Thresholds::SHIPPED,
         seed,
-    })
+    }
 }
 
 impl Server {
-    fn new(id: ShardId, shards: u16, seed: u64) -> Self {
-        let shard = new_shard(id, shards, seed, Thresholds::SHIPPED);
+    fn new(config: Config) -> Self {
+        let shard = Shard::new(config);
         Self { shard, store: MemoryStore::default(), term: Term(0), log: Vec::new() }
     }
 }
 
 impl World {
     pub fn new(shards: u16, seed: u64) -> Self {
-        let server = |id| Server::new(ShardId(id), shards, seed);
+        Self::at_level(level::Levels::OURS.newest, shards, seed)
+    }
+
+    /// A shard rises to the newest level when it is next told of the others.
+    pub fn at_level(level: level::Level, shards: u16, seed: u64) -> Self {
+        let server = |id| Server::new(Config { level, ..config(ShardId(id), shards, seed) });
         let mut world = Self {
             now: Time::default(),
             unreliability: 0.0,
@@ -191,7 +196,7 @@ impl World {
     /// The others do not hear of it.
     pub fn add_shard(&mut self) -> ShardId {
         let id = ShardId(self.servers.len() as u16);
-        self.servers.push(Server::new(id, id.0 + 1, 0));
+        self.servers.push(Server::new(config(id, id.0 + 1, 0)));
         self.fail_over(id);
         id
     }
@@ -232,7 +237,7 @@ impl World {
 
     /// The shard gets a leader that has heard of only so many shards.
     pub fn fail_over_knowing(&mut self, id: ShardId, shards: u16) {
-        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0, Thresholds::SHIPPED);
+        self.servers[usize::from(id.0)].shard = Shard::new(config(id, shards, 0));
         self.fail_over(id);
     }
 
@@ -240,7 +245,8 @@ impl World {
     pub fn fail_over_with_room(&mut self, id: ShardId, most_ops: usize) {
         let (shards, thresholds) =
             (self.servers.len() as u16, Thresholds { most_ops, ..Thresholds::SHIPPED });
-        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0, thresholds);
+        self.servers[usize::from(id.0)].shard =
+            Shard::new(Config { thresholds, ..config(id, shards, 0) });
         self.fail_over(id);
     }
 
