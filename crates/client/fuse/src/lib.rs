@@ -153,6 +153,11 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
+        if options.single_user {
+            // The table of mounts shows only the kernel's options, and `mount.shoal` goes by it.
+            // No read is as long as this, so it is a mark and no more.
+            config.mount_options.push(MountOption::CUSTOM(format!("max_read={}", i32::MAX)));
+        }
         let names = runtimes.names.clone();
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);

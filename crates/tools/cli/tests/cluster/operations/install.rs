@@ -87,12 +87,15 @@ fn the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_ask
     let cached = ["", "", ",remount"].map(|it| mounts(&ours, &format!("rw,kernel_cache=5{it}")));
     let is_read_only = flags().starts_with("ro,");
     _ = shoal_mounts::detach(&dir);
+    let unlimited = ["rw,single_user", "rw,single_user", "rw"].map(|it| mounts(&ours, it));
+    _ = shoal_mounts::detach(&dir);
 
     let kept = ["ro", "rw"].map(|it| (true, format!("{it},nosuid,nodev,noexec,noatime\n")));
     assert_eq!(remounted, kept);
     assert_eq!((again, anothers), ([true, false, false, false], false));
     assert!(is_alive || !over_the_dead);
     assert_eq!((cached, is_read_only), ([true; 3], true));
+    assert_eq!(unlimited, [true, true, false]);
 }
 
 #[test]
