@@ -1,6 +1,6 @@
 # An open that may create gave `ESTALE`
 
-Rank 3. Breaks P2, P24. Fixed.
+Rank 3. Breaks P2, P24. Partly fixed.
 
 **How it showed.** While other mounts kept making the name a symlink or a FIFO and removing it, 1% of the opens failed.
 
@@ -8,8 +8,9 @@ Rank 3. Breaks P2, P24. Fixed.
 once.
 
 **Fix.** The daemon notes what the create has met. If the second try's lookup finds the name absent, it is shown that, which had
-the name during the call.
+the name during the call. That takes kernel stacks. And if the target of that symlink loses the same race, the open still gives `ESTALE`: the kernel makes no third try.
 
 **Test.** `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`.
+Expected to fail: `an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks`.
 
-**Cost.** One more lookup in that race. It takes kernel stacks, and a symlink's target can still lose the same race.
+**Cost.** One more lookup in that race.

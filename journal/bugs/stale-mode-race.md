@@ -1,6 +1,6 @@
 # The kernel checked a call by the mode from before a `chmod`
 
-Rank 3. Breaks P50. Fixed.
+Rank 3. Breaks P50. Partly fixed.
 
 **How it showed.** Beside a starved thread and a paused daemon, 5 to 10% of opens went by the old mode. A stranger opened a FIFO
 of mode 0700.
@@ -13,6 +13,7 @@ own, by file handle, until it sees that the kernel holds the new ones. From then
 
 **Test.** `a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it`. It has the reply discarded by
 another thread's question about an ACL, as no test can hold a reply up for sure.
+Expected to fail: `a_check_goes_by_the_latest_mode_though_the_daemon_may_open_no_inode_by_its_number`.
 
 **Cost.** About five more messages to the daemon for the first check after another client's `chmod` or `chown`. It takes
 `CAP_DAC_READ_SEARCH`, kernel stacks, and a mount point that the daemon can open. Without them the race is as before.

@@ -1,6 +1,6 @@
 # A `stat` missed synced bytes beside a truncation
 
-Rank 2. Breaks P30. Fixed.
+Rank 2. Breaks P30. Partly fixed.
 
 **How it showed.** 185 of 300 `stat`s gave an old size, beside an `ftruncate` through a descriptor whose opening thread had ended.
 
@@ -9,5 +9,6 @@ Rank 2. Breaks P30. Fixed.
 **Fix.** It opens the inode by its number, which needs nobody's descriptor.
 
 **Test.** `a_stat_finds_that_end_also_if_no_living_thread_has_opened_the_file`.
+Expected to fail: `a_stat_finds_that_end_though_the_daemon_may_open_no_inode_by_its_number`.
 
 **Cost.** That takes `CAP_DAC_READ_SEARCH`. A daemon without it is as before.

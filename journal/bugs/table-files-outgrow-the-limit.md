@@ -1,6 +1,6 @@
 # A server's open files grew with its age
 
-Rank 1. Breaks P11, P54. Fixed.
+Rank 1. Breaks P11, P54. Partly fixed.
 
 **How it showed.** After 300 flushes of a trickle of small files, metadata servers with a limit of 256 open files restarted for ever.
 

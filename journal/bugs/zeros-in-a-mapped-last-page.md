@@ -11,8 +11,11 @@ If that had grown in between, the zeros came along, and were taken for stores.
 **Fix.** While the size grows under a page, zeros beyond the old end are no stores. That lasts until the page is gone. So a write has the kernel grow *before* its answer, and then drops the page once more. Another client's growth is taken by a `stat` of our own, whose end we see.
 The same loops then lost none of 18,574 and 2,050.
 
-A write does that only if the file has had pages since it was opened. So in theory its very first page is not covered, if that is fetched, stored into and written back between the answer and the growth.
+At first a write did that only if the file had had pages. But the very first can be fetched, stored into and written back between the answer and the growth: that took 5 of 3,130 writes on a busy machine.
+So the kernel now grows first whenever the node has opened the file for reading and writing, and such an open waits for a growth that is under way. The same loop then lost none of 11,201.
 
 **Test.** `stores_into_the_last_page_undo_no_write_that_makes_the_file_longer` and `zeros_beyond_the_old_end_are_stores_only_once_the_file_has_grown`.
+For the first page, `the_first_store_into_a_file_undoes_no_write_that_makes_it_longer` and `the_kernel_grows_before_a_writes_answer_though_the_file_has_had_no_page_yet`.
 
 **Cost.** A write that may make a mapped file longer takes two more notifications. Writes to a file with pages drop theirs one at a time.
+If it is only open with `O_RDWR`, each write beyond the size that it had at the open takes one, in turn.

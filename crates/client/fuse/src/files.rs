@@ -268,6 +268,11 @@ impl Volume {
                 page_cache.with(inode, Cached::void);
             }
         }
+        // A write that has just missed the originals must not have the kernel grow under a store.
+        let promised = page_cache.with(inode, |it| it.last_size());
+        if let Some(size) = promised.filter(|it| may_store && *it > file.attr().size) {
+            self.correct_size(opener, &mapping, size).await;
+        }
         self.drop_older_pages(&mapping, file.attr()).await?;
         let (session, is_fenced) = (file.session(), may_store && self.is_fenced(opener).await);
         let stores_since = may_store.then_some(session);
@@ -344,18 +349,24 @@ impl OpenFile {
             changed = changed.start.min(old_end)..changed.end.max(end);
         }
         let has_pages =
-            self.mapping.has_pages() || self.page_cache.is_stale(inode, Freshness::Current);
-        if changed.is_empty() || !has_pages {
+            || self.mapping.has_pages() || self.page_cache.is_stale(inode, Freshness::Current);
+        let growing = self.mapping.originals.get().filter(|_| *sizes.start() < end);
+        if changed.is_empty() || !has_pages() && growing.is_none() {
             return Ok(());
         }
+        let drop_pages = async || match has_pages() {
+            true => self.page_cache.invalidate(inode, changed.clone()).await,
+            false => Ok(()),
+        };
         // A kernel that is still taking an earlier size would zero these bytes in their page.
         let _resizing = self.mapping.resizing.lock().await;
-        self.page_cache.invalidate(inode, changed.clone()).await?;
+        drop_pages().await?;
         // The kernel would grow after our answer, when we could no longer drop a page that it had zeroed.
-        if let Some(originals) = self.mapping.originals.get().filter(|_| *sizes.start() < end) {
+        // That may be the first that it ever fetches.
+        if let Some(originals) = growing {
             let _growth = originals.grow(written.start.min(*sizes.end())..written.end.max(end));
             self.page_cache.lengthen(inode, end).await;
-            self.page_cache.invalidate(inode, changed).await?;
+            drop_pages().await?;
         }
         Ok(())
     }

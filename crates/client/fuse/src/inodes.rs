@@ -15,7 +15,7 @@ use fuser::INodeNo;
 use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
 use shoal_proto::{
-    Access, Attr, Caller, Entry, FileId, HashMap, HashSet, Kind, Name, ShardId, Timestamp,
+    Access, AclKind, Attr, Caller, Entry, FileId, HashMap, HashSet, Kind, Name, ShardId, Timestamp,
 };
 
 use crate::walks::Found;
@@ -47,6 +47,8 @@ struct Held {
     kept: Option<Kept>,
     /// The sum of the periods that have begun since its last lookup.
     age: Duration,
+    /// We have told of a mode that is not all there is to check.
+    has_had_list: bool,
 }
 
 /// What no lookup has found for `time` at least.
@@ -89,6 +91,7 @@ impl Held {
     }
 
     fn compare(&mut self, access: &Access) {
+        self.has_had_list |= access.acl(AclKind::Access).is_some();
         if self.last.as_ref().is_some_and(|last| guard(&last.access) != guard(access)) {
             self.numbers.iter_mut().for_each(|number| number.is_outdated = true);
         }
@@ -400,6 +403,10 @@ impl Inodes {
         let bare = || Attr::new(entry, access.clone(), dir, Timestamp::default()).into();
         held.compare(access);
         held.last.get_or_insert_with(bare).access.clone_from(access);
+    }
+
+    pub fn has_had_list(&self, file: FileId) -> bool {
+        self.held.get(&file).is_some_and(|it| it.has_had_list)
     }
 
     pub fn is_outdated(&self, inode: INodeNo) -> bool {

@@ -54,9 +54,8 @@ impl Threads for ModelThreads {
         Some(self.0.lock()[&thread].0)
     }
 
-    /// A call through a descriptor has a thread of its own here, and so no trail.
-    fn has_path(&self, _: u32) -> Option<bool> {
-        Some(true)
+    fn has_path(&self, thread: u32) -> Option<bool> {
+        Some(self.0.lock().get(&thread).is_none_or(|shown| shown.1.is_some()))
     }
 
     fn may_write(&self, _: u32, _: (u32, u32)) -> bool {

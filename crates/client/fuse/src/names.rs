@@ -81,7 +81,8 @@ impl Volume {
         // moved the file. So unless both names are there, the kernel is shown two inodes, and the shard decides.
         let are_links = |twin| self.client().are_links(caller, entry.file, [twin, (dir, name)]);
         let is_twin = match trail.twin(dir, name, entry.file) {
-            Some(twin) => !Box::pin(are_links(twin)).await,
+            // An `open` or a `stat` is no rename, and what it holds must be the file's own inode.
+            Some(twin) => !Box::pin(are_links(twin)).await && !self.has_path(thread).await,
             None => false,
         };
         let needs_alias = is_twin || (entry.kind == Kind::Directory && trail.is_displacing(name));

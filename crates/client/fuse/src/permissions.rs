@@ -125,11 +125,23 @@ impl Volume {
             access => access,
         };
         self.walks.record(walker.thread, walker.trail);
-        // Or it would answer `fgetxattr` by itself from now on.
-        if self.kernel_cache.is_zero() {
-            self.page_cache().forget_acls(inode);
+        let mut list = access.as_ref().and_then(|access| access.acl(kind));
+        if !self.kernel_cache.is_zero() {
+            return Ok(list);
         }
-        Ok(access.and_then(|access| access.acl(kind)))
+        // Without a list a check goes by the mode that it has read before, which may have had one to narrow it.
+        // So it is given the present mode as a list.
+        if list.is_none()
+            && kind == AclKind::Access
+            && self.inodes.lock().has_had_list(file)
+            && let Purpose::Walk | Purpose::Access | Purpose::Chdir | Purpose::Step =
+                self.purpose(walker.thread).await
+        {
+            list = access.map(|access| Acl { mode: access.mode & 0o777, masked: None });
+        }
+        // Or it would answer `fgetxattr` by itself from now on.
+        self.page_cache().forget_acls(inode);
+        Ok(list)
     }
 
     /// As much as a lookup tells.

@@ -237,10 +237,14 @@ fn kernel_stack(thread: u32) -> io::Result<String> {
 
 /// Those of the call that `process` is blocked in, if it is.
 pub fn registers(process: &Process) -> ProcResult<Option<Registers>> {
-    let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall()? else {
+    let Syscall::Blocked { syscall_number, argument_registers, program_counter, .. } =
+        process.syscall()?
+    else {
         return Ok(None);
     };
-    Ok(Some((syscall_number, argument_registers)))
+    // A worker of io_uring's runs no program, and has the registers of whatever call its maker was in.
+    let number = if program_counter == 0 { libc::SYS_io_uring_enter } else { syscall_number };
+    Ok(Some((number, argument_registers)))
 }
 
 /// The first argument of the system call that `thread` is blocked in, which is often a descriptor.

@@ -153,6 +153,20 @@ fn what_is_stored_through_a_mapping_is_read_and_mapped_on_another_mount() {
 }
 
 #[test]
+fn fallocate_promises_no_more_space_than_there_is() {
+    let cluster = cluster!(mounts: 1);
+    let df = nix::sys::statvfs::statvfs(&cluster.mount(0)).unwrap();
+    let (file, all) = (File::create(cluster.mount(0).join("file")).unwrap(), df.blocks());
+    let len = 2 * (all * df.fragment_size()).max(1 << 40) as i64;
+    shoal_testkit::known_bug::always("fallocate-reserves-nothing", || {
+        match fallocate(&file, FallocateFlags::empty(), 0, len) {
+            Err(nix::Error::ENOSPC) => Ok(()),
+            answer => Err(format!("{len} bytes gave {answer:?}")),
+        }
+    });
+}
+
+#[test]
 fn fallocate_extends_and_punches_and_refuses_the_rest() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "sparse");

@@ -624,6 +624,48 @@ fn a_late_reply_to_a_chmod_drops_no_stores_into_what_has_been_added_since() {
     assert!(fs::read(&there).unwrap()[PAGE..] == [b's'; PAGE]);
 }
 
+#[test]
+fn the_first_store_into_a_file_undoes_no_write_that_makes_it_longer() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let is_undone = |round: &u64| {
+        let file = open(cluster.mount(0).join(round.to_string()));
+        file.set_len(8).unwrap();
+        let mut mapping = map(&file);
+        let store = || {
+            mapping[0] = mapping[0].wrapping_add(1);
+            // SAFETY: the call takes no memory.
+            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+        };
+        // The kernel grows only after the last request of a call.
+        let bytes = vec![255; if round.is_multiple_of(10) { 2 << 20 } else { 8 }];
+        beside(store, || file.write_all_at(&bytes, 8).unwrap());
+        mapping.flush().unwrap();
+        number_at(&file, 8) != u64::MAX
+    };
+    assert_eq!((0..100).find(is_undone), None);
+}
+
+/// That race is seldom lost. This is what rules it out.
+#[test]
+fn the_kernel_grows_before_a_writes_answer_though_the_file_has_had_no_page_yet() {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+
+    let cluster = cluster!(mounts: 1);
+    let (file, bytes) = (open(cluster.mount(0).join("file")), vec![1; 4 << 20]);
+    let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let held = || statx(&file, "", unasked, StatxFlags::SIZE).unwrap().stx_size as usize;
+    shoal_testkit::eventually("it grows in mid-call", Duration::from_secs(60), || {
+        let mut has_grown = false;
+        file.set_len(0).unwrap();
+        let look = || has_grown |= (1..bytes.len()).contains(&held());
+        beside(look, || file.write_all_at(&bytes, 0).unwrap());
+        has_grown
+    });
+}
+
 /// The kernel zeroes the rest of the last page each time that it writes that back.
 #[test]
 fn stores_into_the_last_page_undo_no_write_that_makes_the_file_longer() {

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use procfs::KernelVersion;
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use shoal_testkit::{TestCluster, eventually, run, signal};
 
 const PAGE: usize = 4096;
@@ -86,6 +87,17 @@ impl Drop for Daemon {
 /// Puts a mount with these options in the place of the cluster's first.
 fn remount(cluster: &TestCluster, options: &str) -> Daemon {
     remount_by(cluster, options, Command::spawn)
+}
+
+/// The same, by a daemon that may open no inode by its number.
+fn remount_without_handles(cluster: &TestCluster) -> Daemon {
+    remount_by(cluster, "rw", |mount| {
+        let start = || {
+            remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH)?;
+            mount.spawn()
+        };
+        std::thread::scope(|threads| threads.spawn(start).join().unwrap())
+    })
 }
 
 fn remount_by(

@@ -10,19 +10,24 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use nix::fcntl::{AT_FDCWD, AtFlags, RenameFlags, renameat2};
+use nix::fcntl::{AT_FDCWD, AtFlags, OFlag, RenameFlags, openat, renameat2};
+use nix::sys::signal::Signal;
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::{linkat, mkfifo};
+use rustix::mount::{OpenTreeFlags, open_tree};
 use shoal_proto::FileId;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{
-    Starvation, TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run,
+    Starvation, TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run, signal,
 };
 use xattr::FileExt as _;
 
+use super::page_cache::beside;
 use super::users::as_user;
-use super::{Daemon, errno, on_both, remount, remount_by, tells_what_it_holds};
+use super::{
+    Daemon, errno, on_both, remount, remount_by, remount_without_handles, tells_what_it_holds,
+};
 use crate::library::ROOT;
 
 fn exchange(one: &Path, other: &Path) -> nix::Result<()> {
@@ -434,6 +439,51 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
 }
 
 #[test]
+fn a_file_that_is_held_by_its_new_name_just_after_its_old_one_can_be_opened() {
+    let cluster = cluster!(mounts: 2);
+    let there = cluster.mount(1);
+    fs::write(there.join("old"), "text").unwrap();
+    let dir = File::open(cluster.mount(0)).unwrap();
+    let flags = OFlag::O_PATH | OFlag::O_CLOEXEC;
+    let hold_at = |name: &str| openat(&dir, name, flags, Mode::empty()).unwrap();
+    let _old = hold_at("old");
+    fs::rename(there.join("old"), there.join("new")).unwrap();
+    assert_eq!(fs::read_to_string(path_of(&hold_at("new"))).unwrap(), "text");
+
+    let _new = hold_at("new");
+    fs::rename(there.join("new"), there.join("last")).unwrap();
+    let held = open_tree(&dir, "last", OpenTreeFlags::OPEN_TREE_CLOEXEC).unwrap();
+    known_bug::always("hard-link-mappings", || {
+        File::open(path_of(&held)).map(drop).map_err(|error| format!("by `open_tree`: {error}"))
+    });
+}
+
+#[test]
+fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks() {
+    let cluster = cluster!(mounts: 4);
+    let come_and_go = |root: &Path, turn: &str| {
+        let (name, target) =
+            if turn.starts_with('1') { ("name", "target") } else { ("target", "last") };
+        let _taken = symlink(target, root.join(name));
+        let _gone = fs::remove_file(root.join(name));
+    };
+    let stale = AtomicUsize::new(0);
+    beside_rivals(&cluster, come_and_go, || {
+        let name = cluster.mount(0).join("name");
+        for _ in (0..500).take_while(|_| stale.load(Relaxed) == 0) {
+            if let Err(error) = File::options().append(true).create(true).open(&name) {
+                assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+                stale.fetch_add(1, Relaxed);
+            }
+        }
+    });
+    known_bug::sometimes("create-meets-symlink", || match stale.into_inner() {
+        0 => Ok(()),
+        _ => Err("an open gave ESTALE".into()),
+    });
+}
+
+#[test]
 fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo() {
     let cluster = cluster!(mounts: 4);
     fs::write(cluster.mount(0).join("target"), "").unwrap();
@@ -542,6 +592,27 @@ fn any_change_moves_a_split_directorys_time_that_was_set_ahead() {
 }
 
 #[test]
+fn a_chmod_does_not_bring_back_a_split_directorys_time_that_was_set_ahead() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    let dir = cluster.mount(0).join("dir");
+    fs::create_dir(&dir).and_then(|()| xattr::set(&dir, "shoal.stripes", b"0")).unwrap();
+    let modified = || fs::metadata(&dir).unwrap().modified().unwrap();
+    let change_in_time = |seconds: u64| {
+        let ahead = SystemTime::now() + Duration::from_secs(seconds);
+        File::open(&dir).unwrap().set_modified(ahead).unwrap();
+        fs::write(dir.join(seconds.to_string()), "").unwrap();
+        Some((modified(), ahead)).filter(|_| SystemTime::now() < ahead)
+    };
+    let (changed, ahead) = [1, 4, 16, 64].into_iter().find_map(change_in_time).unwrap();
+    thread::sleep(ahead.duration_since(SystemTime::now()).unwrap_or_default());
+    chmod(&dir, 0o750);
+    known_bug::always("split-directory-mtime", || match modified() {
+        time if time == changed => Ok(()),
+        time => Err(format!("a chmod took the time from {changed:?} to {time:?}")),
+    });
+}
+
+#[test]
 fn renames_within_a_split_directory_change_neither_its_size_nor_its_links() {
     let cluster = cluster!(mounts: 4);
     let dir = cluster.mount(0).join("dir");
@@ -567,7 +638,24 @@ fn a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has
     check_by_the_latest_mode(&cluster!(mounts: 2), 0);
 }
 
+#[test]
+fn a_check_goes_by_the_latest_mode_though_the_daemon_may_open_no_inode_by_its_number() {
+    let cluster = cluster!(mounts: 2);
+    let daemon = remount_without_handles(&cluster);
+    let pause = |is_on| signal(&daemon.0, if is_on { Signal::SIGSTOP } else { Signal::SIGCONT });
+    known_bug::sometimes("stale-mode-race", || open_by_the_latest_mode(&cluster, 0, pause));
+}
+
 pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
+    let pause = |is_on| if is_on { cluster.pause("mount0") } else { cluster.resume("mount0") };
+    open_by_the_latest_mode(cluster, owner, pause).unwrap();
+}
+
+fn open_by_the_latest_mode(
+    cluster: &TestCluster,
+    owner: u32,
+    pause: impl Fn(bool),
+) -> Result<(), String> {
     let [here, there] = on_both(cluster, "fifo");
     as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
     let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
@@ -575,17 +663,39 @@ pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
     let open = || File::options().read(true).write(true).open(&path).is_ok();
     for mode in [0o777, 0o700].repeat(5) {
         as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();
-        cluster.pause("mount0");
+        pause(true);
         let is_open = thread::scope(|threads| {
             threads.spawn(|| held.get_xattr("system.posix_acl_default"));
             thread::sleep(Duration::from_millis(50));
             let opener = threads.spawn(|| as_user(1000, open));
             thread::sleep(Duration::from_millis(50));
-            cluster.resume("mount0");
+            pause(false);
             opener.join().unwrap()
         });
-        assert_eq!(is_open, mode == 0o777);
+        if is_open != (mode == 0o777) {
+            return Err(format!("an open went by the mode from before {mode:o}"));
+        }
     }
+    Ok(())
+}
+
+#[test]
+fn one_whom_both_shut_out_opens_no_fifo_while_its_list_gives_way_to_a_mode() {
+    const LIST: &str = "system.posix_acl_access";
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "fifo");
+    mkfifo(&there, Mode::S_IRWXU).unwrap();
+    run(Command::new("setfacl").args(["--set", "u::rw,u:1000:-,g::rw,o::rw"]).arg(&there));
+    let list = xattr::get(&there, LIST).unwrap().unwrap();
+    // The header, then the owner's entry, the group's and the others'. That is mode 0600, and no list.
+    let entry = |tag, rights| [tag, 0, rights, 0, 255, 255, 255, 255];
+    let mode = [&list[..4], &entry(1, 6), &entry(4, 0), &entry(32, 0)].concat();
+    let change = || [&mode, &list].iter().for_each(|it| xattr::set(&there, LIST, it).unwrap());
+    let path = hold(&here);
+    let open = || File::options().read(true).write(true).open(path_of(&path)).is_ok();
+    beside(change, || assert_eq!(as_user(1000, || (1..=300).find(|_| open())), None));
+    xattr::set(&there, LIST, &mode).unwrap();
+    assert_eq!(xattr::get(&here, LIST).unwrap(), None);
 }
 
 #[test]

@@ -90,6 +90,25 @@ fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
     assert!([libc::ECONNABORTED, libc::ENOTCONN].contains(&errno), "{errno}");
 }
 
+/// A lower limit stands in for another thread that takes all the descriptors that are left.
+#[test]
+fn a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
+    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc", "rank.c"));
+    assert_eq!(rank.create(&here.with_file_name("earlier")), 0);
+    rank.in_mid_create(&cluster, &here, |rank| {
+        run(std::process::Command::new("prlimit").args(["-n3", "-p", &rank.id().to_string()]));
+    });
+    let errno = rank.errno();
+    shoal_testkit::known_bug::always("preloaded-create-fails-after-effect", || {
+        match errno != 0 && there.exists() {
+            true => Err(format!("the file is made, and the call gave error {errno}")),
+            false => Ok(()),
+        }
+    });
+}
+
 #[test]
 fn an_exclusive_create_through_a_symlink_that_moves_opens_no_old_file() {
     let cluster = cluster!(mounts: 1);
