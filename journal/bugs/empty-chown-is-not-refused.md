@@ -1,14 +1,15 @@
 # A stranger's `chown(-1, -1)` of a setuid file succeeded
 
-Rank 3. Breaks P24. Fixed.
+Rank 3. Breaks P24. Partly fixed.
 
 **How it showed.** In a comparison with ext4, which gives `EPERM`, as the call would clear the bit. Here it succeeded and changed nothing.
 
 **Cause.** `fuse_setattr` takes the change of mode out of the call before the kernel checks it, and sends a `SETATTR` with nothing in it. `file_remove_privs` sends the same before a stranger's write, which must succeed.
 
-**Fix.** The two requests are equal, so the daemon reads the number of the thread's system call. If that is a `chown`, the shard is asked for one, and refuses it.
-For a caller that the daemon may not trace, or a 32-bit one, the call still succeeds and changes nothing.
+**Fix.** The two requests are equal, so the daemon reads the number of the thread's system call. If that is a `chown`, the daemon refuses it. Root without `CAP_FOWNER` is a stranger too: it could clear the bits of any file so.
+For a caller that the daemon may not trace, or a 32-bit one, the call still succeeds. A user's changes nothing.
 
-**Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused`.
+**Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused`, `root_without_capabilities_cannot_clear_anothers_setuid_bit_by_an_empty_chown`.
+Expected to fail: `a_strangers_empty_chown_is_refused_though_the_daemon_may_not_trace_it`.
 
 **Cost.** One look into `/proc`, only when a stranger changes a setuid or setgid file.

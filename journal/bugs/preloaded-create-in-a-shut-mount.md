@@ -1,6 +1,6 @@
 # A preloaded create failed if the whole mount was shut in its midst
 
-Rank 3. Breaks P58. Fixed.
+Rank 3. Breaks P58. Partly fixed.
 
 **How it showed.** Another mount kept taking a user's right to search both a directory and the mount's root. Of about 4,000 preloaded creates, 421 made their file and then failed. No plain one did.
 
@@ -13,5 +13,6 @@ So the open has the thread's own mount and credentials. The daemon finds nothing
 A daemon without `CAP_DAC_READ_SEARCH` is shut out like its user, and there the call gives `ECONNABORTED` as before. To show the kernel a wider mode for one thread is no way out, as all threads are checked by the same inode.
 
 **Test.** `a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut`.
+Expected to fail: `a_create_succeeds_though_the_whole_mount_is_then_shut_to_its_daemon_too`.
 
 **Cost.** The socket has one more request, which only such a create sends.

@@ -15,4 +15,4 @@ mode, and root's writes are root's again once the user's are committed.
 **Test.** `setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descriptor` and
 `setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descriptor`.
 
-**Cost.** None is left: see [root-clears-setuid](root-clears-setuid.md) and [empty-chown-is-not-refused](empty-chown-is-not-refused.md).
+**Cost.** None. What is left is in [empty-chown-is-not-refused](empty-chown-is-not-refused.md) and [setgid-goes-by-the-opener](setgid-goes-by-the-opener.md).

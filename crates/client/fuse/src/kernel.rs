@@ -14,12 +14,14 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, TimeOrNow, WriteFlags,
 };
+use rustix::thread::CapabilitySet;
 use shoal_client::{Sought, for_call, for_root};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind};
 
 use crate::backlog::Payload;
+use crate::caller::is_confined_root;
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
@@ -449,6 +451,9 @@ impl Filesystem for Kernel {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
+            // This request does not say whether its caller may keep the setuid and setgid bits.
+            let is_roots =
+                is_roots && !is_confined_root(&Caller::root(), thread, CapabilitySet::FSETID);
             volume
                 .unless_fenced(thread, for_root(is_roots, open.allocate(offset, length, mode)))
                 .await

@@ -132,7 +132,7 @@ impl Mount {
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        let volume = Arc::new(Volume::new(&options, Arc::new(threads::Procfs)));
+        let volume = Arc::new(Volume::new(&options, Arc::new(threads::Procfs::default())));
         match backlog::Overflow::new() {
             Ok(overflow) => _ = volume.overflow.set(overflow.into()),
             Err(error) => {

@@ -58,8 +58,8 @@ impl Threads for ModelThreads {
         Some(self.0.lock().get(&thread).is_none_or(|shown| shown.1.is_some()))
     }
 
-    fn may_write(&self, _: u32, _: (u32, u32)) -> bool {
-        true
+    fn may_write(&self, _: Arc<User>, _: u32, _: (u32, u32)) -> BoxFuture<'static, bool> {
+        Box::pin(ready(true))
     }
 
     fn path_calls(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {

@@ -4,9 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, INodeNo};
+use rustix::thread::CapabilitySet;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr, SetTime};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
+use crate::caller::is_confined_root;
 use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
@@ -155,7 +157,10 @@ impl Volume {
         let (access, rights) =
             (self.client().directory_access(caller, dir).await, Rights::WRITE | Rights::EXECUTE);
         access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
-            && self.threads.may_write(thread, self.page_cache().device)
+            && self
+                .threads
+                .may_write(self.users.get(caller.uid), thread, self.page_cache().device)
+                .await
     }
 
     /// For a reply that shows `attr` in `place`.
@@ -202,9 +207,13 @@ impl Volume {
             && kind != Kind::Directory
             && Access::after_write(access.mode, caller.is_root() || caller.is_in(access.gid))
                 != access.mode
-            && (caller.owns(&access) || self.is_in_chown(caller.uid, thread).await)
         {
-            set.uid = Some(access.uid);
+            let is_confined = || is_confined_root(caller, thread, CapabilitySet::FOWNER);
+            let is_stranger = caller.uid != access.uid && (!caller.is_root() || is_confined());
+            if is_stranger && self.is_in_chown(caller.uid, thread).await {
+                return Err(Errno::NotPermitted);
+            }
+            set.uid = caller.owns(&access).then_some(access.uid);
         }
         let called = tokio::time::Instant::now();
         let SetAttr { mode, uid, gid, size, accessed, modified, .. } = set;

@@ -1,16 +1,19 @@
 //! What the kernel's requests leave out about the threads behind them, and `/proc` tells.
 
 use std::ffi::CStr;
-use std::fs::File;
+use std::fs::{self, File};
+use std::future::ready;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use procfs::ProcResult;
 use procfs::process::{Process, Syscall};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_bypass::message::PATH_BYTES;
 use shoal_proto::Name;
 use tokio::time::timeout;
@@ -27,11 +30,17 @@ const SLOW_PERIOD: Duration = Duration::from_millis(1);
 /// How often, and how far apart, we look for a thread to have gone to sleep in its call.
 const SLEEP_POLLS: usize = 50_000;
 const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
-const MOST_TABLE_BYTES: u64 = 1 << 20;
+/// A longer table of mounts costs more to read than the lookup that it could save.
+const MOST_TABLE_BYTES: u64 = 32 << 10;
+/// A table tells of every change, but for a remount of the whole file system in another namespace.
+const TABLE_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_SUBMITTED: u64 = 128;
 
 /// The number and the arguments of a system call.
 pub type Registers = (i64, [u64; 6]);
+
+/// Major and minor.
+type Device = (u32, u32);
 
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +125,7 @@ pub trait Threads: Send + Sync {
     fn has_path(&self, thread: u32) -> Option<bool>;
 
     /// Whether `thread` surely has no read-only mount of the file system on `device`.
-    fn may_write(&self, thread: u32, device: (u32, u32)) -> bool;
+    fn may_write(&self, user: Arc<User>, thread: u32, device: Device) -> BoxFuture<'static, bool>;
 
     /// The calls that `threads` are blocked in, as far as can be told soon.
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>>;
@@ -161,7 +170,32 @@ impl Volume {
 }
 
 /// The threads of this machine.
-pub struct Procfs;
+#[derive(Default)]
+pub struct Procfs {
+    own_table: Mutex<Option<OwnTable>>,
+}
+
+/// The mounts of our own namespace, of which there may be thousands.
+struct OwnTable {
+    file: File,
+    read_at: Instant,
+    is_writable: bool,
+}
+
+impl OwnTable {
+    fn read(device: Device) -> Option<Self> {
+        let (mut file, mut table) = (File::open("/proc/self/mountinfo").ok()?, Vec::new());
+        file.read_to_end(&mut table).ok()?;
+        let is_writable = shoal_mounts::is_writable(&table, device);
+        Some(Self { file, read_at: Instant::now(), is_writable })
+    }
+
+    fn is_current(&self) -> bool {
+        let mut change = [PollFd::new(&self.file, PollFlags::PRI)];
+        self.read_at.elapsed() < TABLE_KEPT_FOR
+            && poll(&mut change, Some(&Timespec::default())) == Ok(0)
+    }
+}
 
 impl Threads for Procfs {
     /// The kernel calls `fuse_permission` and `fuse_atomic_open` through pointers, so no compiler can
@@ -201,12 +235,22 @@ impl Threads for Procfs {
         })
     }
 
-    fn may_write(&self, thread: u32, device: (u32, u32)) -> bool {
-        let mut table = Vec::new();
-        let read = File::open(format!("/proc/{thread}/mountinfo"))
-            .and_then(|it| it.take(MOST_TABLE_BYTES).read_to_end(&mut table));
-        read.is_ok_and(|bytes| (bytes as u64) < MOST_TABLE_BYTES)
-            && shoal_mounts::is_writable(&table, device)
+    fn may_write(&self, user: Arc<User>, thread: u32, device: Device) -> BoxFuture<'static, bool> {
+        let namespace = |of: &str| fs::read_link(format!("/proc/{of}/ns/mnt")).ok();
+        if namespace(&thread.to_string()).is_some_and(|it| Some(it) == namespace("self")) {
+            let mut kept = self.own_table.lock();
+            *kept = kept.take().filter(OwnTable::is_current).or_else(|| OwnTable::read(device));
+            return Box::pin(ready(kept.as_ref().is_some_and(|it| it.is_writable)));
+        }
+        // Its user may have made it as slow as they like. To keep it open would keep its mounts busy.
+        let read = move || {
+            let (file, mut table) = (File::open(format!("/proc/{thread}/mountinfo")), Vec::new());
+            let bytes = file.ok()?.take(MOST_TABLE_BYTES).read_to_end(&mut table).ok()?;
+            Some((bytes as u64) < MOST_TABLE_BYTES && shoal_mounts::is_writable(&table, device))
+        };
+        Box::pin(
+            async move { timeout(NOTICE_PERIOD, user.run_blocking(read)).await == Ok(Some(true)) },
+        )
     }
 
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {

@@ -15,7 +15,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{CWD, FileType, Mode, inotify};
+use rustix::fs::{CWD, FallocateFlags, FileType, Mode, inotify};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::net::{
     self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, path_of, run};
 
 use super::{errno, on_both, remount, with_own_descriptors};
 use crate::library::Counts;
@@ -53,6 +53,26 @@ pub fn as_user<T: Send>(user: u32, work: impl FnOnce() -> T + Send) -> T {
         become_user(user, &[]);
         work()
     })
+}
+
+fn without_capabilities<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    on_a_thread(|| {
+        let (none, sets) = (CapabilitySet::empty(), rustix::thread::capabilities(None).unwrap());
+        rustix::thread::set_capabilities(None, CapabilitySets { effective: none, ..sets }).unwrap();
+        work()
+    })
+}
+
+/// Starts the first mount's daemon again, without these.
+pub fn restart_without(cluster: &TestCluster, capabilities: CapabilitySet) {
+    on_a_thread(|| {
+        let remove = rustix::thread::remove_capability_from_bounding_set;
+        capabilities.iter().try_for_each(remove).unwrap();
+        let (none, sets) = (CapabilitySet::empty(), rustix::thread::capabilities(None).unwrap());
+        rustix::thread::set_capabilities(None, CapabilitySets { inheritable: none, ..sets })
+            .unwrap();
+        cluster.restart("mount0");
+    });
 }
 
 fn give(path: &Path, owner: u32, group: u32, mode: u32) {
@@ -601,7 +621,7 @@ fn setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descr
     let changes: [fn(&File) -> io::Result<()>; 4] = [
         |file| file.write_all_at(b"x", 0),
         |file| file.set_len(9),
-        |file| Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 99)?),
+        |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, 99)?),
         |file| std::os::unix::fs::fchown(file, None, None),
     ];
     let left = changes.map(|change| {
@@ -627,7 +647,7 @@ fn setuid_outlives_roots_change_through_a_users_descriptor_and_not_the_users_nex
     let changes: [fn(&File) -> io::Result<()>; 3] = [
         |file| file.set_len(1),
         |file| file.write_all_at(b"x", 0),
-        |file| Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 99)?),
+        |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, 99)?),
     ];
     let modes = || [&tool, &there].map(|it| it.metadata().unwrap().mode() & 0o7777);
     for change in changes {
@@ -637,6 +657,7 @@ fn setuid_outlives_roots_change_through_a_users_descriptor_and_not_the_users_nex
             let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
             change(&users).unwrap();
             if is_seen_between {
+                assert_eq!(users.metadata().unwrap().mode() & 0o7777, 0o6777);
                 users.sync_all().unwrap();
                 assert_eq!(modes(), [0o6777; 2]);
             }
@@ -645,6 +666,80 @@ fn setuid_outlives_roots_change_through_a_users_descriptor_and_not_the_users_nex
             assert_eq!(modes(), [0o777; 2]);
         }
     }
+}
+
+#[test]
+fn setuid_goes_at_a_hole_that_root_punches_without_capabilities_through_a_users_descriptor() {
+    let cluster = cluster!(mounts: 2);
+    let [tool, there] = on_both(&cluster, "tool");
+    fs::write(&tool, "text").unwrap();
+    chmod(&tool, 0o777);
+    let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
+    // Our kernel does not know of the bit, and so does not ask to clear it.
+    give(&there, STRANGER, STRANGER, 0o4777);
+    without_capabilities(|| {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&users, punch, 0, 2).unwrap();
+    });
+    users.sync_all().unwrap();
+    assert_eq!(there.metadata().unwrap().mode() & 0o7777, 0o777);
+}
+
+#[test]
+fn a_stranger_may_link_a_descriptors_file_whose_setgid_bit_its_write_has_cleared() {
+    let cluster = cluster!(mounts: 1);
+    let [tool, link] = ["tool", "link"].map(|it| cluster.mount(0).join(it));
+    let file = File::create(&tool).unwrap();
+    give(&tool, 0, 0, 0o2777);
+    chmod(&cluster.mount(0), 0o777);
+    let linked = as_user(USER, || {
+        file.write_all_at(b"x", 0).unwrap();
+        rustix::fs::linkat(CWD, path_of(&file), CWD, &link, rustix::fs::AtFlags::SYMLINK_FOLLOW)
+    });
+    assert!(matches!(linked, Ok(()) | Err(rustix::io::Errno::PERM)), "{linked:?}");
+    // It takes `fs.protected_hardlinks`.
+    known_bug::sometimes("stale-owner-and-acl", || linked.map_err(|it| format!("link: {it}")));
+}
+
+#[test]
+fn a_strangers_empty_chown_is_refused_though_the_daemon_may_not_trace_it() {
+    let cluster = cluster!(mounts: 1);
+    restart_without(&cluster, CapabilitySet::SYS_PTRACE);
+    let tool = cluster.mount(0).join("tool");
+    let file = File::create(&tool).unwrap();
+    give(&tool, 0, 0, 0o4755);
+    let changed = as_user(USER, || std::os::unix::fs::fchown(&file, None, None));
+    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o4755);
+    known_bug::always("empty-chown-is-not-refused", || {
+        changed.err().map(drop).ok_or("it has succeeded".into())
+    });
+}
+
+#[test]
+fn root_without_capabilities_cannot_clear_anothers_setuid_bit_by_an_empty_chown() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    fs::write(&tool, "").unwrap();
+    give(&tool, USER, USER, 0o4755);
+    let mode = || tool.metadata().unwrap().mode() & 0o7777;
+    assert_eq!(errno(without_capabilities(|| chown(&tool, None, None))), libc::EPERM);
+    assert_eq!(mode(), 0o4755);
+    chown(&tool, None, None).unwrap();
+    assert_eq!(mode(), 0o755);
+}
+
+#[test]
+fn a_write_through_anothers_descriptor_goes_by_the_writers_groups() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    fs::write(&tool, "").unwrap();
+    give(&tool, USER, USER, 0o2666);
+    let members = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
+    as_user(STRANGER, || members.write_all_at(b"x", 0)).and(members.sync_all()).unwrap();
+    let mode = members.metadata().unwrap().mode() & 0o7777;
+    known_bug::always("setgid-goes-by-the-opener", || {
+        (mode == 0o666).then_some(()).ok_or(format!("its mode is {mode:o}"))
+    });
 }
 
 #[test]
@@ -663,8 +758,7 @@ fn a_strangers_empty_chown_of_a_setuid_file_is_refused() {
     }
     // The kernel sends the same request before this.
     give(&tool, 0, 0, 0o4755);
-    as_user(USER, || rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 9))
-        .unwrap();
+    as_user(USER, || rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 9)).unwrap();
 }
 
 #[test]
@@ -678,6 +772,38 @@ fn an_exclusive_create_on_a_read_only_mount_finds_that_its_name_exists() {
         ["old", "new"].map(|name| File::create_new(view.join(name)).err()?.raw_os_error())
     });
     assert_eq!(refusals, [Some(libc::EEXIST), Some(libc::EROFS)]);
+}
+
+#[test]
+fn exclusive_creates_read_a_long_table_of_mounts_again_only_when_it_may_have_changed() {
+    const CREATES: u64 = 100;
+    let cluster = cluster!(mounts: 1);
+    let (mount, [view, many]) = (cluster.mount(0), ["view", "many"].map(|it| cluster.scratch(it)));
+    fs::create_dir(&view).and(fs::create_dir(&many)).unwrap();
+    on_a_thread(|| {
+        unshare_mounts();
+        // Each doubles the mounts there.
+        for within in (0..11).map(|it| many.join(it.to_string())) {
+            fs::create_dir(&within).unwrap();
+            run(Command::new("mount").arg("--rbind").arg(&many).arg(within));
+        }
+        let daemon = remount(&cluster, "rw");
+        let table = fs::read("/proc/thread-self/mountinfo").unwrap().len() as u64;
+        let bytes_read = || {
+            let counts = fs::read_to_string(format!("/proc/{}/io", daemon.0.id())).unwrap();
+            counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+        };
+        let (began, before) = (Instant::now(), bytes_read());
+        (0..CREATES).for_each(|it| _ = File::create_new(mount.join(it.to_string())).unwrap());
+        let tables = (bytes_read() - before) / table;
+        assert!(tables < CREATES / 2 + began.elapsed().as_secs(), "{tables}");
+
+        run(Command::new("mount").args(["-o", "bind,ro"]).arg(&mount).arg(&view));
+        assert_eq!(
+            File::create_new(view.join("0")).unwrap_err().raw_os_error(),
+            Some(libc::EEXIST)
+        );
+    });
 }
 
 #[test]

@@ -3,17 +3,18 @@
 use std::ffi::CString;
 use std::fs::{self};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{chown, symlink};
 use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, run, signal};
+use rustix::thread::CapabilitySet;
+use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, known_bug, run, signal};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
-use crate::posix::users::as_user;
+use crate::posix::users::{as_user, restart_without};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -61,16 +62,32 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
 
 #[test]
 fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut() {
+    assert_eq!(create_while_the_mount_is_shut(&cluster!(mounts: 2)), 0);
+}
+
+#[test]
+fn a_create_succeeds_though_the_whole_mount_is_then_shut_to_its_daemon_too() {
     let cluster = cluster!(mounts: 2);
+    restart_without(&cluster, CapabilitySet::DAC_READ_SEARCH | CapabilitySet::DAC_OVERRIDE);
+    chown(cluster.mount(1), Some(1000), None).unwrap();
+    let errno = create_while_the_mount_is_shut(&cluster);
+    known_bug::always("preloaded-create-in-a-shut-mount", || match errno {
+        0 => Ok(()),
+        errno => Err(format!("the file is made, and the call gave error {errno}")),
+    });
+}
+
+/// Returns the call's error.
+fn create_while_the_mount_is_shut(cluster: &TestCluster) -> i32 {
     let [here, there] = [0, 1].map(|it| cluster.mount(it));
     chmod(&here, 0o777);
-    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DUSER=65534", "rank.c"));
+    let mut rank = Rank::start(&preloaded(), &compile(cluster, "cc -DUSER=65534", "rank.c"));
     assert_eq!(rank.create(&here.join("earlier")), 0);
-    rank.in_mid_create(&cluster, &here.join("file"), stop);
+    rank.in_mid_create(cluster, &here.join("file"), stop);
     eventually("the file is made", PATIENCE, || there.join("file").exists());
     chmod(&here, 0o700);
     signal(&rank.0, Signal::SIGCONT);
-    assert_eq!(rank.errno(), 0);
+    rank.errno()
 }
 
 #[test]
