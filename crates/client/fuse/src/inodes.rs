@@ -30,6 +30,9 @@ pub struct Inodes {
     aliases: HashMap<INodeNo, FileId>,
     /// The directory that the kernel was last shown in each place. Invariant: that is its [`Number::place`].
     places: HashMap<Place, INodeNo>,
+    /// What [`Self::is_reachable`] has found, as it is asked of each level of a tree. Invariant: it has
+    /// the parent of each that is not displaced, and none has gained or lost a place since.
+    verdicts: HashMap<INodeNo, bool>,
     aliases_made: u64,
     hasher: RandomState,
 }
@@ -113,6 +116,7 @@ impl Default for Inodes {
             held: HashMap::from_iter([(FileId::ROOT, root)]),
             aliases,
             places,
+            verdicts: HashMap::default(),
             aliases_made,
             hasher,
         }
@@ -165,10 +169,25 @@ impl Inodes {
     }
 
     /// Whether neither it nor any directory above it is displaced. Old places can form a cycle.
-    pub fn is_reachable(&self, inode: INodeNo) -> bool {
-        let mut seen = HashSet::default();
-        let way = std::iter::successors(Some(inode), |it| self.parent(*it));
-        way.take_while(|it| seen.insert(*it)).all(|it| !self.is_displaced(it))
+    pub fn is_reachable(&mut self, inode: INodeNo) -> bool {
+        let (mut way, mut next) = (HashSet::default(), Some(inode));
+        let verdict = loop {
+            let Some(inode) = next.filter(|it| way.insert(*it)) else { break true };
+            match self.verdicts.get(&inode) {
+                Some(&verdict) => break verdict,
+                None if self.is_displaced(inode) => break false,
+                None => next = self.parent(inode),
+            }
+        };
+        self.verdicts.extend(way.into_iter().map(|inode| (inode, verdict)));
+        verdict
+    }
+
+    /// `inode` gains or loses a place, which bears on all below it.
+    fn unsettle(&mut self, inode: INodeNo) {
+        if self.verdicts.contains_key(&inode) {
+            self.verdicts = HashMap::default();
+        }
     }
 
     /// The place of a directory that the kernel is to lose, unless it has been shown another there since.
@@ -271,9 +290,13 @@ impl Inodes {
 
     /// The kernel has the directory `inode` in `place` now, and nothing else.
     fn put(&mut self, inode: INodeNo, place: Place) {
+        if self.places.get(&place) == Some(&inode) {
+            return;
+        }
         let Some(number) = self.number(inode) else { return };
         let before = number.place.replace(place.clone());
         self.leave(inode, before);
+        self.vacate(&place);
         self.places.insert(place, inode);
     }
 
@@ -477,13 +500,14 @@ impl Inodes {
     }
 
     fn leave(&mut self, inode: INodeNo, place: Option<Place>) {
+        self.unsettle(inode);
         if let Some(place) = place.filter(|place| self.places.get(place) == Some(&inode)) {
             self.places.remove(&place);
         }
     }
 
     fn vacate(&mut self, place: &Place) -> Option<INodeNo> {
-        self.places.remove(place)
+        self.places.remove(place).inspect(|&inode| self.unsettle(inode))
     }
 }
 
@@ -513,5 +537,40 @@ mod tests {
         inodes.forget(first, 3);
         inodes.forget(second, 1);
         assert!(inodes.held.len() == 1 && inodes.places.is_empty() && inodes.aliases.is_empty());
+    }
+
+    fn show_directory(inodes: &mut Inodes, file: u64, place: Place) -> INodeNo {
+        inodes.show(Entry { file: FileId(file), ..DIR }, place)
+    }
+
+    #[test]
+    fn a_directory_is_reachable_while_all_above_it_have_their_names() {
+        let (mut inodes, mut random) = (Inodes::default(), fastrand::Rng::with_seed(1));
+        for _ in 0..20_000 {
+            let mut any = || place(random.u64(1..8), random.choice(["a", "b"]).unwrap());
+            let (one, other, inode) = (any(), any(), INodeNo(random.u64(2..8)));
+            match random.u8(..8) {
+                0 => inodes.renamed((one, None), (other, None), random.bool()),
+                1 => inodes.forget(inode, u64::MAX),
+                2 => drop(inodes.evict(inode)),
+                _ => drop(inodes.show_as(inode, Entry { file: FileId(inode.0), ..DIR }, one)),
+            }
+            let asked = INodeNo(random.u64(1..8));
+            let mut way = std::iter::successors(Some(asked), |it| inodes.parent(*it)).take(8);
+            let expected = way.all(|it| !inodes.is_displaced(it));
+            assert_eq!(inodes.is_reachable(asked), expected);
+        }
+    }
+
+    /// Each level above a working directory asks, under the lock that all requests take. A walk to the
+    /// root for each would be five billion steps.
+    #[test]
+    fn the_levels_of_a_deep_tree_share_one_walk_to_the_root() {
+        let (mut inodes, start) = (Inodes::default(), std::time::Instant::now());
+        for level in 2..100_000 {
+            let inode = show_directory(&mut inodes, level, place(level - 1, "d"));
+            show_directory(&mut inodes, 2, place(1, "d"));
+            assert!(inodes.is_reachable(inode) && start.elapsed() < Duration::from_secs(60));
+        }
     }
 }
