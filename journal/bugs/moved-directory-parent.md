@@ -21,6 +21,7 @@ So it does not matter who the mover is: the Rust library, a bulk removal, a moun
 A watcher moves no directory that its own kernel is about to rename: it waits for the parent's lock first. Otherwise the kernel's move would come last, and go unnoticed.
 
 **Given up** is `getcwd` on a node that does not answer within its lease of 1.1 s: it is paused, starved or cut off, or its own calls hold the kernel's locks. It tells the old place until the node has caught up.
+An election at the directory's home cuts every watcher off for longer than that, so a move that ends just then may be answered before they have looked.
 `..` is right there too. The proof, from `fs/d_path.c`:
 
 - `getcwd` calls `d_unlinked` and `prepend_path`. They read `d_parent`, `d_name` and the mounts, under RCU. No method of the file system's is called, not even `d_dname`, and no timeout is read. So it cannot be made to wait,
@@ -35,7 +36,7 @@ A working directory that the daemon cannot find in `/proc` is [a bug of its own]
 `the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,
 `getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `getcwd_fails_in_a_directory_that_another_mount_has_removed`,
 `getcwd_tells_no_old_place_of_a_directory_that_the_library_has_moved`, `getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed`, `getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches`,
-`getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks`, `a_move_or_removal_of_a_directory_is_answered_once_its_watchers_have_seen_it`, `a_move_waits_for_its_watchers_through_a_handover`,
+`getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks`, `a_move_or_removal_of_a_directory_is_answered_once_its_watchers_have_seen_it`, `a_move_waits_for_its_watchers_through_a_handover`, `moves_of_a_watched_directory_end_and_apply_once_whatever_fails_meanwhile`,
 `a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
 Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
 

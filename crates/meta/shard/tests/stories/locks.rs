@@ -279,3 +279,42 @@ fn an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once() {
         assert_eq!(world.poll(&alert).unwrap().result, Ok(Answer::Done));
     }
 }
+
+/// The simulator has no watchers. A rename that applied twice would give `ENOENT`.
+#[test]
+fn moves_of_a_watched_directory_end_and_apply_once_whatever_fails_meanwhile() {
+    for seed in 0..100 {
+        let mut world = World::new(4, seed);
+        let parents = [ROOT, world.split_dir(ROOT, "split"), world.mkdir(ROOT, "plain")];
+        let dirs = ["0", "1", "2", "3"].map(|text| world.mkdir(ROOT, text));
+        let mut place = (ROOT, "0");
+        world.unreliability = 0.1;
+        for text in ["a", "b", "1", "c", "2", "3"] {
+            let mover = std::mem::replace(&mut world.session, HOLDER);
+            for dir in dirs {
+                world.send(dir.shard(), Body::Query(Query::Watch(dir)));
+            }
+            world.session = mover;
+            let parent = if text < "a" { ROOT } else { parents[world.random.usize(..3)] };
+            let mut change = rename(place.0, place.1, parent, text);
+            let Change::Rename { to_stripes, .. } = &mut change else { unreachable!() };
+            *to_stripes = world.view(parent.shard()).attr(parent).unwrap().stripes;
+            let call = world.begin(change);
+            for _ in 0..world.random.usize(..30) {
+                world.tick();
+                let shard = ShardId(world.random.u16(..4));
+                match world.random.u8(..12) {
+                    0 => world.fail_over(shard),
+                    1 if world.has_applied_all(shard) => world.hand_over(shard, 1),
+                    2 => world.answer_recalls(),
+                    _ => {}
+                }
+            }
+            assert_eq!(world.finish(&call).0, Ok(Answer::Done), "seed {seed}");
+            assert_eq!(world.lookup(parent, text), Some(dirs[0]), "seed {seed}");
+            place = (parent, text);
+        }
+        world.pass(4 * LEASE);
+        world.assert_sound();
+    }
+}

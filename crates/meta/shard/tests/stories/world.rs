@@ -217,6 +217,10 @@ impl World {
         });
     }
 
+    pub fn has_applied_all(&self, id: ShardId) -> bool {
+        self.servers[usize::from(id.0)].log.is_empty()
+    }
+
     /// The leader gives way on purpose, and the next is elected so many terms later.
     pub fn hand_over(&mut self, id: ShardId, terms: u64) {
         let server = &mut self.servers[usize::from(id.0)];
