@@ -5,6 +5,8 @@
 //! until we have told the kernel.
 
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -64,7 +66,12 @@ impl Volume {
         // Nothing tells us when a process leaves a directory.
         let working_directories = async {
             let device = self.page_cache().device;
-            while let Ok(found) = spawn_blocking(move || working_directories(device)).await {
+            // A thread with a directory of its own has entered that, or shared it, and so has a watch.
+            let search = || {
+                let in_threads = !self.watches.all.lock().is_empty();
+                spawn_blocking(move || working_directories(device, in_threads))
+            };
+            while let Ok(found) = search().await {
                 for inode in found {
                     let dir = self.file(inode);
                     self.watch(&Caller::root(), dir, usize::MAX);
@@ -189,13 +196,19 @@ impl Volume {
 }
 
 /// Those that are on `device`, by the numbers that the kernel shows. May block.
-fn working_directories(device: (u32, u32)) -> HashSet<INodeNo> {
-    let working_directory = |process: fs::DirEntry| {
-        process.file_name().to_str()?.parse::<u32>().ok()?;
-        let path = process.path().join("cwd");
-        let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+fn working_directories(device: (u32, u32), in_threads: bool) -> HashSet<INodeNo> {
+    let tasks_in = |dir: PathBuf| {
+        let is_task = |it: &fs::DirEntry| it.file_name().as_bytes().iter().all(u8::is_ascii_digit);
+        fs::read_dir(dir).into_iter().flatten().flatten().filter(is_task).map(|it| it.path())
+    };
+    let mut tasks = Vec::from_iter(tasks_in("/proc".into()));
+    if in_threads {
+        tasks = tasks.iter().flat_map(|process| tasks_in(process.join("task"))).collect();
+    }
+    let working_directory = |task: &PathBuf| {
+        let found = statx(CWD, task.join("cwd"), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
         let is_ours = (found.stx_dev_major, found.stx_dev_minor) == device;
         Some(INodeNo(found.stx_ino)).filter(|it| is_ours && *it != INodeNo::ROOT)
     };
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(working_directory).collect()
+    tasks.iter().filter_map(working_directory).collect()
 }

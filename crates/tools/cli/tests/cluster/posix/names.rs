@@ -280,11 +280,11 @@ fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
-/// By then the daemon has not found it among the working directories of processes, and has ended its watch.
+/// By then the watch of its `chdir` would have ended, had the daemon not found it there.
 #[test]
 fn getcwd_tells_no_old_place_to_an_idle_thread_with_a_working_directory_of_its_own() {
     let cluster = cluster!(mounts: 2);
-    let old = cluster.mount(0).join("old");
+    let [old, new] = ["old", "old moved"].map(|it| cluster.mount(0).join(it));
     fs::create_dir(&old).unwrap();
     let story = || {
         // SAFETY: it bears only on this thread, which ends here.
@@ -292,9 +292,31 @@ fn getcwd_tells_no_old_place_to_an_idle_thread_with_a_working_directory_of_its_o
         std::env::set_current_dir(&old).unwrap();
         thread::sleep(Duration::from_secs(15));
         rename_through_the_second_mount(&cluster, "old");
-        std::env::current_dir().unwrap()
+        let is_told = || std::env::current_dir().unwrap() == new;
+        eventually("the kernel is told", Duration::from_secs(60), is_told);
     };
-    let told = thread::scope(|threads| threads.spawn(story).join().unwrap());
+    thread::scope(|threads| threads.spawn(story).join().unwrap());
+}
+
+/// Without `CAP_SYS_PTRACE` a daemon may not see where root's programs work.
+#[test]
+fn getcwd_tells_no_old_place_to_an_idle_program_that_is_hidden_from_the_daemon() {
+    const CAP_SYS_PTRACE: libc::c_ulong = 19;
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_by(&cluster, "rw", |mount| {
+        let start = || {
+            // SAFETY: it bears only on this thread's children.
+            assert_eq!(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_SYS_PTRACE) }, 0);
+            mount.spawn()
+        };
+        thread::scope(|threads| threads.spawn(start).join().unwrap())
+    });
+    let old = cluster.mount(0).join("old");
+    fs::create_dir(&old).unwrap();
+    let (_idle, link) = idle_in(&old);
+    thread::sleep(Duration::from_secs(15));
+    rename_through_the_second_mount(&cluster, "old");
+    let told = fs::read_link(link).unwrap();
     known_bug::sometimes("getcwd-hidden-from-proc", || {
         (told != old).then_some(()).ok_or("the working directory has its old name".into())
     });
