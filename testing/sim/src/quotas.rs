@@ -16,7 +16,6 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
 use shoal_proto::{Caller, Errno, SessionId};
-use shoal_testkit::known_bug;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -495,21 +494,23 @@ fn a_write_that_waits_behind_a_long_one_counts_on_no_room_that_that_has_spent() 
 #[test]
 fn a_writer_of_two_files_is_refused_by_the_write_that_does_not_fit() {
     crate::eviction::tell(|cluster, user, _| {
-        let saves = user.run(cluster, async |client| {
-            prepare(client, [(Account::User(1000), Amount::new(2_000_000, 9))].into()).await;
-            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::WRITE.create(0o644));
-            let paths = client.paths(&caller);
-            let first = paths.open("/0/first", flags).await.unwrap();
-            let second = paths.open("/0/second", flags).await.unwrap();
-            for (file, piece) in (0..30).flat_map(|it| [(&first, it), (&second, it)]) {
-                if file.write(piece * 50_000, &[1; 50_000]).await.is_err() {
-                    break;
+        let outcomes = user.run(cluster, async |client| {
+            let limits = (1000..1004).map(|uid| (Account::User(uid), Amount::new(2_000_000, 9)));
+            prepare(client, limits.collect()).await;
+            let mut outcomes = Vec::new();
+            for uid in 1000..1004 {
+                let (caller, flags) = (Caller::new(uid, 70), OpenFlags::WRITE.create(0o644));
+                let paths = client.paths(&caller);
+                let first = paths.open(format!("/0/first{uid}"), flags).await.unwrap();
+                let second = paths.open(format!("/0/second{uid}"), flags).await.unwrap();
+                let mut taken = 0;
+                for (file, piece) in (0..30).flat_map(|it| [(&first, it), (&second, it)]) {
+                    taken += u32::from(file.write(piece * 50_000, &[1; 50_000]).await.is_ok());
                 }
+                outcomes.push((taken, first.save().await, second.save().await));
             }
-            first.save().await.and(second.save().await)
+            outcomes
         });
-        known_bug::always("open-files-share-their-room", || {
-            saves.map_err(|errno| format!("writes that were taken gave {errno:?} when saved"))
-        });
+        assert_eq!(outcomes, [(40, Ok(()), Ok(())); 4]);
     });
 }

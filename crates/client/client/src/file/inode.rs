@@ -26,6 +26,7 @@ use super::held::HeldLocks;
 use super::long_write::LongWrites;
 use super::loss::{Loss, LossHistory};
 use super::permit::Permit;
+use super::room::Room;
 use super::write_lock::HeldBytes;
 use crate::request::unpack;
 use crate::session_state::SessionState;
@@ -75,11 +76,8 @@ struct Writing {
     wanted: RangeSet<u64>,
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
-    /// Under a quota, how many more bytes may be left unflushed. A commit of more might be refused.
-    room: Option<u64>,
-    /// How many bytes have been written since the last commit.
-    taken: u64,
-    /// How many of those may not be in the file's data yet.
+    room: Room,
+    /// How many of the bytes that have taken room may not be in the file's data yet.
     coming: u64,
     /// Whether some of their room was asked for since. Nothing sets that aside.
     has_asked_room: bool,
@@ -152,8 +150,7 @@ impl OpenInode {
             requests: 0..0,
             wanted: RangeSet::new(),
             commits: 0,
-            room: None,
-            taken: 0,
+            room: session_state.files.tallies.new_room(attr.access.uid),
             coming: 0,
             has_asked_room: false,
             is_recalled: false,
@@ -197,8 +194,9 @@ impl OpenInode {
 
     pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool, room: Option<u64>) {
         let mut writing = self.writing.lock();
-        if writing.permit.is_none() || writing.room.is_none() {
-            writing.room = room;
+        if writing.permit.is_none() || !writing.room.is_limited() {
+            let known = writing.room.settled();
+            writing.room.tell(room, known);
         }
         writing.permit.get_or_insert_with(|| permit.clone());
         if is_creator {
@@ -210,6 +208,7 @@ impl OpenInode {
     pub(super) fn dismiss_writers(&self, next: Generation) -> Option<Generation> {
         let mut writing = self.writing.lock();
         writing.permit = None;
+        writing.room.settle(0);
         self.drop_writes();
         writing.held.may_be_registered().then(|| writing.held.deregister(next))
     }
@@ -243,6 +242,7 @@ impl OpenInode {
             // One whose outcome is unknown must not land over what is written from now on.
             self.leave(session_state);
             self.drop_writes();
+            self.writing.lock().room.settle(0);
         }
     }
 
@@ -253,11 +253,17 @@ impl OpenInode {
         self.data.discard();
     }
 
+    /// For [`Self::set_room`], before a commit is sent. Another file's may cross it.
+    pub(super) fn settled(&self) -> u64 {
+        self.writing.lock().room.settled()
+    }
+
     /// Takes what a commit's answer says. Writes that wait behind that commit are not counted in it.
-    pub(super) fn set_room(&self, room: Option<u64>) {
-        let writing = &mut *self.writing.lock();
-        writing.room = room.map(|room| room.saturating_sub(writing.coming));
-        (writing.taken, writing.has_asked_room) = (writing.coming, false);
+    pub(super) fn set_room(&self, left: Option<u64>, settled: u64) {
+        let Writing { room, coming, has_asked_room, .. } = &mut *self.writing.lock();
+        let known = settled + room.settle(*coming);
+        room.tell(left, known);
+        *has_asked_room = false;
     }
 
     pub(super) fn has_asked_room(&self) -> bool {
@@ -265,16 +271,36 @@ impl OpenInode {
     }
 
     pub(super) fn has_room(&self, bytes: u64) -> bool {
-        self.writing.lock().room.is_none_or(|room| bytes <= room)
+        self.writing.lock().room.fits(bytes)
     }
 
     /// Counts so many more bytes, if they may be left unflushed.
     pub(super) fn take_room(&self, bytes: u64) -> Option<Coming<'_>> {
-        let Writing { room, taken, coming, .. } = &mut *self.writing.lock();
-        room.is_none_or(|room| bytes <= room).then(|| {
-            (*room, *taken, *coming) = (room.map(|it| it - bytes), *taken + bytes, *coming + bytes);
+        let Writing { room, coming, .. } = &mut *self.writing.lock();
+        room.fits(bytes).then(|| {
+            room.take(bytes);
+            *coming += bytes;
             Coming(&self.writing, bytes)
         })
+    }
+
+    /// Commits the other files that share our room, before a write that has none could take theirs. Not one
+    /// in a long write, which may be waiting for ours. Tasks do it, since a commit that is dropped loses its writes.
+    pub(super) async fn commit_sharers(&self, session_state: &SessionState) {
+        let ours = self.writing.lock().room.sharers();
+        let shares = |other: &Arc<Self>| {
+            let room = &other.writing.lock().room;
+            other.file != self.file && room.sharers() == ours && room.is_limited() && room.taken > 0
+        };
+        let commit = |other: Arc<Self>| {
+            let commit = async move { other.commit_with(false, || other.has_long_writes()).await };
+            session_state.runtime.spawn(commit)
+        };
+        for commit in
+            Vec::from_iter(session_state.files.all().into_iter().filter(shares).map(commit))
+        {
+            let _its_handles_are_told = commit.await;
+        }
     }
 
     /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
@@ -282,13 +308,19 @@ impl OpenInode {
         if !self.session.map().has_safeguards() {
             return Ok(None);
         }
-        let (bytes, end) = (self.writing.lock().taken + len, self.data.size().max(end));
+        let end = self.data.size().max(end);
+        let (bytes, known) = {
+            let room = &self.writing.lock().room;
+            (room.taken + len, room.settled_and_own() + len)
+        };
         match by.query(Query::Room { capability: by.capability, bytes, end }).await {
             Err(Errno::OverQuota) => Ok(None),
             answer => {
                 let left = unpack!(answer?, Room(room) => room)?;
-                let Writing { room, taken, coming, has_asked_room, .. } = &mut *self.writing.lock();
-                (*room, *taken, *coming, *has_asked_room) = (left, bytes, *coming + len, true);
+                let Writing { room, coming, has_asked_room, .. } = &mut *self.writing.lock();
+                room.take(len);
+                room.tell(left, known);
+                (*coming, *has_asked_room) = (*coming + len, true);
                 Ok(Some(Coming(&self.writing, len)))
             }
         }
@@ -315,7 +347,10 @@ impl OpenInode {
         self.commit_now().await?;
         self.writing.lock().commits += 1;
         let _committing = Committing(&self.writing);
-        Box::pin(self.data.write_through(by, offset, bytes)).await
+        self.writing.lock().room.take(len);
+        let written = Box::pin(self.data.write_through(by, offset, bytes)).await;
+        self.writing.lock().room.settle(0);
+        written
     }
 
     /// Waits until the session has the write lock on `span`, and keeps it while the result lives.

@@ -14,6 +14,7 @@ mod open;
 mod pattern;
 mod permit;
 mod reports;
+mod room;
 mod sightings;
 mod table;
 mod write_lock;
@@ -380,6 +381,9 @@ impl File {
                 Edit::Punch { .. } | Edit::Allocate { .. } => 0,
             };
             let has_room = binding.inode.has_room(len);
+            if !has_room {
+                Box::pin(binding.inode.commit_sharers(&link.session_state)).await;
+            }
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
             let _between = match !has_room && awaits_long_writes {
                 true => Some(Box::pin(binding.inode.between_long_writes(&WHOLE_FILE)).await),

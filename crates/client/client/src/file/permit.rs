@@ -86,9 +86,10 @@ impl Link for Permit {
         // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
         let writer = open.as_ref().filter(|_| self.caller.is_root()).and_then(|open| open.writer());
         let author = writer.as_ref().unwrap_or(self);
+        let settled = open.as_ref().map_or(0, |open| open.settled());
         let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
         self.session_state.files.note(self.session_state.now(), &committed.attr);
-        open.iter().for_each(|open| open.set_room(committed.room));
+        open.iter().for_each(|open| open.set_room(committed.room, settled));
         // At once, since the close may be cancelled while it compacts.
         if let Some(open) = open.filter(|_| is_last) {
             open.deregister(&self.session_state);

@@ -17,12 +17,14 @@ use super::keeper;
 use super::latest::Latest;
 use super::loss::Losses;
 use super::permit::Permit;
+use super::room::Tallies;
 use super::sightings::Sightings;
 use super::write_lock::HeldBytes;
 use crate::session_state::SessionState;
 
 pub struct OpenFiles {
     pub(super) sightings: Sightings,
+    pub(super) tallies: Tallies,
     losses: Arc<Losses>,
     table: Mutex<Table>,
     last_generation: AtomicU64,
@@ -69,8 +71,8 @@ pub struct Binding {
 
 impl OpenFiles {
     pub fn new(losses: Arc<Losses>) -> Self {
-        let (sightings, table, last_generation) = Default::default();
-        Self { sightings, losses, table, last_generation }
+        let (sightings, tallies, table, last_generation) = Default::default();
+        Self { sightings, tallies, losses, table, last_generation }
     }
 
     pub fn all(&self) -> Vec<Arc<OpenInode>> {
