@@ -12,7 +12,18 @@ A kernel takes no size from a `stat` during its own `fallocate`, so two that bot
 An `fallocate` that waits for other mounts has its kernel grow with the file meanwhile. And a mount that is a lease late already is waited for only until the writer's whole call has taken a lease.
 
 The first wait is still there below level 3, for pages that are not yet fetched. It is also there if the source has stores to write back into the bytes that the other mount is writing:
-the kernel holds a page that it drops until it is written back (`fuse_launder_folio`). With three programs on each of two mounts, 4 of 12 writes took over 9 s. With one on each, none of 275 took a second. No cure has been built.
+the kernel holds a page that it drops until it is written back (`fuse_launder_folio`). With three programs on each of two mounts, 4 of 12 writes took over 9 s. With one on each, none of 275 took a second.
+
+**Two attempts** at that were built and taken out. Each ended the wait, and each gave a wrong answer instead: a mapping showed old bytes after another mount's `write` and `fsync` had returned.
+A writer waits only a lease for a mapper's drop, and both put that drop off. The load was three programs on each of two mounts for 25 s, in which 12 of 44 writes took over 9 s without either.
+
+1. *Write the stores back first,* which locks no page, and only then drop. None of 693 writes took 9 s. But with 32 or 256 MiB of stores elsewhere in the mapping, the changed page stayed old in 7 of 7 tries, for 4 s to 30 s.
+   Without the change it was new in 3 of 3. That did not grow with the stores, and why it was so long was not found: the flush opens the file, and an open itself drops old pages. So it may be this build's fault, and not the idea's.
+   By reading, a store between the flush and the drop would also bring the wait back.
+2. *Keep a mount's drops and its long writes apart,* by a lock that a long write takes before its write lock. None of 1,050 writes took a second. But a drop then waits for whatever a long write waits for.
+   While one waited for a paused third mount, a mapping of another file stayed old for 3.5 s, until that mount went on. Without the change it was new.
+
+Not built: a flush of only the changed pages, which would narrow the race and not close it, and a daemon that takes in all of a long write, up to 2 GiB, before it takes the lock.
 
 **Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
 `a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.
