@@ -6,7 +6,7 @@ Rank 3. Breaks P48. Fixed.
 
 **Cause.** The daemon opens and closes the file to have the kernel write its pages back. That open broke the lease, and waited for a holder who was waiting for the daemon.
 
-**Fix.** If the caller's descriptor has a lease, the pages are written back by a drop. The open never waits for a lease.
+**Fix.** If the caller's descriptor has a lease, the pages are written back by a drop. The daemon waits until the call shows, which it does not while its thread waits for a core. The open never waits for a lease.
 
 **Test.** `a_seek_or_an_unlock_leaves_its_callers_lease_alone`.
 

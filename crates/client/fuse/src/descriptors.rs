@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::moved::{by_number, own_mounts};
-use crate::threads::first_argument;
+use crate::threads::{blocked_call, first_argument};
 use crate::volume::Volume;
 
 /// How many of a file's oldest openers may lend us their descriptor.
@@ -87,7 +87,8 @@ pub async fn flush(thread: u32, descriptor: OwnedFd) -> io::Result<()> {
     let (tell, told) = oneshot::channel();
     let flush = move || {
         let about = |it| fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", it as u32)).ok();
-        if first_argument(thread).and_then(about).is_some_and(|it| it.contains(" LEASE ")) {
+        let callers = blocked_call(thread).and_then(|(_, [first, ..])| about(first));
+        if callers.is_some_and(|it| it.contains(" LEASE ")) {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());

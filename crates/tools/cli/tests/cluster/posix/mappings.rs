@@ -170,6 +170,30 @@ fn a_seek_or_an_unlock_leaves_its_callers_lease_alone() {
         mapping[0] = 2;
         file.unlock().unwrap();
         assert_eq!(control(libc::F_GETLEASE, 0), libc::F_WRLCK);
+
+        // A caller that waits for a core shows no call. Here a signal wakes it, and a rival has its core.
+        extern "C" fn wake(_: i32) {}
+        // SAFETY: the handler does nothing.
+        let seeker = unsafe {
+            libc::signal(libc::SIGWINCH, wake as extern "C" fn(i32) as libc::sighandler_t);
+            libc::pthread_self()
+        };
+        mapping[0] = 3;
+        cluster.pause("mount0");
+        thread::scope(|threads| {
+            threads.spawn(|| {
+                take_last_core(2);
+                thread::sleep(Duration::from_millis(200));
+                // SAFETY: that thread outlives this one.
+                unsafe { libc::pthread_kill(seeker, libc::SIGWINCH) };
+                cluster.resume("mount0");
+                let began = Instant::now();
+                while began.elapsed() < Duration::from_millis(300) {}
+            });
+            take_last_core(1);
+            assert_eq!(rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(0)), Ok(0));
+        });
+        assert_eq!(control(libc::F_GETLEASE, 0), libc::F_WRLCK);
     });
 }
 

@@ -1,5 +1,6 @@
 //! A descriptor that only reads finds no old bytes, half writes or zeros, and nor does its mapping.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -348,12 +349,18 @@ fn sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open() {
 }
 
 /// Another mount's `change` waits one lease for that of `file`. On a machine that is too busy for that, it takes a `stat`.
-pub fn unless_late(file: &File, change: impl FnOnce()) {
+///
+/// So do this thread's later ones then: a mount that was passed over is not waited for until it has spoken again.
+pub fn unless_late(file: &File, change: impl FnOnce()) -> bool {
+    thread_local!(static IS_LATE: Cell<bool> = const { Cell::new(false) });
     let began = std::time::Instant::now();
     change();
-    if began.elapsed() >= shoal_proto::timeouts::LEASE {
+    let is_late = IS_LATE.get() || began.elapsed() >= shoal_proto::timeouts::LEASE;
+    IS_LATE.set(is_late);
+    if is_late {
         file.metadata().unwrap();
     }
+    is_late
 }
 
 #[test]
@@ -399,7 +406,9 @@ fn the_first_sendfile_through_a_writers_descriptor_reaches_the_end_that_another_
                 None => writer.set_len(size as u64).unwrap(),
             }
             // Its fetch waits one lease for the kernel to take the size.
-            unless_late(&source, || drop(sent(&cluster, &source)));
+            let mut first = Vec::new();
+            let is_late = unless_late(&source, || first = sent(&cluster, &source));
+            assert!(is_late || first == vec![7; size], "{name}: {} bytes", first.len());
             assert_eq!(sent(&cluster, &source), vec![7; size], "{name}");
         }
     });
