@@ -26,7 +26,7 @@ What is left is for programs without the preload library. In each case the kerne
    To wait only where a writer commits anyhow would leave the case of a `write`. It was not built: each node would ask about each such file four times a second, so one idle file on 20,000 nodes would take more than its shard has.
 2. **A daemon that stands still or is cut off for over a second** allows no cure: either the writer waits for ever, or the old bytes are given.
 3. **A truncation that crosses another node's change, if both nodes have such pages,** may show late, and so may that change: by up to half a second. A kernel takes no size during its own `ftruncate` (`FUSE_I_SIZE_UNSTABLE`), so of two that cross, one must return before the other's kernel has its size.
-   To wait regardless was built: two waited for each other until they were passed over, in 28 of 35 calls. For the same reason a first fetch waits only a second for the size.
+   To wait regardless was built: two waited for each other until they were passed over, in 28 of 35 calls. For the same reason a first fetch waits only a second for the size. Beside an `ftruncate` on its own mount it then gave the old size in 19 of 143 calls, and beside a `write` in 1 of 151.
 
 By reading, a program that links the Rust library makes its own announcements (`File::announce`). If it makes none, its writes show within half a second of their commit.
 
@@ -37,5 +37,5 @@ By reading, a program that links the Rust library makes its own announcements (`
 **Cost.** Opening by number takes `CAP_DAC_READ_SEARCH`, and a look at the mount's root. A daemon without it borrows an opener's descriptor, as before.
 While another node has such pages, each write or truncation takes a commit and that node's drop: some 40 ms on a very busy machine. The first fetch has the file's writers commit.
 Each truncation takes one more round trip. An `fsync` or `close` after a change takes one more round trip, unless its mount has made the file and nobody else has asked about it. It waits for other nodes' drops, and a second for a silent one.
-Those nodes lose the changed pages at each foreign commit. After an election, new write locks and those calls wait one second more. A leader that knows of such pages hands no cache locks over, so its successor's changes wait 1.1 s.
+Those nodes lose the changed pages at each foreign commit. After an election, new write locks and those calls wait until the leader is a second old: in 14 failovers 0 to 0.3 s longer than a `chmod`. The `close` of a new file waited no longer. A leader that knows of such pages hands no cache locks over, so its successor's changes wait 1.1 s.
 A preloaded call of the three takes one more system call, and a `stat` where it is owed. Two new queries and a new recall, at level 3.
