@@ -13,9 +13,10 @@ The same loops then lost none of 18,574 and 2,050.
 
 At first a write did that only if the file had had pages. But the very first can be fetched, stored into and written back between the answer and the growth: that took 5 of 3,130 writes on a busy machine.
 So the kernel now grows first whenever the node has opened the file for reading and writing, and such an open waits for a growth that is under way. The same loop then lost none of 11,201.
+That growth at first took its turn with other changes of the size. It waits for a page that is being fetched, and a first fetch for its turn at another node's size: the two stood for a second in 49 of 85 races. Without pages it now takes no turn.
 
 **Test.** `stores_into_the_last_page_undo_no_write_that_makes_the_file_longer` and `zeros_beyond_the_old_end_are_stores_only_once_the_file_has_grown`.
-For the first page, `the_first_store_into_a_file_undoes_no_write_that_makes_it_longer` and `the_kernel_grows_before_a_writes_answer_though_the_file_has_had_no_page_yet`.
+For the first page, `the_first_store_into_a_file_undoes_no_write_that_makes_it_longer`, `the_kernel_grows_before_a_writes_answer_though_the_file_has_had_no_page_yet` and `a_first_fetch_and_a_write_to_its_page_do_not_wait_for_each_other`.
 
 **Cost.** A write that may make a mapped file longer takes two more notifications. Writes to a file with pages drop theirs one at a time.
-If it is only open with `O_RDWR`, each write beyond the size that it had at the open takes one, in turn.
+If it is only open with `O_RDWR`, each write beyond the size that it had at the open takes one.

@@ -350,23 +350,27 @@ impl OpenFile {
         }
         let has_pages =
             || self.mapping.has_pages() || self.page_cache.is_stale(inode, Freshness::Current);
-        let growing = self.mapping.originals.get().filter(|_| *sizes.start() < end);
-        if changed.is_empty() || !has_pages() && growing.is_none() {
+        if changed.is_empty() {
             return Ok(());
         }
-        let drop_pages = async || match has_pages() {
-            true => self.page_cache.invalidate(inode, changed.clone()).await,
-            false => Ok(()),
+        // The kernel would grow after our answer, when we could no longer drop a page that it had zeroed.
+        let grow = async || {
+            let originals = self.mapping.originals.get().filter(|_| *sizes.start() < end)?;
+            let growth = originals.grow(written.start.min(*sizes.end())..written.end.max(end));
+            self.page_cache.lengthen(inode, end).await;
+            Some(growth)
         };
+        // That may be the first that it fetches. This waits for such a fetch, which may need `resizing`.
+        let had_pages = has_pages();
+        let _growth = if had_pages { None } else { grow().await };
+        if !had_pages && !has_pages() {
+            return Ok(());
+        }
         // A kernel that is still taking an earlier size would zero these bytes in their page.
         let _resizing = self.mapping.resizing.lock().await;
-        drop_pages().await?;
-        // The kernel would grow after our answer, when we could no longer drop a page that it had zeroed.
-        // That may be the first that it ever fetches.
-        if let Some(originals) = growing {
-            let _growth = originals.grow(written.start.min(*sizes.end())..written.end.max(end));
-            self.page_cache.lengthen(inode, end).await;
-            drop_pages().await?;
+        self.page_cache.invalidate(inode, changed.clone()).await?;
+        if let Some(_growth) = grow().await {
+            self.page_cache.invalidate(inode, changed).await?;
         }
         Ok(())
     }

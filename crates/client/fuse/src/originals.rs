@@ -38,19 +38,20 @@ pub struct Originals {
     digests: Mutex<[HashMap<u64, Digest>; 2]>,
     copies: Arc<CopyCache>,
     /// See [`Growth`].
-    growing: Mutex<Range<u64>>,
+    growing: Mutex<Vec<Range<u64>>>,
 }
 
 /// While this lives, zeros in its range are no stores.
 ///
 /// As the kernel begins to write the last page back, it zeroes what lies beyond its size. It cuts the request
 /// off at its size too, but later. So if that grows in between, those zeros come along. Whoever has it grow
-/// keeps this until the page is gone, and holds [`Mapping::resizing`](crate::mappings::Mapping) meanwhile.
-pub struct Growth<'a>(&'a Originals);
+/// keeps this until the page is gone.
+pub struct Growth<'a>(&'a Originals, Range<u64>);
 
 impl Drop for Growth<'_> {
     fn drop(&mut self) {
-        *self.0.growing.lock() = 0..0;
+        let mut all = self.0.growing.lock();
+        all.iter().position(|it| *it == self.1).map(|ours| all.swap_remove(ours));
     }
 }
 
@@ -58,8 +59,8 @@ impl Drop for Growth<'_> {
 pub struct Stores<'a> {
     pages: &'a [u8],
     originals: Vec<(Digest, Option<Bytes>)>,
-    /// The part of `pages` in which zeros are no stores.
-    growing: Range<u64>,
+    /// The parts of `pages` in which zeros are no stores.
+    growing: Vec<Range<u64>>,
 }
 
 impl Copies {
@@ -74,8 +75,8 @@ impl Copies {
 
 impl Originals {
     pub fn grow(&self, range: Range<u64>) -> Growth<'_> {
-        *self.growing.lock() = range;
-        Growth(self)
+        self.growing.lock().push(range.clone());
+        Growth(self, range)
     }
 
     pub fn count_young(&self) -> usize {
@@ -132,8 +133,9 @@ impl Originals {
             original
         };
         let all = (offset..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
-        let Range { start, end } = self.growing.lock().clone();
-        let growing = start.saturating_sub(offset)..end.saturating_sub(offset);
+        let within =
+            |it: &Range<u64>| it.start.saturating_sub(offset)..it.end.saturating_sub(offset);
+        let growing = self.growing.lock().iter().map(within).collect();
         Stores { pages, originals: all.map(replace).collect(), growing }
     }
 
@@ -159,8 +161,9 @@ impl Stores<'_> {
                 None if digest(&padded) == *wanted => &padded,
                 None => return Err(Errno::Io),
             };
-            let is_blank =
-                |at: usize| ours[at] == 0 && self.growing.contains(&((start + at) as u64));
+            let is_blank = |at: usize| {
+                ours[at] == 0 && self.growing.iter().any(|it| it.contains(&((start + at) as u64)))
+            };
             let restore = |at: usize| if is_blank(at) { original[at] } else { ours[at] };
             let ours = &Vec::from_iter((0..ours.len()).map(restore));
             let bytes = || ours.iter().zip(&padded).zip(original).map(|((a, b), c)| (*a, *b, *c));
@@ -262,6 +265,7 @@ mod tests {
     fn zeros_beyond_the_old_end_are_stores_only_once_the_file_has_grown() {
         let originals = fetched(b"....new");
         let growth = originals.grow(4..7);
+        drop([4..7, 0..1].map(|it| originals.grow(it)));
         let merge = |ours| originals.write_back(0, ours).merge(b"....new", false).unwrap();
         assert_eq!(merge(b"\0...\0\0!"), b"\0...ne!");
         drop(growth);

@@ -414,6 +414,33 @@ fn the_first_sendfile_through_a_writers_descriptor_reaches_the_end_that_another_
     });
 }
 
+/// The write waits for the page that is being fetched, and the fetch at most a lease for the other mount's size.
+#[test]
+fn a_first_fetch_and_a_write_to_its_page_do_not_wait_for_each_other() {
+    let cluster = cluster!(mounts: 2);
+    let mut names = (0..).map(|it: u32| it.to_string());
+    let is_prompt = || {
+        let [here, there] = on_both(&cluster, &names.next().unwrap());
+        let [ours, theirs] = [here, there].map(shoal_testkit::open);
+        ours.write_all_at(&[7; 10], 0).and_then(|()| ours.sync_all()).unwrap();
+        theirs.write_all_at(&[7; 3 * PAGE], 0).unwrap();
+        cluster.pause("mount1");
+        let resumed = thread::scope(|threads| {
+            threads.spawn(|| ours.write_all_at(&[7; 20], 0).unwrap());
+            thread::sleep(Duration::from_millis(100));
+            threads.spawn(|| sent(&cluster, &ours));
+            thread::sleep(Duration::from_millis(100));
+            let now = std::time::Instant::now();
+            cluster.resume("mount1");
+            now
+        });
+        resumed.elapsed() < shoal_proto::timeouts::LEASE
+    };
+    with_own_descriptors(|| {
+        shoal_testkit::eventually("neither waits", Duration::from_secs(120), is_prompt);
+    });
+}
+
 #[test]
 fn a_cut_by_a_mount_that_has_pages_too_shows_in_sendfile_when_it_returns() {
     let cluster = cluster!(mounts: 2);
