@@ -113,7 +113,14 @@ fn a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out(
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc", "rank.c"));
-    assert_eq!(rank.create(&here.with_file_name("earlier")), 0);
+    // A daemon that is slow to greet it leaves its creates to the kernel.
+    let mut earlier = (0..).map(|it: u32| here.with_file_name(it.to_string()));
+    eventually("the rank has its link to the daemon", PATIENCE, || {
+        assert_eq!(rank.create(&earlier.next().unwrap()), 0);
+        let held = fs::read_dir(format!("/proc/{}/fd", rank.0.id())).unwrap();
+        let mut targets = held.filter_map(|it| fs::read_link(it.unwrap().path()).ok());
+        targets.any(|it| it.to_string_lossy().starts_with("socket:"))
+    });
     rank.in_mid_create(&cluster, &here, |rank| {
         run(std::process::Command::new("prlimit").args(["-n3", "-p", &rank.id().to_string()]));
     });
