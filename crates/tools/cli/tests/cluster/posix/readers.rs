@@ -419,7 +419,7 @@ fn the_first_sendfile_through_a_writers_descriptor_reaches_the_end_that_another_
 fn a_first_fetch_and_a_write_to_its_page_do_not_wait_for_each_other() {
     let cluster = cluster!(mounts: 2);
     let mut names = (0..).map(|it: u32| it.to_string());
-    let is_prompt = || {
+    let mut is_prompt = || {
         let [here, there] = on_both(&cluster, &names.next().unwrap());
         let [ours, theirs] = [here, there].map(shoal_testkit::open);
         ours.write_all_at(&[7; 10], 0).and_then(|()| ours.sync_all()).unwrap();
@@ -437,7 +437,9 @@ fn a_first_fetch_and_a_write_to_its_page_do_not_wait_for_each_other() {
         resumed.elapsed() < shoal_proto::timeouts::LEASE
     };
     with_own_descriptors(|| {
-        shoal_testkit::eventually("neither waits", Duration::from_secs(120), is_prompt);
+        // Now and then the fetch is first to take its turn, and a busy machine can make any try slow.
+        let are_prompt = || (0..3).all(|_| is_prompt());
+        shoal_testkit::eventually("neither waits", Duration::from_secs(120), are_prompt);
     });
 }
 
