@@ -4,6 +4,7 @@
 //! We watch those inodes, and the directories above them. Whoever moves one or gives it away waits
 //! until we have told the kernel.
 
+use std::collections::hash_map::Entry;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -45,6 +46,8 @@ struct Watch {
     /// The number that is to have the name, as the kernel's own renames move no other. It is the last that
     /// became a working directory, or else the first that we found with the name.
     named: Option<INodeNo>,
+    /// Its last look found it in no directory of the kernel's, and so has not had its parent watched.
+    is_adrift: bool,
     wanted: Instant,
     has_looked: watch::Receiver<bool>,
     _task: AbortOnDropHandle<()>,
@@ -120,6 +123,11 @@ impl Volume {
 
     /// Returns once `dir` and all above it are watched and in place, unless that takes long.
     async fn watch_way_to(&self, caller: &Caller, dir: FileId) {
+        if let Entry::Occupied(watch) = self.watches.all.lock().entry(dir)
+            && watch.get().is_adrift
+        {
+            watch.remove();
+        }
         if dir != FileId::ROOT
             && let Some(mut has_looked) = self.watch(caller, dir, usize::MAX)
         {
@@ -134,7 +142,8 @@ impl Volume {
             let (tell, has_looked) = watch::channel(false);
             let _task =
                 AbortOnDropHandle::new(tokio::spawn(volume.keep_watch(caller.clone(), file, tell)));
-            all.insert(file, Watch { named: None, wanted: Instant::now(), has_looked, _task });
+            let wanted = Instant::now();
+            all.insert(file, Watch { named: None, is_adrift: false, wanted, has_looked, _task });
         }
         let watch = all.get_mut(&file)?;
         watch.wanted = Instant::now();
@@ -168,16 +177,19 @@ impl Volume {
                 watch.named = found;
             }
         }
+        let mut is_adrift = true;
         for &inode in &inodes {
             self.keep_in_place(caller, inode).await;
             let whereabouts = self.inodes.lock().whereabouts(inode);
             if let Some((parent, _)) = whereabouts {
                 self.watch_way_to(caller, parent).await;
+                is_adrift = false;
             }
             if self.inodes.lock().numbers_of(file).contains(&inode) {
                 let _looked_at_again = self.update_owner(caller, inode).await;
             }
         }
+        self.watches.all.lock().entry(file).and_modify(|watch| watch.is_adrift = is_adrift);
         if let Some(named) = named() {
             self.give_name_to(caller, named).await;
         }

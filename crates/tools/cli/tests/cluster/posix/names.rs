@@ -268,6 +268,24 @@ fn getcwd_follows_its_own_mounts_rename_of_a_directory_that_another_had_moved() 
     assert_at_once(&cluster, change, |turn| told() == here.join(format!("new/last{turn}/job")));
 }
 
+/// A watch outlasts the program that has left. A remount has the kernel forget the directory.
+#[test]
+fn getcwd_follows_the_new_parent_of_a_directory_that_was_left_forgotten_and_moved() {
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], idle) = ([0, 1].map(|it| cluster.mount(it)), RefCell::new(None));
+    let change = |turn: u32| {
+        let (parent, job) = (turn.to_string(), format!("{turn}/job"));
+        ["job", &parent].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+        drop(idle_in(&here.join("job")));
+        run(Command::new("mount").args(["-i", "-o", "remount"]).arg(&here));
+        fs::rename(there.join("job"), there.join(&job)).unwrap();
+        idle.replace(Some(idle_in(&here.join(job))));
+        rename_through_the_second_mount(&cluster, &parent);
+    };
+    let told = || fs::read_link(&idle.borrow().as_ref().unwrap().1).unwrap();
+    assert_at_once(&cluster, change, |turn| told() == here.join(format!("{turn} moved/job")));
+}
+
 /// Each directory above a working directory has a watch.
 #[test]
 fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
