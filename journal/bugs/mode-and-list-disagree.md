@@ -9,6 +9,6 @@ Rank 2. Breaks P51. Fixed.
 **Fix.** If an inode has had a list while the kernel has held it, a check is given the present mode as a list. `getxattr` is still told that there is none.
 Only the kernel's stack tells the two apart, so this takes root's capabilities, as [the cure for an old mode](stale-mode-race.md) does.
 
-**Test.** `one_whom_both_shut_out_opens_no_fifo_while_its_list_gives_way_to_a_mode`.
+**Test.** `one_whom_both_shut_out_opens_no_fifo_while_its_list_gives_way_to_a_mode`, also in `make test-kernel`. On Debian's Linux 6.1 it failed 4 times of 4 until a check was known by `generic_permission` too.
 
 **Cost.** One more look at a stack for each check of such an inode.

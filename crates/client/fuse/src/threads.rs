@@ -203,7 +203,8 @@ impl Threads for Procfs {
     fn purpose(&self, thread: u32) -> Option<Purpose> {
         let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Unknown) };
         let shows = |function| stack.contains(function);
-        match shows(" fuse_permission") {
+        // The first may end by a jump to the second, which asks for the ACL.
+        match shows(" fuse_permission") || shows(" generic_permission") {
             false if shows(" fuse_") && shows("_sys_open") => Some(match aim(thread) {
                 Some(Aim::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
                 Some(Aim::Change) if shows(" fuse_atomic_open") => Purpose::Create,
