@@ -16,6 +16,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
 use shoal_proto::{Caller, Errno, SessionId};
+use shoal_testkit::known_bug;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -512,5 +513,59 @@ fn a_writer_of_two_files_is_refused_by_the_write_that_does_not_fit() {
             outcomes
         });
         assert_eq!(outcomes, [(40, Ok(()), Ok(())); 4]);
+    });
+}
+
+#[test]
+fn a_long_write_that_waits_for_another_files_commit_is_not_seen_in_part() {
+    const LEN: usize = 1_850_000;
+    crate::eviction::tell(|cluster, user, _| {
+        let (other, file) = user.run(cluster, async |client| {
+            prepare(client, [(Account::User(1000), Amount::new(2_000_000, 9))].into()).await;
+            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::READ_WRITE.create(0o644));
+            let other = client.paths(&caller).open("/0/other", flags).await.unwrap();
+            let file = client.paths(&caller).open("/0/file", flags).await.unwrap();
+            other.write(0, b"!").await.and(file.write(0, b"!").await).unwrap();
+            other.write(1, &[1; 100_000]).await.unwrap();
+            (other, file)
+        });
+        let servers = cluster.hosts_of(Some(Role::Object));
+        cluster.part(&[user.host], &servers);
+        let mut ends = user.begin(async move |_| {
+            let (file, bytes) = (&file, vec![2; LEN]);
+            let whole = file.begin_long_write(Some(0), LEN as u64).await.unwrap();
+            file.write_as(Manner::PieceOf(&whole), Some(0), &bytes[..9]).await.unwrap();
+            let rest =
+                async move { file.write_as(Manner::PieceOf(&whole), Some(9), &bytes[9..]).await };
+            let (written, read) = tokio::join!(biased; rest, file.read_whole(0, LEN));
+            (written, read.map(|it| it.len()), other.save().await)
+        });
+        cluster.world.run_for(12_000);
+        cluster.reunite(&[user.host], &servers);
+        cluster.world.run_for(30_000);
+        assert_eq!(ends.try_recv(), Ok((Ok(9), Ok(LEN), Ok(()))));
+    });
+}
+
+#[test]
+fn a_writer_of_two_owners_files_is_refused_by_the_write_that_does_not_fit_their_group() {
+    crate::eviction::tell(|cluster, user, _| {
+        let saves = user.run(cluster, async |client| {
+            prepare(client, [(Account::Group(70), Amount::new(2_000_000, 9))].into()).await;
+            let (flags, mut files) = (OpenFlags::WRITE.create(0o644), Vec::new());
+            for uid in [1000, 1001] {
+                let caller = Caller::new(uid, 70);
+                files.push(client.paths(&caller).open(format!("/0/{uid}"), flags).await.unwrap());
+            }
+            for piece in 0..60 {
+                if files[piece % 2].write(piece as u64 / 2 * 50_000, &[1; 50_000]).await.is_err() {
+                    break;
+                }
+            }
+            files[0].save().await.and(files[1].save().await)
+        });
+        known_bug::always("open-files-share-their-room", || {
+            saves.map_err(|errno| format!("writes that were taken gave {errno:?} when saved"))
+        });
     });
 }

@@ -286,9 +286,13 @@ impl OpenInode {
 
     /// Commits the other files that share our room, before a write that has none could take theirs. Not one
     /// in a long write, which may be waiting for ours. Tasks do it, since a commit that is dropped loses its writes.
-    pub(super) async fn commit_sharers(&self, session_state: &SessionState) {
+    async fn commit_sharers(&self, session_state: &SessionState) {
         let ours = self.writing.lock().room.sharers();
         let shares = |other: &Arc<Self>| {
+            // A commit that only gives up would still put off the file's periodic one.
+            if other.has_long_writes() {
+                return false;
+            }
             let room = &other.writing.lock().room;
             other.file != self.file && room.sharers() == ours && room.is_limited() && room.taken > 0
         };
@@ -337,6 +341,10 @@ impl OpenInode {
         has_room: bool,
     ) -> Result<(), Errno> {
         let len = bytes.len() as u64;
+        if !has_room {
+            // With the gate, or a long write that waits here would be taken for abandoned.
+            Box::pin(self.commit_sharers(&by.session_state)).await;
+        }
         let asked = match !has_room && self.has_long_writes() {
             true => Box::pin(self.ask_room(by, len, offset + len)).await?,
             false => None,

@@ -381,9 +381,6 @@ impl File {
                 Edit::Punch { .. } | Edit::Allocate { .. } => 0,
             };
             let has_room = binding.inode.has_room(len);
-            if !has_room {
-                Box::pin(binding.inode.commit_sharers(&link.session_state)).await;
-            }
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
             let _between = match !has_room && awaits_long_writes {
                 true => Some(Box::pin(binding.inode.between_long_writes(&WHOLE_FILE)).await),
