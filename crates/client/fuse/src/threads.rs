@@ -226,7 +226,12 @@ impl Threads for Procfs {
         };
         Some(match call? {
             (libc::SYS_newfstatat | libc::SYS_faccessat2, [_, _, _, flags, ..])
-            | (libc::SYS_statx, [_, _, flags, ..]) => flags as i32 & libc::AT_EMPTY_PATH == 0,
+            | (libc::SYS_statx | libc::SYS_open_tree, [_, _, flags, ..]) => {
+                flags as i32 & libc::AT_EMPTY_PATH == 0
+            }
+            (libc::SYS_io_uring_enter, _) => {
+                kernel_stack(thread).is_ok_and(|it| it.contains(" io_openat"))
+            }
             (libc::SYS_openat | libc::SYS_openat2 | libc::SYS_chdir | libc::SYS_faccessat, _)
             | (libc::SYS_getxattr | libc::SYS_lgetxattr, _)
             | (libc::SYS_listxattr | libc::SYS_llistxattr, _) => true,

@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,6 +17,7 @@ use nix::sys::signal::Signal;
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::{linkat, mkfifo};
 use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::thread::CapabilitySet;
 use shoal_proto::FileId;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::timeouts::READER_GRACE;
@@ -24,7 +27,8 @@ use shoal_testkit::{
 use xattr::FileExt as _;
 
 use super::page_cache::beside;
-use super::users::as_user;
+use super::users::{as_user, restart_without};
+use super::whole_writes::Ring;
 use super::{
     Daemon, errno, on_both, remount, remount_by, remount_without_handles, tells_what_it_holds,
 };
@@ -478,24 +482,48 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
     });
 }
 
+/// Opens a file through what `hold` gives for its new name, just after it has held its old one.
+fn reopen_renamed(cluster: &TestCluster, hold: impl Fn(&File, &str) -> OwnedFd) -> io::Result<()> {
+    let (dir, there) = (File::open(cluster.mount(0)).unwrap(), cluster.mount(1));
+    fs::write(there.join("old"), "text").unwrap();
+    let _old = hold(&dir, "old");
+    fs::rename(there.join("old"), there.join("new")).unwrap();
+    assert_eq!(fs::read_to_string(path_of(&hold(&dir, "new")))?, "text");
+    Ok(())
+}
+
+fn hold_at(dir: &File, name: &str) -> OwnedFd {
+    openat(dir, name, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty()).unwrap()
+}
+
 #[test]
 fn a_file_that_is_held_by_its_new_name_just_after_its_old_one_can_be_opened() {
     let cluster = cluster!(mounts: 2);
-    let there = cluster.mount(1);
-    fs::write(there.join("old"), "text").unwrap();
-    let dir = File::open(cluster.mount(0)).unwrap();
-    let flags = OFlag::O_PATH | OFlag::O_CLOEXEC;
-    let hold_at = |name: &str| openat(&dir, name, flags, Mode::empty()).unwrap();
-    let _old = hold_at("old");
-    fs::rename(there.join("old"), there.join("new")).unwrap();
-    assert_eq!(fs::read_to_string(path_of(&hold_at("new"))).unwrap(), "text");
+    reopen_renamed(&cluster, hold_at).unwrap();
+    let flags = OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    reopen_renamed(&cluster, |dir, name| open_tree(dir, name, flags).unwrap()).unwrap();
+}
 
-    let _new = hold_at("new");
-    fs::rename(there.join("new"), there.join("last")).unwrap();
-    let held = open_tree(&dir, "last", OpenTreeFlags::OPEN_TREE_CLOEXEC).unwrap();
-    known_bug::always("hard-link-mappings", || {
-        File::open(path_of(&held)).map(drop).map_err(|error| format!("by `open_tree`: {error}"))
-    });
+#[test]
+fn a_file_that_is_held_by_its_new_name_through_io_uring_can_be_opened() {
+    const IORING_OP_OPENAT: u8 = 18;
+    let Some(ring) = Ring::new() else { return };
+    let hold = |dir: &File, name: &str| {
+        let (name, flags) = (format!("{name}\0"), libc::O_PATH | libc::O_CLOEXEC);
+        let held = ring.run(IORING_OP_OPENAT, dir, name.as_bytes(), flags);
+        assert!(held > 0, "{held}");
+        // SAFETY: the descriptor is new.
+        unsafe { OwnedFd::from_raw_fd(held) }
+    };
+    reopen_renamed(&cluster!(mounts: 2), hold).unwrap();
+}
+
+#[test]
+fn a_file_that_is_held_by_its_new_name_can_be_opened_though_the_daemon_may_not_trace_its_holder() {
+    let cluster = cluster!(mounts: 2);
+    restart_without(&cluster, CapabilitySet::SYS_PTRACE);
+    let opened = reopen_renamed(&cluster, hold_at);
+    known_bug::always("hard-link-mappings", || opened.map_err(|error| error.to_string()));
 }
 
 #[test]

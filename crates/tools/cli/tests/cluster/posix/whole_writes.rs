@@ -136,10 +136,10 @@ fn an_asynchronous_append_by_flag_overwrites_nothing() {
 }
 
 /// A ring of one entry, unless the kernel allows none.
-struct Ring(File, [u32; 30]);
+pub struct Ring(File, [u32; 30]);
 
 impl Ring {
-    fn new() -> Option<Self> {
+    pub fn new() -> Option<Self> {
         let mut parameters = [0; 30];
         // SAFETY: the parameters have the size of the kernel's, and the descriptor is new.
         unsafe {
@@ -150,20 +150,29 @@ impl Ring {
 
     /// As [`write_with`].
     fn write(self, flags: i32, file: &File, bytes: &[u8]) {
+        const IORING_OP_WRITE: u8 = 23;
+        self.run(IORING_OP_WRITE, file, bytes, flags);
+    }
+
+    /// The result of a request that only reads `bytes`.
+    pub fn run(&self, operation: u8, file: &File, bytes: &[u8], flags: i32) -> i32 {
         let Self(ring, parameters) = self;
-        // SAFETY: the queue and its entry are laid out as io_uring_setup(2) says. We wait for the write.
+        let [tail, taken, results] = [11, 20, 25].map(|it| parameters[it] as usize);
+        // SAFETY: the queues and their entries are laid out as io_uring_setup(2) says. We wait for the request.
         unsafe {
-            let map = |offset| MmapOptions::new().offset(offset).len(4096).map_mut(&ring).unwrap();
-            let (mut queue, mut entry) = (map(0), map(0x1000_0000));
-            // `IORING_OP_WRITE`.
-            entry[0] = 23;
+            let map = |offset| MmapOptions::new().offset(offset).len(4096).map_mut(ring).unwrap();
+            let (mut queues, mut entry) = (map(0), map(0x1000_0000));
+            entry[0] = operation;
             entry[4..8].copy_from_slice(&file.as_raw_fd().to_ne_bytes());
             entry[16..24].copy_from_slice(&(bytes.as_ptr() as u64).to_ne_bytes());
             entry[24..28].copy_from_slice(&(bytes.len() as u32).to_ne_bytes());
             entry[28..32].copy_from_slice(&flags.to_ne_bytes());
-            queue[parameters[11] as usize] = 1;
+            let result = results + 16 * usize::from(queues[tail] % 2) + 8;
+            queues[tail] += 1;
             let (enter, ring) = (libc::SYS_io_uring_enter, ring.as_raw_fd());
             assert_eq!(libc::syscall(enter, ring, 1, 1, 1, 0i64, 0i64), 1);
+            queues[taken] += 1;
+            i32::from_ne_bytes(queues[result..result + 4].try_into().unwrap())
         }
     }
 }
