@@ -10,6 +10,9 @@ once.
 **Fix.** The daemon notes what the create has met. If the second try's lookup finds the name absent, it is shown that, which had
 the name during the call. That takes kernel stacks. And if the target of that symlink loses the same race, the open still gives `ESTALE`: the kernel makes no third try.
 
+A cure for the rest seems possible, and is not built. The answer to a lookup may be of any kind, so the daemon would make the file already in the second try's lookup, and keep it for the create that follows.
+It would first have to make the checks that the kernel makes between the two.
+
 **Test.** `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`.
 Expected to fail: `an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks`.
 

@@ -9,6 +9,9 @@ Rank 3. Breaks P24. Partly fixed.
 **Fix.** The two requests are equal, so the daemon reads the number of the thread's system call. If that is a `chown`, the daemon refuses it. Root without `CAP_FOWNER` is a stranger too: it could clear the bits of any file so.
 For a caller that the daemon may not trace, or a 32-bit one, the call still succeeds. A user's changes nothing.
 
+By the kernel's source a cure is possible, and it is not built. Without the two `FUSE_HANDLE_KILLPRIV` flags, `fuse_setattr` puts the change of mode back, so the kernel refuses a stranger's `chown` itself, and forces only the change before a write.
+The daemon would then have to accept that change of mode from a stranger. A setgid bit without group execute would be left out.
+
 **Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused`, `root_without_capabilities_cannot_clear_anothers_setuid_bit_by_an_empty_chown`.
 Expected to fail: `a_strangers_empty_chown_is_refused_though_the_daemon_may_not_trace_it`.
 

@@ -12,6 +12,8 @@ mount's root. An old file is left to the kernel, as nothing has been done yet. T
 create, and a stopped thread's file no longer lapses after 60 s. One way is left: another thread can take the process's last
 descriptor between the create and the fetch (`EMFILE` or `ECONNABORTED`). A spare descriptor would not do, as no call opens a file into a number that is in use. [A mount that is shut in mid-call](preloaded-create-in-a-shut-mount.md) has a cure of its own.
 
+A cure is possible, and is not built: leave creates to the kernel, whose `do_sys_openat2` takes the number before it makes the file. That would end preloaded creates, and their speed.
+
 **Test.** `a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_removed_or_shut`. The tests now load the
 library as it is shipped.
 Expected to fail: `a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out`.

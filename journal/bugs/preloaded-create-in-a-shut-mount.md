@@ -12,6 +12,8 @@ So the open has the thread's own mount and credentials. The daemon finds nothing
 
 A daemon without `CAP_DAC_READ_SEARCH` is shut out like its user, and there the call gives `ECONNABORTED` as before. To show the kernel a wider mode for one thread is no way out, as all threads are checked by the same inode.
 
+A cure is possible, and is not built: such a daemon would leave all creates to the kernel, at a plain create's speed.
+
 **Test.** `a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut`.
 Expected to fail: `a_create_succeeds_though_the_whole_mount_is_then_shut_to_its_daemon_too`.
 

@@ -9,6 +9,8 @@ Root without capabilities kept that bit at an `fallocate`. And a store into a ma
 
 **Fix.** None has been tried.
 
+One is possible. A write's request names its thread, so the daemon would read that thread's groups, and commit in its name where `File::author` now takes the opener's. A write-back would leave both bits.
+
 **Test.** Expected to fail: `a_write_through_anothers_descriptor_goes_by_the_writers_groups`.
 
 **Cost.** None.

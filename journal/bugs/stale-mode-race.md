@@ -11,6 +11,8 @@ then checks by what it holds.
 **Fix.** When the daemon finds that an inode's owner or mode has changed, checks of that inode wait while it makes a `stat` of its
 own, by file handle, until it sees that the kernel holds the new ones. From then on it is the older replies that are discarded.
 
+A cure without `CAP_DAC_READ_SEARCH` seems possible, and is not built: the daemon would reach a file by [a private name](stat-misses-growth.md), and a directory by its path. None is known for a daemon that cannot read kernel stacks, nor a proof that there is none.
+
 **Test.** `a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it`. It has the reply discarded by
 another thread's question about an ACL, as no test can hold a reply up for sure.
 Expected to fail: `a_check_goes_by_the_latest_mode_though_the_daemon_may_open_no_inode_by_its_number`.

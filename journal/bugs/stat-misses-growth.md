@@ -8,6 +8,8 @@ Rank 2. Breaks P30. Partly fixed.
 
 **Fix.** It opens the inode by its number, which needs nobody's descriptor.
 
+A cure without capabilities seems possible, and is not built: the daemon would show itself the inode under a private name in the mount's root, as it does for a preloaded create, and open that with `O_PATH`.
+
 **Test.** `a_stat_finds_that_end_also_if_no_living_thread_has_opened_the_file`.
 Expected to fail: `a_stat_finds_that_end_though_the_daemon_may_open_no_inode_by_its_number`.
 

@@ -10,6 +10,8 @@ Rank 1. Breaks P11, P54. Partly fixed.
 After the same 300 flushes the tables had 36 to 48 files.
 raft-engine panics if it gets a descriptor for a new file and none for the folder. A new file is now refused unless there is a second, and the log waits. That narrows the window without closing it: another thread may take that second one.
 
+A cure is possible, and is not built: a patched raft-engine that opens its folder once and keeps it open.
+
 **Test.** `a_table_keeps_few_files_open_and_merges_the_small_ones` and `a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them`, in `crates/base/raft/tests/groups/reading.rs`.
 For that window, `a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file` is expected to fail. The engine opens the folder itself (`SinglePipe::sync_dir`), past the file system that it is given.
 
