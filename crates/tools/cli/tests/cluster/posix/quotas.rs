@@ -43,25 +43,31 @@ fn a_lone_writer_is_refused_at_the_limit_and_keeps_all_that_it_wrote_before() {
     let cluster = cluster!(meta: 4, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
     run(cluster.tool("setquota -u 1000 -B 20M").arg(cluster.mount(0)));
-    let mut file = as_user(USER, || File::create(here.join("large")).unwrap());
-    for block in 0..20 {
-        file.write_all(&vec![block; MIB]).unwrap();
-    }
-    assert_eq!(errno(file.write_all(b"!")), libc::EDQUOT);
-    assert_eq!(errno(as_user(USER, || fs::write(there.join("small"), "!"))), libc::EDQUOT);
-    as_user(USER + 1, || store(&there.join("another's"), b"text")).unwrap();
-    let expected = Vec::from_iter((0..20).flat_map(|block| vec![block; MIB]));
-    assert!(fs::read(there.join("large")).unwrap() == expected);
+    // Another test's child would keep the file open.
+    with_own_descriptors(|| {
+        let mut file = as_user(USER, || File::create(here.join("large")).unwrap());
+        for block in 0..20 {
+            file.write_all(&vec![block; MIB]).unwrap();
+        }
+        assert_eq!(errno(file.write_all(b"!")), libc::EDQUOT);
+        assert_eq!(errno(as_user(USER, || fs::write(there.join("small"), "!"))), libc::EDQUOT);
+        as_user(USER + 1, || store(&there.join("another's"), b"text")).unwrap();
+        let expected = Vec::from_iter((0..20).flat_map(|block| vec![block; MIB]));
+        assert!(fs::read(there.join("large")).unwrap() == expected);
 
-    run(cluster.tool("setquota -u 1000 -B 21504").arg(cluster.mount(1)));
-    file.write_all(&vec![20; MIB]).expect("the refusal has not spoilt the descriptor");
-    file.sync_all().unwrap();
-    let table = run(cluster.tool("quota -q -u 1000").arg(&here));
-    assert!(table.split_whitespace().skip(1).eq("21504* 0 21504 - 2 0 0 -".split(' ')), "{table}");
+        run(cluster.tool("setquota -u 1000 -B 21504").arg(cluster.mount(1)));
+        file.write_all(&vec![20; MIB]).expect("the refusal has not spoilt the descriptor");
+        file.sync_all().unwrap();
+        let table = run(cluster.tool("quota -q -u 1000").arg(&here));
+        assert!(
+            table.split_whitespace().skip(1).eq("21504* 0 21504 - 2 0 0 -".split(' ')),
+            "{table}"
+        );
 
-    drop(file);
-    as_user(USER, || fs::remove_file(there.join("large"))).unwrap();
-    as_user(USER, || store(&there.join("next"), &expected)).unwrap();
+        drop(file);
+        as_user(USER, || fs::remove_file(there.join("large"))).unwrap();
+        as_user(USER, || store(&there.join("next"), &expected)).unwrap();
+    });
 }
 
 #[test]
@@ -109,7 +115,10 @@ fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
     });
 
     assert_eq!((made.into_inner(), kept.len()), (500, 400));
-    assert!(kept.iter().all(|(name, bytes)| fs::read(dir.join(name)).unwrap() == *bytes));
+    // Another test's child would keep open the file whose room is needed below.
+    with_own_descriptors(|| {
+        assert!(kept.iter().all(|(name, bytes)| fs::read(dir.join(name)).unwrap() == *bytes));
+    });
     let sizes = Vec::from_iter(
         fs::read_dir(&dir).unwrap().map(|it| it.unwrap().metadata().unwrap().size()),
     );
