@@ -10,8 +10,10 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | bug | breaks | state |
 |---|---|---|
 | [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
-| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **partly fixed** |
+| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
+| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | **partly fixed** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
+| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | **partly fixed** |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
 | [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
@@ -35,7 +37,6 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [Mappings lost synced stores under a lock](mapping-under-lock.md) | P13, P37, P42 | fixed |
 | [A write-back undid another client's bytes in its page](mappings-share-a-page.md) | P13, P34 | fixed |
 | [Two writes on one mount were stored mixed](mixed-writes-one-mount.md) | P32, P39 | fixed |
-| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | fixed |
 | [A preloaded create through a moving symlink opened another file](preloaded-create-through-symlink.md) | P13, P58 | fixed |
 | [`shoal project -r` left its tree](project-r-follows-a-symlink.md) | P57 | fixed |
 | [A purge took files that were being read](purge-takes-file-in-daily-use.md) | P13, P72 | fixed |
@@ -49,7 +50,6 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [Silent or cut-off clients held up every other job's closes](silent-clients-hold-the-credit.md) | P7, P16, P48, P74 | fixed |
 | [A slow read made a server throw a sound log away](slow-read-discards-log.md) | P11, P13, P60 | fixed |
 | [Before Linux 6.6 a store undid a synced write](store-undoes-a-cached-write.md) | P32, P34 | fixed |
-| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | fixed |
 | [A read showed half of a write](torn-cached-read.md) | P37, P39 | fixed |
 | [A reader and a truncation hung past `SIGKILL`](truncation-hangs-for-good.md) | P7, P11 | fixed |
 | [Two empty members elected a third that was behind](two-empty-disks.md) | P12, P13 | fixed |
@@ -65,8 +65,11 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) | P6, P13 | **given up** |
-| [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **partly fixed** |
+| [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **given up** |
+| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | **partly fixed** |
+| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | **partly fixed** |
 | [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **given up** |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **given up** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **given up** |
@@ -95,7 +98,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [`fsync` through a writable descriptor left another mount's writes unsaved](fsync-leaves-other-mounts-writes.md) | P13 | fixed |
 | [A member whose disk stayed full never learned of the deletions](full-member-gets-no-snapshot.md) | P62, P67 | fixed |
 | [A user could shed a group on the preload socket](groups-shed-by-a-reused-id.md) | P50 | fixed |
-| [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | fixed |
 | [A slip in the cluster file gave servers new ids](init-drops-ids.md) | P69 | fixed |
 | [A shard whose lost table had the last copy waited for good, and named no way on](last-table-waits-for-good.md) | P12, P62 | fixed |
 | [A rename that had timed out landed later](late-rename.md) | P11, P13 | fixed |
@@ -108,6 +110,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A shard that had gone back passed its witness, by using the lost term again](lost-term-is-used-again.md) | P12, P13 | fixed |
 | [One wrong read at a start cut acknowledged entries off the log](misread-cuts-the-log.md) | P13, P66 | fixed |
 | [One missing file had sound ones deleted](missing-file-deletes-others.md) | P13, P69 | fixed |
+| [A check went by the mode from before a `setfacl` and the list from after](mode-and-list-disagree.md) | P51 | fixed |
 | [`mount -t shoal -o kernel_cache=N` mounted, and said that it had failed](mount-helper-fails-kernel-cache.md) | P59 | fixed |
 | [`mount -t shoal` succeeded without mounting](mount-helper-false-success.md) | P59 | fixed |
 | [Nobody found a manager that had moved](moved-manager-is-unheard.md) | P44, P63 | fixed |
@@ -136,10 +139,8 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [Putting a table back for one group deleted what the others had gained](restore-deletes-later-rows.md) | P13 | fixed |
 | [Setuid outlived an empty `chown`, and a user's write through root's descriptor](setuid-outlives-a-change.md) | P52 | fixed |
 | [A split directory's size and links were of no instant](split-directory-counts.md) | P2, P4 | fixed |
-| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | fixed |
 | [A squashed root read what the cache held](squashed-root-and-the-cache.md) | P52 | fixed |
 | [A metadata server that started on a full disk left, and stayed away](start-on-a-full-disk.md) | P62, P67 | fixed |
-| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | fixed |
 | [A daemon that was told to stop unmounted its successor](stop-unmounts-its-successor.md) | P13, P59 | fixed |
 | [After a full disk had room again, its table took no writes for good](table-stays-stopped.md) | P62, P67 | fixed |
 | [A read across two large segments mixed two versions](torn-read-across-segments.md) | P39 | fixed |
@@ -157,49 +158,66 @@ Rare and of little harm, or the kernel may allow no cure.
 | bug | breaks | state |
 |---|---|---|
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **given up** |
-| [A stranger's `chown(-1, -1)` of a setuid file succeeds](empty-chown-is-not-refused.md) | P24 | **open** |
+| [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | **partly fixed** |
+| [A deadlock among `fcntl` locks is not detected](deadlocks-go-unnoticed.md) | P41 | **open** |
+| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | **partly fixed** |
+| [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **open** |
+| [`getcwd` misses a move if `/proc` hides the working directory](getcwd-hidden-from-proc.md) | P2 | **partly fixed** |
 | [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
+| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | **partly fixed** |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
-| [A preloaded create fails if the whole mount is shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | **open** |
-| [A removed directory that was held open had the times of 1970](removed-directory-forgets.md) | P24 | **partly fixed** |
-| [Root's truncation through a user's descriptor clears setuid](root-clears-setuid.md) | P24 | **open** |
+| [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) | P56 | **partly fixed** |
+| [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | **partly fixed** |
+| [A write goes by its descriptor's opener in what it leaves of setgid and setuid](setgid-goes-by-the-opener.md) | P24, P52 | **open** |
+| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | **partly fixed** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
 | [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **given up** |
 | [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **given up** |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
+| [`link` could give `ESTALE` under a daemon that cannot read kernel stacks](blind-link-is-stale.md) | P22 | fixed |
 | [A file that was overwritten all the time never got its parity](busy-files-stay-exposed.md) | P61 | fixed |
 | [While the managers were away, a lock call gave up, and object servers could change nothing](challenge-holds-up-too-much.md) | P7 | fixed |
 | [A late reply to a `chmod` dropped stores](chmod-drops-stores.md) | P34 | fixed |
-| [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | fixed |
+| [A very deep working directory stalled its whole node](deep-working-directory-stalls-its-node.md) | P74 | fixed |
 | [`drain --wait` waited for ever for a drain that could not end](drain-waits-for-ever.md) |  | fixed |
 | [An empty manager held a level's entries before its pledge](entries-before-pledge.md) | P71 | fixed |
+| [An exclusive create of an old name gave `EROFS` on a read-only mount](exclusive-create-says-read-only.md) | P24 | fixed |
+| [`getcwd` missed the move of a forgotten directory's new parent](getcwd-misses-a-forgotten-directorys-parent.md) | P2 | fixed |
 | [`getcwd` missed the move of a directory's new parent](getcwd-misses-a-second-move.md) | P2 | fixed |
+| [`getcwd` missed a rename by its own mount](getcwd-misses-its-own-rename.md) | P2 | fixed |
 | [A sparse pack was never emptied if its files had grown](grown-files-stay-in-their-pack.md) | P67 | fixed |
 | [At a quota's limit, a file that was held and not open went early](held-file-goes-for-a-quota.md) | P23 | fixed |
+| [A file that was held just before level 3 was switched on went early at a quota](hold-before-level-3.md) | P23 | fixed |
 | [The simulator's judge failed a lock that was told of a refused write](judge-blames-a-told-lock.md) |  | fixed |
 | [The simulator's judge refused readers that had passed over an append](judge-refuses-a-stalled-append.md) |  | fixed |
 | [The simulator's judge searched for many minutes through histories that were right](judge-searches-for-ever.md) |  | fixed |
 | [An evicted holder's change landed after a node that took no lock had looked](late-change-beside-a-third-node.md) | P46 | fixed |
 | [A very long `--wait` panicked](long-wait-panics.md) |  | fixed |
 | [Near a quota, long writes were taken beyond the limit and dropped at their close](long-write-loses-its-room.md) | P56 | fixed |
-| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | fixed |
+| [`mount` took a `single_user` mount for one with limits](mount-helper-takes-single-user.md) | P59 | fixed |
 | [A new shard knew of no limit at first](new-shard-has-no-limits.md) | P55 | fixed |
 | [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
 | [A paused mount held a writer up for a second in each mapped file](paused-mapper-costs-a-second-a-file.md) | P48 | fixed |
 | [Listings could keep any amount of a metadata server's memory](pins-keep-memory.md) | P76 | fixed |
+| [A preloaded create of a directory's name gave `EACCES`](preloaded-create-hides-a-directory.md) | P58 | fixed |
 | [A preloaded create in a moved directory was open under a private name](preloaded-create-in-moved-directory.md) | P58 | fixed |
 | [A preloaded create gives `ENOENT` if its daemon dies](preloaded-create-says-absent.md) | P58, P59 | fixed |
 | [A shell lost writes to a number that the library had taken](preloaded-shell-descriptor.md) | P58 | fixed |
+| [A removed directory that was held open had the times of 1970](removed-directory-forgets.md) | P24 | fixed |
 | [A `rename` between two links to one file needed rights](rename-between-links-is-refused.md) | P24 | fixed |
+| [A rename of a name to itself gave `EACCES`](rename-to-itself-is-refused.md) | P24 | fixed |
+| [`getxattr` of `shoal.layout` gave `ENODATA` for a directory that was being replaced](replaced-directory-has-no-layout.md) | P19 | fixed |
 | [Reports of unlinked files could fill a leader's memory](reports-fill-a-leader.md) | P76 | fixed |
 | [The end of a domain's maintenance ended its drains](resume-ends-drains.md) | P63 | fixed |
 | [During a drain, exposed objects were copied again and again in vain](rewrites-barred-by-audits.md) |  | fixed |
+| [Root's change through a user's descriptor cleared setuid](root-clears-setuid.md) | P24 | fixed |
+| [A seek or an unlock broke its caller's lease](seek-breaks-a-lease.md) | P48 | fixed |
 | [Silent clients held up their own job's closes for 10 s](silent-clients-stall-their-own-job.md) | P16, P48 | fixed |
+| [With `squash_root`, an open directory could not be read after a `chmod`](squashed-root-ends-a-listing.md) | P24 | fixed |
 | [With `squash_root`, a check could go by an old mode if nobody may read the top](squashed-root-stale-mode.md) | P50 | fixed |
-| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
 | [`lstat` of a name gave no links, after the same thread's `rmdir`](stat-after-rmdir-has-no-links.md) | P2 | fixed |
 | [The recovery storm could kill its server after the checkpoint](storm-strikes-too-late.md) |  | fixed |
 | [After all disks had stalled, a leader whose own stayed stuck did not hand over](stuck-leader-outstays-a-stall.md) | P7 | fixed |
