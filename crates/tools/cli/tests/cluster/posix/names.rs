@@ -290,6 +290,54 @@ fn getcwd_follows_the_new_parent_of_a_directory_that_was_left_forgotten_and_move
     assert_at_once(&cluster, change, |turn| told() == here.join(format!("{turn} moved/job")));
 }
 
+/// One call at a time. A turn with a slow one is not judged, as a lease may have lapsed.
+#[test]
+fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
+    let cluster = cluster!(meta: 3, mounts: 3);
+    let mut places = Vec::from_iter((0..24).map(|it| PathBuf::from(it.to_string())));
+    places.iter().for_each(|it| fs::create_dir(cluster.mount(2).join(it)).unwrap());
+    let idle = Vec::from_iter((0..6).map(|it| idle_in(&cluster.mount(it % 2).join(&places[it]))));
+    let mut dice = fastrand::Rng::with_seed(13);
+    let mut turn = |number: u32| {
+        let began = std::time::Instant::now();
+        for step in 0..dice.u32(1..4) {
+            let mount = cluster.mount(dice.usize(..3));
+            let [from, mut to] = [(); 2].map(|()| dice.choice(&places).unwrap().clone());
+            if to.starts_with(&from) {
+                to.clear();
+            }
+            let moved = if !from.starts_with(&to) && dice.bool() {
+                exchange(&mount.join(&from), &mount.join(&to)).map_err(io::Error::from)
+            } else {
+                to.push(format!("{number}.{step}"));
+                fs::rename(mount.join(&from), mount.join(&to))
+            };
+            moved.map_err(|error| format!("{from:?} to {to:?}, in turn {number}: {error}"))?;
+            for place in &mut places {
+                let moved = |old, new: &Path| Some(new.join(place.strip_prefix(old).ok()?));
+                *place = moved(&from, &to).or(moved(&to, &from)).unwrap_or(place.clone());
+            }
+        }
+        let is_slow = began.elapsed() > shoal_proto::timeouts::LEASE / 2;
+        for (it, (_, link)) in idle.iter().enumerate() {
+            let (told, due) =
+                (fs::read_link(link).unwrap(), cluster.mount(it % 2).join(&places[it]));
+            if told != due && !is_slow {
+                return Err(format!("{told:?} for {due:?}, in turn {number}"));
+            }
+            let has_caught_up = || fs::read_link(link).unwrap() == due;
+            (0..200)
+                .take_while(|_| !has_caught_up())
+                .for_each(|_| thread::sleep(Duration::from_millis(50)));
+        }
+        Ok(())
+    };
+    let began = std::time::Instant::now();
+    known_bug::sometimes("getcwd-late-after-an-exchange", || {
+        (0..).take_while(|_| began.elapsed().as_secs() < 20).try_for_each(&mut turn)
+    });
+}
+
 /// Each directory above a working directory has a watch.
 #[test]
 fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {

@@ -1,0 +1,14 @@
+# `getcwd` is late after quick exchanges and moves by several mounts
+
+Rank 3. Breaks P2. Open.
+
+**How it showed.** Three mounts moved and exchanged directories at random, one call at a time, while programs worked in them. In 2 of 22,100 looks `getcwd` was wrong after a quick call: it told an old place for under 0.1 s, and failed for 0.3 s.
+Each came after another mount's `RENAME_EXCHANGE` and a third's move. There was no fault.
+
+**Cause.** It has not been traced. [One cause](getcwd-misses-a-forgotten-directorys-parent.md) of such answers is cured.
+
+**Fix.** None has been tried.
+
+**Test.** `getcwd_follows_directories_that_three_mounts_move_and_exchange` reports what it saw. The race is rare, so it mostly sees nothing.
+
+**Cost.** None.
