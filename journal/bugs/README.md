@@ -65,7 +65,9 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [A first `sendfile` beside its own node's truncation can give zeros](first-sendfile-gives-zeros.md) | P40 | **open** |
 | [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
+| [A read of over 1 MiB can mix two writes](long-read-is-torn.md) | P39 | **open** |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) | P6, P13 | **given up** |
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **given up** |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | **partly fixed** |
@@ -163,7 +165,9 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | **partly fixed** |
 | [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **open** |
 | [`getcwd` misses a move if `/proc` hides the working directory](getcwd-hidden-from-proc.md) | P2 | **partly fixed** |
+| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) | P2 | **open** |
 | [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
+| [`link` gives `ENOENT` while its own node replaces a source that has another name](link-beside-its-own-nodes-rename.md) | P2 | **open** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
 | [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | **partly fixed** |
