@@ -6,10 +6,10 @@ Rank 3. Breaks P2. Open.
 Each came after another mount's `RENAME_EXCHANGE` and a third's move. Two more runs had 3 in 21,900, one of them `ENOENT` just after a single exchange. There was no fault.
 Another mount's exchanges of the same two directories, again and again, showed none in 3,081 looks.
 
-**Cause.** It has not been traced. [One cause](getcwd-misses-a-forgotten-directorys-parent.md) of such answers is cured.
+**Cause.** It has not been found. Now and then such a rename waits out a watcher's lease, and two of the test's wrong answers came from a plain rename just after that. So a watch may be missing for a moment. [One cause](getcwd-misses-a-forgotten-directorys-parent.md) of such answers is cured.
 
 **Fix.** None has been tried.
 
-**Test.** `getcwd_follows_directories_that_three_mounts_move_and_exchange` reports what it saw. The race is rare, so it mostly sees nothing.
+**Test.** `getcwd_follows_directories_that_three_mounts_move_and_exchange` reports what it saw. It saw an old place in 4 of 12 runs on a very busy machine.
 
 **Cost.** None.
