@@ -10,6 +10,6 @@ Beside a `write` on its own mount, 1 of 217 gave wrong bytes beyond the end of a
 
 **Fix.** None has been tried.
 
-**Test.** None yet.
+**Test.** Expected to fail: `a_first_sendfile_beside_its_own_mounts_truncation_gives_no_zeros`.
 
 **Cost.** None.

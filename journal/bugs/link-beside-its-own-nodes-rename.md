@@ -9,6 +9,6 @@ Rank 3. Breaks P2. Open.
 
 **Fix.** None has been tried. A lookup could tell the true count, or two links where it does not know it.
 
-**Test.** None yet.
+**Test.** Expected to fail: `a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Of 428 reads whose buffer lay in over 256 pages, 320 had two values. That includ
 
 **Fix.** None has been tried. The daemon could know a long read by its caller's registers, as it does [a long write](large-write-in-part.md), and answer all its requests from one version.
 
-**Test.** None yet.
+**Test.** Expected to fail: `a_read_of_more_pages_than_fit_in_a_request_shows_one_write`.
 
 **Cost.** None.

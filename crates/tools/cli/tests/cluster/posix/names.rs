@@ -990,6 +990,28 @@ fn a_link_finds_a_source_that_keeps_changing_its_kind() {
 }
 
 #[test]
+fn a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    let (source, dir, mut turns) = (here.join("source"), here.join("links"), 0u32..);
+    let mut replace = || {
+        let kept = there.join(turns.next().unwrap().to_string());
+        fs::write(&kept, "").and_then(|()| fs::hard_link(&kept, there.join("new"))).unwrap();
+        fs::rename(here.join("new"), &source).unwrap();
+    };
+    fs::create_dir(&dir).unwrap();
+    replace();
+    beside(replace, || {
+        let began = std::time::Instant::now();
+        let mut turns = (0u32..).take_while(|_| began.elapsed().as_secs() < 10);
+        let linked = turns.try_for_each(|it| fs::hard_link(&source, dir.join(it.to_string())));
+        known_bug::sometimes("link-beside-its-own-nodes-rename", || {
+            linked.map_err(|error| format!("link: {error}"))
+        });
+    });
+}
+
+#[test]
 fn directories_that_are_held_and_exchanged_can_be_opened_through_a_symlink_that_is_replaced() {
     let cluster = cluster!(mounts: 4);
     let [left, right, link] = ["left", "stage/right", "link"].map(|it| cluster.mount(0).join(it));

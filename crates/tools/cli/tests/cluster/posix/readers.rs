@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -440,6 +440,56 @@ fn a_first_fetch_and_a_write_to_its_page_do_not_wait_for_each_other() {
         // Now and then the fetch is first to take its turn, and a busy machine can make any try slow.
         let are_prompt = || (0..3).all(|_| is_prompt());
         shoal_testkit::eventually("neither waits", Duration::from_secs(120), are_prompt);
+    });
+}
+
+#[test]
+fn a_first_sendfile_beside_its_own_mounts_truncation_gives_no_zeros() {
+    let cluster = cluster!(mounts: 2);
+    let gives_zeros = |turn: u32| {
+        let [here, there] = on_both(&cluster, &turn.to_string());
+        fs::write(&here, [7; 20_000]).unwrap();
+        let [ours, theirs] = [here, there].map(shoal_testkit::open);
+        theirs.set_len(70_000).and_then(|()| theirs.write_all_at(&[7; 70_000], 0)).unwrap();
+        let copy = cluster.scratch(&format!("copy{turn}"));
+        let (sink, mut offset) = (File::create(&copy).unwrap(), 0);
+        thread::scope(|threads| {
+            threads.spawn(|| ours.set_len(70_000).unwrap());
+            thread::sleep(Duration::from_micros(u64::from(turn / 8 % 4) * 20));
+            while rustix::fs::sendfile(&sink, &ours, Some(&mut offset), 1 << 20).unwrap() > 0 {}
+        });
+        fs::read(copy).unwrap().contains(&0)
+    };
+    with_own_descriptors(|| {
+        let (began, has_shown) = (std::time::Instant::now(), AtomicBool::new(false));
+        let race = |first: u32| {
+            let goes_on = |_: &u32| began.elapsed().as_secs() < 20 && !has_shown.load(SeqCst);
+            has_shown.fetch_or((first..).step_by(8).take_while(goes_on).any(gives_zeros), SeqCst);
+        };
+        thread::scope(|threads| (0..8).for_each(|it| _ = threads.spawn(move || race(it))));
+        known_bug::sometimes("first-sendfile-gives-zeros", || {
+            (!has_shown.into_inner()).then_some(()).ok_or("it gave zeros that nobody wrote".into())
+        });
+    });
+}
+
+#[test]
+fn a_read_of_more_pages_than_fit_in_a_request_shows_one_write() {
+    const LEN: usize = 3 << 20;
+    let cluster = cluster!(mounts: 2);
+    let [reader, writer] = on_both(&cluster, "file").map(shoal_testkit::open);
+    writer.write_all_at(&vec![0; LEN], 0).unwrap();
+    let (mut bytes, mut is_torn) = (vec![0; LEN], false);
+    thread::scope(|threads| {
+        let write = |value| writer.write_all_at(&vec![value; LEN], 0).unwrap();
+        let writes = threads.spawn(move || (1..=20).for_each(write));
+        while !is_torn && !writes.is_finished() {
+            reader.read_exact_at(&mut bytes, 0).unwrap();
+            is_torn = bytes[0] != bytes[LEN - 1];
+        }
+    });
+    known_bug::sometimes("long-read-is-torn", || {
+        (!is_torn).then_some(()).ok_or("one read has parts of two writes".into())
     });
 }
 
