@@ -4,7 +4,7 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-None is left.
+- Pausing one metadata server again and again lengthened its failovers to 3.6, 5.4 and 7.3 s, in two runs of two. One run each of ff69997 and ba843cad did not show it. The steps match `Links::patience`, which has not changed. P7 allows 60 s.
 
 ## No bugs
 
