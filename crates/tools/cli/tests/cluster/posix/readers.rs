@@ -1,6 +1,5 @@
 //! A descriptor that only reads finds no old bytes, half writes or zeros, and nor does its mapping.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -349,16 +348,14 @@ fn sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open() {
 }
 
 /// Another mount's `change` waits one lease for that of `file`. On a machine that is too busy for that, it takes a `stat`.
-///
-/// So do this thread's later ones then: a mount that was passed over is not waited for until it has spoken again.
 pub fn unless_late(file: &File, change: impl FnOnce()) -> bool {
-    thread_local!(static IS_LATE: Cell<bool> = const { Cell::new(false) });
     let began = std::time::Instant::now();
     change();
-    let is_late = IS_LATE.get() || began.elapsed() >= shoal_proto::timeouts::LEASE;
-    IS_LATE.set(is_late);
+    let is_late = began.elapsed() >= shoal_proto::timeouts::LEASE;
     if is_late {
         file.metadata().unwrap();
+        // A mount that was passed over is not waited for until it has spoken again, as it does twice in a lease.
+        thread::sleep(2 * shoal_proto::timeouts::LEASE);
     }
     is_late
 }
