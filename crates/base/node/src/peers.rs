@@ -11,7 +11,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
-use shoal_proto::level::Level;
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use shoal_proto::{NodeId, Time, codec};
@@ -48,10 +47,9 @@ impl Peers {
         Self { endpoint: endpoint.clone(), peers: RwLock::default() }
     }
 
-    /// Keeps links to these servers and, once its level has detours, to all who can be one.
+    /// Keeps links to these servers and to all who can be a detour.
     pub fn set<'a>(&self, map: &'a ClusterMap, servers: impl Iterator<Item = (NodeId, &'a str)>) {
-        let may_detour = self.may_detour();
-        let ways = map.nodes.iter().filter(|(_, node)| may_detour && node.role != Role::Object);
+        let ways = map.nodes.iter().filter(|(_, node)| node.role != Role::Object);
         self.link_to(ways.map(|(&id, node)| (id, node.address.as_str())).chain(servers));
     }
 
@@ -91,11 +89,6 @@ impl Peers {
         }
     }
 
-    /// A manager that has restarted has no map. But a pledged server has no link to an earlier build.
-    fn may_detour(&self) -> bool {
-        self.endpoint.pledge().level() >= Some(Level::SAFEGUARDS)
-    }
-
     fn link(&self, id: NodeId, address: &str, lane: Lane) -> Link {
         Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES)
     }
@@ -108,7 +101,7 @@ impl Peers {
         let _ = peer.link(class).outbox().send_parts(&parcel, &payload);
 
         let now = self.endpoint.env().now();
-        if peer.link(class).is_sound(now) || !self.may_detour() {
+        if peer.link(class).is_sound(now) {
             return;
         }
         let links = peers.iter().map(|(&id, peer)| (id, peer.link(class)));

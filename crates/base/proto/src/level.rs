@@ -8,13 +8,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use crate::id::Level;
-use crate::manager::Refusal;
 
 impl Level {
-    /// Operators can say why a server is drained or in maintenance.
-    pub const REASONS: Self = Self(2);
-    /// Nodes tell each other what it takes to notice a disk that has gone back, or is running full.
-    pub const SAFEGUARDS: Self = Self(3);
+    /// The level of release 0.4: structs have optional fields, and shards log who uses a file.
+    pub const FOUR: Self = Self(4);
 }
 
 /// The levels from `oldest` to `newest`.
@@ -26,7 +23,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those at which this build can work.
-    pub const OURS: Self = Self { oldest: Level(1), newest: Level(3) };
+    pub const OURS: Self = Self { oldest: Level(1), newest: Level(4) };
 
     pub fn contains(self, level: Level) -> bool {
         (self.oldest..=self.newest).contains(&level)
@@ -76,11 +73,6 @@ pub struct Switch {
 impl Switch {
     pub const fn at(level: Level) -> Self {
         Self { active: level, target: level }
-    }
-
-    /// Refuses what `level` brings, until that is active.
-    pub fn require(self, level: Level) -> Result<(), Refusal> {
-        if self.active >= level { Ok(()) } else { Err(Refusal::NeedsLevel(level)) }
     }
 
     /// Whether a server of such a build may take part.

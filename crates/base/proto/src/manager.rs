@@ -44,14 +44,14 @@ pub enum Request {
     Operate { server: String, verb: Verb },
     /// From an operator. Answer: `Done`, once the level is the map's target.
     SwitchOn(Level),
-    /// From [`Level::REASONS`] on. As `Operate`, and the reason is kept until the server is resumed.
+    /// As `Operate`, and the reason is kept until the server is resumed.
     OperateFor { server: String, verb: Verb, reason: String },
-    /// From [`Level::REASONS`] on. Answer: `Reasons`.
+    /// Answer: `Reasons`.
     Reasons,
-    /// From [`Level::SAFEGUARDS`] on. As `Heartbeat`, with what the shards that the server leads
+    /// As `Heartbeat`, with what the shards that the server leads
     /// have applied. Answer: `WitnessedOrders`.
     WitnessedHeartbeat(Box<Heartbeat>, Commits),
-    /// From [`Level::SAFEGUARDS`] on. As `Heartbeat`, with the managers' clock as it is on an object
+    /// As `Heartbeat`, with the managers' clock as it is on an object
     /// server's disk. Answer: `AgedOrders`.
     AgedHeartbeat(Box<Heartbeat>, u64),
 }
@@ -164,7 +164,7 @@ pub enum Refusal {
     /// Only to a [`Verb::Vouch`] for a manager.
     #[error("the managers have forgotten whole shards, so only their latest disks will do")]
     ShardsForgotten,
-    /// From [`Level::SAFEGUARDS`] on, to an object server. It must take no fragment.
+    /// To an object server. It must take no fragment.
     #[error("this server lacks its latest disk, and too many others may; see `shoal status`")]
     Barred,
 }

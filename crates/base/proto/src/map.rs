@@ -58,9 +58,9 @@ impl ClusterMap {
         link.iter().any(|end| stood_down.contains(end) && !self.stood_down.contains(end))
     }
 
-    /// Whether what level 3 brings may be sent and stored.
-    pub fn has_safeguards(&self) -> bool {
-        self.level.active >= Level::SAFEGUARDS
+    /// Whether what `level` brings may be sent and stored.
+    pub fn has_level(&self, level: Level) -> bool {
+        self.level.active >= level
     }
 
     /// The managers' addresses, and then the other `configured` ones: either may be the older.

@@ -146,7 +146,7 @@ pub enum Intent {
     /// Checks permission, and for a regular file fills in [`Node::opened`]. Without the right to
     /// write it is also a `Stat`.
     Open(Rights),
-    /// From level 3 on. As `Stat`, for a server. That holds no file, so no census asks it.
+    /// As `Stat`, for a server. That holds no file, so no census asks it.
     Audit,
 }
 
@@ -192,7 +192,7 @@ pub enum Query {
     /// The first lock that stands in this one's way. With `wait`, the answer is held back for up
     /// to a second while there is one. Answer: `Conflict`.
     TestLock { file: FileId, lock: FileLock, wait: bool },
-    /// Renews the lease, and keeps the data of these open files. Answer: `Done`.
+    /// Retired: no client that is served sends it. It only keeps the later variants' numbers.
     Renew { open: Vec<FileId> },
     /// Answer: `Verdicts`, in the same order.
     Judge(Vec<ObjectId>),
@@ -205,45 +205,45 @@ pub enum Query {
     Usage { first: Account, count: u16 },
     /// Answer: `Report`.
     Report,
-    /// From level 3 on. As `Renew`, and those of `open` that have no name are known to be in use until
-    /// they are `closed`. Answer: their `Attrs`.
+    /// Renews the lease, and keeps the data of the `open` files. Those that have no name are known to be
+    /// in use until they are `closed`. Answer: their `Attrs`.
     Hold { open: Vec<FileId>, closed: Vec<FileId> },
-    /// From [`Level::SAFEGUARDS`](crate::level::Level::SAFEGUARDS) on. Opens a file again that an evicted
+    /// Opens a file again that an evicted
     /// session `of` the client's had open, whatever its mode has become. Answer: `Node`.
     Reopen { capability: Capability, of: SessionId },
     /// A stripe's attributes in a snapshot of all. Without a `cut`, to the home, which takes one.
-    /// Answer: `Stripe`, or `ESTALE` if the snapshot is lost. From level 3.
+    /// Answer: `Stripe`, or `ESTALE` if the snapshot is lost.
     Stripe { dir: FileId, cut: Option<CutId> },
-    /// From level 3 on. Turned away until the shard has logged the end of this session, after which none
+    /// Turned away until the shard has logged the end of this session, after which none
     /// of its changes applies. Answer: `Done`.
     AwaitEnd(SessionId),
-    /// From level 3 on. The session's kernel has pages of this file, and has caught up with version `seen`.
+    /// The session's kernel has pages of this file, and has caught up with version `seen`.
     /// Without one it has none. Answer: `Done`.
     CaughtUp { file: FileId, seen: Option<u64> },
-    /// From level 3 on. Waits until the other sessions with pages of the file have seen this version, for one
+    /// Waits until the other sessions with pages of the file have seen this version, for one
     /// lease at most. Answer: `Done`, or `ENOENT` if there are none.
     /// The writer's call has taken `waited_ms` so far, perhaps for a silent one's locks.
     Announce { file: FileId, version: u64, waited_ms: u16 },
-    /// From level 3 on. To the inode's shard. Answer: `Done`, with a `Watch` lock.
+    /// To the inode's shard. Answer: `Done`, with a `Watch` lock.
     Watch(FileId),
-    /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved, gone or got a new owner. Answer: `Done`,
+    /// Recalls the inode's `Watch` locks, as it has moved, gone or got a new owner. Answer: `Done`,
     /// once they are back or have lapsed.
     Alert(FileId),
-    /// From level 3 on. Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
+    /// Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
     Reported(CensusId),
     /// From level 3 on, for a session that has sent `CaughtUp`. Where the others have changed the file's bytes
     /// from version `since` to `until`. Answer: `Ranges`, or `ENOENT` if that is not known.
     Changes { file: FileId, since: u64, until: u64 },
-    /// From level 3 on. Unless the session has ended here, nobody gets its file locks for a
+    /// Unless the session has ended here, nobody gets its file locks for a
     /// [`FENCE_LEASE`](crate::timeouts::FENCE_LEASE). Answer: `Done`.
     KeepLocks,
-    /// From level 3 on. Whether the quotas would take a commit of so many bytes, which end by `end`.
+    /// Whether the quotas would take a commit of so many bytes, which end by `end`.
     /// Answer: `Room`, or `EDQUOT`.
     Room { capability: Capability, bytes: u64, end: u64 },
-    /// From level 3 on. This shard's stripe of a directory that was removed within the readers' grace, as it was
+    /// This shard's stripe of a directory that was removed within the readers' grace, as it was
     /// then. Answer: `Xattrs`, or `ESTALE` if there is none.
     Remains(FileId),
-    /// From level 3 on. As `List`, or `Page` of this cut, without attributes. The caller must own the directory, and
+    /// As `List`, or `Page` of this cut, without attributes. The caller must own the directory, and
     /// needs no right to read it, which a `chmod` would give.
     OwnNames { dir: FileId, cut: Option<CutId>, after: Option<Name> },
 }
@@ -290,7 +290,7 @@ pub enum Change {
     /// To the [`QUOTA_MASTER`](crate::quota::QUOTA_MASTER), which then tells the others. Answer: `Done`.
     SetLimit(SetLimit),
     /// From an audit: compactions that began under a map before this epoch may have lost their
-    /// objects, and must not be committed behind its back. Level 3. Answer: `Done`.
+    /// objects, and must not be committed behind its back. Answer: `Done`.
     BarCompactions { epoch: u64 },
 }
 
@@ -405,7 +405,7 @@ pub enum CommitMode {
     /// segment is still at this version.
     Compact { segment: u64, version: u64 },
     /// The same, begun under the map of `epoch`. Refused with `ESTALE` if that is
-    /// [barred](Change::BarCompactions). Level 3.
+    /// [barred](Change::BarCompactions).
     CompactSince { segment: u64, version: u64, epoch: u64 },
 }
 

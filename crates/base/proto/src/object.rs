@@ -76,7 +76,7 @@ pub enum Request {
     /// Looks for these, for `fsck` or an audit. Answer: `Parts`, those that the server has.
     Inspect { parts: Vec<Part>, depth: Depth },
     /// From a metadata server, for the managers: they knew this server's disk to be so
-    /// [old](crate::manager::Ages). Level 3. Answer: `Done`.
+    /// [old](crate::manager::Ages). Answer: `Done`.
     Testify { age: u64 },
 }
 

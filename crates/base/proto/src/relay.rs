@@ -24,7 +24,7 @@ pub enum ToRelay {
     Heartbeat { epoch: u64, sent: Duration },
     /// Answered with `Credit`, if any is wanted.
     Demand(Demand),
-    /// From level 3. Answered with `SquashesRoot`.
+    /// Answered with `SquashesRoot`.
     AskSquash,
 }
 

@@ -85,8 +85,7 @@ impl Parcel {
         (Self { message, lengths }, payload)
     }
 
-    /// Goes before an encoded parcel and its payload, which a third server is to pass on. Only
-    /// from [`Level::SAFEGUARDS`](shoal_proto::level::Level::SAFEGUARDS) on.
+    /// Goes before an encoded parcel and its payload, which a third server is to pass on.
     pub fn envelope(from: NodeId, to: NodeId, formation: Option<u64>) -> Self {
         let (group, sender) = (GroupId(0), Incarnation(0));
         let body = Body::Envelope { from, to, formation };

@@ -210,15 +210,12 @@ impl Client {
     }
 
     /// A removed directory as it was at its end, and its extended attributes. `ESTALE` if it has not
-    /// been removed, or was so longer ago than the readers' grace, or below level 3.
+    /// been removed, or was so longer ago than the readers' grace.
     pub async fn remains(
         &self,
         caller: &Caller,
         dir: FileId,
     ) -> Result<(Attr, BTreeMap<Bytes, Bytes>), Errno> {
-        if !self.map().has_safeguards() {
-            return Err(Errno::Stale);
-        }
         let ask = |shard| async move {
             let answer = self.query(shard, caller, Query::Remains(dir)).await?;
             unpack!(answer, Xattrs { attr, xattrs } => (attr, xattrs))
@@ -255,7 +252,7 @@ impl Client {
             let second = try_join_all(home.stripes.shards(dir).map(ask)).await?;
             // Versions only rise, so each stripe was like this between the rounds.
             let is_still = second[0].1 == *home && second[1..] == first;
-            match is_still || !self.session().map().has_safeguards() {
+            match is_still {
                 true => Ok(second.into()),
                 false => self.cut_stripes(caller, home).await,
             }

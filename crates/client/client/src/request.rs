@@ -116,8 +116,7 @@ impl Client {
     /// A change must not land after it has failed, and a shard that has not heard of an eviction would go on
     /// with it. Commits need no such wait: until then their write lock holds everybody else up.
     async fn await_end(&self, shard: ShardId, session: SessionId) {
-        while self.map().has_safeguards()
-            && !*self.0.is_closed.lock().await
+        while !*self.0.is_closed.lock().await
             && self.query(shard, &Caller::root(), Query::AwaitEnd(session)).await.is_err()
         {
             sleep(RETRY_PERIOD).await;

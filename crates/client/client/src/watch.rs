@@ -53,7 +53,7 @@ impl Client {
             let mut backoff = FIRST_PAUSE;
             while !state.session.is_ended() {
                 let is_new = !is_watching();
-                if is_new && self.has_alerts() {
+                if is_new {
                     let (root, query) = (Caller::root(), Query::Watch(file));
                     let _seen_below = state.query(file.shard(), &root, query).await;
                 }
@@ -62,8 +62,7 @@ impl Client {
                 let pause;
                 (pause, backoff) = match is_watching() {
                     true => (RENEWAL_NOTICE, FIRST_PAUSE),
-                    false if self.has_alerts() => (backoff, RENEWAL_PERIOD.min(backoff * 3)),
-                    false => (RENEWAL_PERIOD, FIRST_PAUSE),
+                    false => (backoff, RENEWAL_PERIOD.min(backoff * 3)),
                 };
                 if is_new || Instant::now() >= due {
                     due = Instant::now() + LOOK_PERIOD;
@@ -81,14 +80,8 @@ impl Client {
 
     /// For one who has just given `file` a new owner, or has moved it and watches it too. That stands, whether or not this works.
     pub async fn alert(&self, file: FileId) {
-        if self.has_alerts() {
-            let root = Caller::root();
-            let alert = self.query(file.shard(), &root, Query::Alert(file));
-            let _seen_later = timeout(STUCK_CLIENT_LIMIT, alert).await;
-        }
-    }
-
-    fn has_alerts(&self) -> bool {
-        self.map().has_safeguards()
+        let root = Caller::root();
+        let alert = self.query(file.shard(), &root, Query::Alert(file));
+        let _seen_later = timeout(STUCK_CLIENT_LIMIT, alert).await;
     }
 }

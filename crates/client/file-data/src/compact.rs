@@ -132,11 +132,8 @@ impl Data {
         if chosen.is_empty() || segment.version > version {
             return Ok(None);
         }
-        let (map, segment, version) = (self.0.objects.map(), index, segment.version);
-        let mode = match map.has_safeguards() {
-            true => CommitMode::CompactSince { segment, version, epoch: map.epoch },
-            false => CommitMode::Compact { segment, version },
-        };
+        let epoch = self.0.objects.map().epoch;
+        let mode = CommitMode::CompactSince { segment: index, version: segment.version, epoch };
         self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
     }
 

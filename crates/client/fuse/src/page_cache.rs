@@ -379,7 +379,7 @@ impl Volume {
         }
         let (client, version) = (self.client(), self.client().own_since(attr).await);
         let changed = move |oldest| async move {
-            mapping.notice.get().filter(|_| client.has_announcements())?;
+            mapping.notice.get()?;
             match client.changes(attr.file, oldest, version).await {
                 None => self.differing_pages(mapping).await,
                 known => known,
@@ -428,8 +428,7 @@ impl Volume {
             match self.committed(inode).await {
                 Ok(attr) => {
                     seen = attr.version;
-                    if client.has_announcements()
-                        && client.own_since(&attr).await > known
+                    if client.own_since(&attr).await > known
                         && may_drop()
                         && self.catch_up(0, attr).await.is_ok()
                         && let Some(mapping) = mapping.upgrade()

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures_util::future::{join_all, try_join_all};
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
 use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
@@ -68,9 +67,6 @@ impl Volume {
 
     /// The drop only spares us questions, which is not worth all the pages that a remount takes.
     async fn sweep_directories(&self, idle: Vec<Idle>) {
-        if self.client().map().level.active < Level::SAFEGUARDS {
-            return;
-        }
         let numbers = idle.iter().flat_map(|it| self.inodes.lock().numbers_of(FileId(it.inode.0)));
         let _or_all_survive = self.page_cache().prune_only(numbers.collect()).await;
         self.ask_about_survivors(&idle, |dirs| self.fetch_remains(dirs)).await;

@@ -42,8 +42,6 @@ pub const PROJECT_XATTR: &str = "shoal.project";
 pub const LIMIT_XATTR: &str = "system.shoal.limit";
 /// Begins the names that [`usage_xattr`] makes.
 const USAGE_XATTR: &str = "system.shoal.usage.";
-/// What earlier releases of the preload library call [`BYPASS_XATTR`].
-const OLD_BYPASS_XATTR: &str = "shoal.bypass";
 
 /// The name that shows the encoded `Usage` of up to `count` accounts, from `first` on.
 pub fn usage_xattr(first: Account, count: u16) -> String {
@@ -63,8 +61,7 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
             | PROJECT_XATTR
             | LIMIT_XATTR
             | SYNC_XATTR
-            | BYPASS_XATTR
-            | OLD_BYPASS_XATTR)
+            | BYPASS_XATTR)
     ) || name.starts_with(USAGE_XATTR.as_bytes())
         || acl::kind(name).is_some();
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
@@ -111,7 +108,7 @@ impl Volume {
             Ok(STRIPES_XATTR) => {
                 codec::encode(&self.client().dir_stripes(caller, file).await?).into()
             }
-            Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => self.door.address()?,
+            Ok(BYPASS_XATTR) => self.door.address()?,
             Ok(PROJECT_XATTR) => {
                 self.client().committed(caller, file).await?.access.project.to_string().into()
             }
@@ -170,9 +167,7 @@ impl Volume {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 self.client().split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
-            Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => {
-                self.vouch(thread, caller, file, &value.unwrap_or_default()).await
-            }
+            Ok(BYPASS_XATTR) => self.vouch(thread, caller, file, &value.unwrap_or_default()).await,
             Ok(PROJECT_XATTR) => {
                 let id = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 let set =

@@ -163,9 +163,6 @@ impl Shared {
         let Some(map) = update.apply(Some(&known)).map(Arc::new) else { return };
         self.with(|retrier, _| {
             if retrier.learn_map(&map) {
-                if map.level != known.level {
-                    retrier.wires.lines.iter().for_each(|line| ask_squash(&map, &line.outbox));
-                }
                 *self.map.lock() = map;
             }
         });
@@ -260,13 +257,6 @@ impl Shared {
     }
 }
 
-/// It goes ahead of all requests, so the answer is known before anything is cached.
-fn ask_squash(map: &ClusterMap, outbox: &Outbox) {
-    if map.has_safeguards() {
-        let _asked_again_on_the_next_connection = outbox.send(&ToRelay::AskSquash, &Bytes::new());
-    }
-}
-
 impl Connections {
     fn note_squash(&self) {
         let said = self.lines.iter().filter_map(|line| line.squashes_root).max();
@@ -284,7 +274,8 @@ impl Wires for Connections {
     fn dial(&mut self, server: NodeId, target: Target, after: Duration, patience: Duration) {
         let Some(shared) = self.shared.upgrade() else { return };
         let outbox = Outbox::new(OUTBOX_BYTES);
-        ask_squash(&shared.map.lock(), &outbox);
+        // It goes ahead of all requests, so the answer is known before anything is cached.
+        let _asked_again_on_the_next_connection = outbox.send(&ToRelay::AskSquash, &Bytes::new());
         let queued = outbox.clone();
         let task = tokio::spawn(async move {
             if !after.is_zero() {

@@ -51,10 +51,8 @@ impl Disks {
     ) -> bool {
         let standing = map.groups.servers.get(&server);
         let is_in = standing.is_some_and(|standing| standing.incarnation == Some(run));
-        // Below that level nothing is logged, and only an empty disk can be told.
-        let has_had_a_disk = standing.is_some() && !map.has_safeguards();
-        let unlogged = Disk { age: has_had_a_disk.into(), is_stand_in: false };
-        let known = self.records.get(&server).copied().unwrap_or(unlogged);
+        let known =
+            self.records.get(&server).copied().unwrap_or(Disk { age: 0, is_stand_in: false });
         // Heartbeats of one run may overtake each other.
         let age = if is_in { age.max(known.age) } else { age };
         let is_stand_in = known.is_stand_in || (age < known.age && !map.shards.is_empty());

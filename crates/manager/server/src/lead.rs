@@ -157,7 +157,7 @@ impl<Ticket> Lead<Ticket> {
         if forgotten.is_some() || !self.has_called_roll {
             return self.hold_still(cx, state, cluster, forgotten);
         }
-        if let Some(entry) = self.safeguard(cx.now, config, state, cluster) {
+        if let Some(entry) = self.safeguard(cx.now, config, state) {
             return self.propose(cx, entry, Vec::new());
         }
         let (mut next, mut record) = (cluster.clone(), Record::default());
@@ -208,8 +208,7 @@ impl<Ticket> Lead<Ticket> {
                 self.waiting.extract_if(.., |(_, wish)| !wish.vouches_for_managers(cluster));
             cx.outputs.extend(unmet.map(|(ticket, _)| (ticket, Err(Refusal::NotReady))));
         }
-        let may_log = cluster.map.has_safeguards();
-        if let Some(seen) = forgotten.filter(|seen| may_log && !state.shown.covers(*seen)) {
+        if let Some(seen) = forgotten.filter(|seen| !state.shown.covers(*seen)) {
             return self.propose(cx, Entry::Shown(seen), Vec::new());
         }
         let voucher = self.waiting.iter().position(|(_, wish)| wish.vouches_for_managers(cluster));
@@ -234,8 +233,6 @@ impl<Ticket> Lead<Ticket> {
             let (ticket, _) = self.waiting.remove(voucher);
             let record = Record { cluster: Some(next), ..Record::default() };
             return self.propose(cx, Entry::Record(record), vec![(ticket, Ok(Answer::Done))]);
-        } else if let Err(refusal) = cluster.map.level.require(Level::SAFEGUARDS) {
-            refusal
         } else {
             tracing::warn!(?seen, ?ours, "ending forgotten sessions on an operator's word");
             return self.propose(cx, Entry::Leap(seen.session, seen.fences), Vec::new());
@@ -244,14 +241,7 @@ impl<Ticket> Lead<Ticket> {
     }
 
     /// An entry that must go before the next record, if there is one.
-    fn safeguard(
-        &mut self,
-        now: Time,
-        config: &Config,
-        state: &State,
-        cluster: &Cluster,
-    ) -> Option<Entry> {
-        cluster.map.level.require(Level::SAFEGUARDS).ok()?;
+    fn safeguard(&mut self, now: Time, config: &Config, state: &State) -> Option<Entry> {
         let opens = |(_, wish): &(_, Wish)| matches!(wish, Wish::Enrol(_, it, _) if !it.is_empty());
         if !self.has_leapt && self.waiting.iter().any(opens) {
             self.has_leapt = true;
@@ -412,8 +402,7 @@ impl<Ticket> Lead<Ticket> {
             return Err(Refusal::Impostor);
         }
         if !self.watch.admits_disk(now, &cluster.map, &beat, age) {
-            let is_known = cluster.map.has_safeguards();
-            return Err(if is_known { Refusal::Barred } else { Refusal::NotReady });
+            return Err(Refusal::Barred);
         }
         if let Report::Meta(report) = &mut beat.report {
             for session in mem::take(&mut report.sessions) {

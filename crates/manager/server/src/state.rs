@@ -33,14 +33,13 @@ pub enum Entry {
     Record(Record),
     /// And all the reasons, which have changed.
     WithReasons(Record, Reasons),
-    /// From [`Level::SAFEGUARDS`] on. The sessions up to this that have not been opened are ended,
+    /// The sessions up to this that have not been opened are ended,
     /// and the fences get a version beyond this.
     Leap(SessionId, u64),
-    /// From [`Level::SAFEGUARDS`] on.
     Commits(Commits),
-    /// From [`Level::SAFEGUARDS`] on. Servers have seen the managers so far.
+    /// Servers have seen the managers so far.
     Shown(Reach),
-    /// From [`Level::SAFEGUARDS`] on. The clock's new reading, and the object servers' disks.
+    /// The clock's new reading, and the object servers' disks.
     Tick(u64, Records),
 }
 

@@ -118,7 +118,6 @@ pub struct Host {
 /// What the managers have said of how far the shards have come.
 pub enum Testimony {
     Awaited,
-    Absent,
     Silent,
     Given(Commits),
 }
@@ -179,7 +178,6 @@ impl Owner for Host {
     fn witness(&self, group: GroupId) -> Witness {
         match &*self.testimony.lock() {
             Testimony::Awaited => Witness::Awaited,
-            Testimony::Absent => Witness::Absent,
             Testimony::Silent => Witness::Silent,
             Testimony::Given(commits) => {
                 Witness::Saw(commits.get(&shard_of(group)).copied().unwrap_or_default())

@@ -98,10 +98,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             monitor.set_stood_down(self.is_stood_down(self.host.me));
             let report = Report::Meta(self.report(monitor.waits()));
             let commits = self.commits();
-            let wrap = |heartbeat| match commits {
-                Some(commits) => Request::WitnessedHeartbeat(heartbeat, commits),
-                None => Request::Heartbeat(heartbeat),
-            };
+            let wrap = |heartbeat| Request::WitnessedHeartbeat(heartbeat, commits);
             let asked = self.host.env.now();
             let answer = self.reporter.report(self.space(), report, wrap).await;
             let is_away = matches!(answer, Err(Unanswered::Away));
@@ -118,7 +115,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
                 let has_commits = commits.is_some();
                 self.obey(orders, commits);
                 // Only now, when a leader that lacks one of them steps down before its next input.
-                intake.may_condemn.store(has_commits || !self.is_witnessed(), SeqCst);
+                intake.may_condemn.store(has_commits, SeqCst);
                 self.brief_replicas();
             } else {
                 intake.may_condemn.store(false, SeqCst);
@@ -151,24 +148,19 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         MetaReport { sessions, replicas: replicas.collect(), waits }
     }
 
-    /// `None` until the managers are known to keep them. After a break it first hears theirs.
-    fn commits(&self) -> Option<Commits> {
+    /// After a break the server first hears the managers' record of them.
+    fn commits(&self) -> Commits {
         let commit = |status: Status| {
             Some((shard_of(status.group), status.to_witness.filter(|_| self.is_in_touch)?))
         };
-        self.is_witnessed()
-            .then(|| self.replicas.statuses().into_iter().filter_map(commit).collect())
-    }
-
-    fn is_witnessed(&self) -> bool {
-        self.kept.as_ref().is_some_and(|kept| kept.map.has_safeguards())
+        self.replicas.statuses().into_iter().filter_map(commit).collect()
     }
 
     /// No shard waits for managers that are away.
     fn do_without_testimony(&self) {
         let mut testimony = self.host.testimony.lock();
         if matches!(*testimony, Testimony::Awaited) {
-            *testimony = if self.is_witnessed() { Testimony::Silent } else { Testimony::Absent };
+            *testimony = Testimony::Silent;
         }
     }
 
@@ -181,11 +173,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         if let Some(map) = map {
             self.keep(Edition { formation: seen.formation, map });
         }
-        match commits {
-            Some(commits) => *self.host.testimony.lock() = Testimony::Given(commits),
-            // The next heartbeat asks for them.
-            None if self.is_witnessed() => {}
-            None => self.do_without_testimony(),
+        if let Some(commits) = commits {
+            *self.host.testimony.lock() = Testimony::Given(commits);
         }
         if let Some(duties) = duties {
             self.place(duties);

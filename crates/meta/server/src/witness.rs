@@ -50,7 +50,7 @@ impl Witness {
                 server_disk.keep_ages(Ages::clone(&ages));
                 (saved, save_due) = (ages.clone(), Instant::now() + SAVE_PERIOD);
             }
-            let Some(map) = maps.map().filter(|map| map.has_safeguards()) else {
+            let Some(map) = maps.map() else {
                 continue;
             };
             // One that the managers call down may be cut off from them alone.

@@ -6,7 +6,6 @@
 
 use shoal_locks::{Round, Scope};
 use shoal_namespace::{Step, TxnId};
-use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
@@ -48,7 +47,7 @@ impl Turn<'_, '_> {
     pub fn is_watched(&self, dirs: &[FileId]) -> bool {
         let is_out =
             |dir: &FileId| self.leader.cache_locks.is_out(Scope::One(LockKey::Watch(*dir)));
-        self.config.level >= Level::SAFEGUARDS && dirs.iter().any(is_out)
+        dirs.iter().any(is_out)
     }
 
     /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
-use shoal_proto::level::Level;
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::{Challenge, Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
@@ -119,7 +118,6 @@ impl Leader {
         now: Time,
         vacant_since: Time,
     ) -> Self {
-        let may_have_mappers = namespace.is_formatted() && config.level >= Level::SAFEGUARDS;
         // No leader grants anything before the shard is formatted.
         let changes_from =
             if namespace.is_formatted() { vacant_since + LEASE_WITH_DRIFT } else { vacant_since };
@@ -143,7 +141,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             listings: Listings::default(),
             openers: Openers::default(),
-            mappers: Mappers::new(if may_have_mappers { now + LEASE } else { now }),
+            mappers: Mappers::new(if namespace.is_formatted() { now + LEASE } else { now }),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),

@@ -33,13 +33,13 @@ pub enum Message {
     Allotment(Allotment),
     /// Answers the `Allotment` of this round.
     Holdings(Stamp, Vec<Holding>),
-    /// To the quota master, from level 3 on.
+    /// To the quota master.
     Join,
     /// Answers `Join`.
     Limits(Vec<(Account, Amount)>),
-    /// As `Holdings`, from level 3 on, with how much of each may be about to be freed.
+    /// As `Holdings`, with how much of each may be about to be freed.
     FallingHoldings(Stamp, Vec<Holding>, Vec<Amount>),
-    /// From level 3 on, a vote for a change that moves a directory which is watched.
+    /// A vote for a change that moves a directory which is watched.
     WatchedVote(TxnId, Ticket),
 }
 

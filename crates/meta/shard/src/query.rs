@@ -311,15 +311,7 @@ impl Turn<'_, '_> {
                 self.leader.census.on_reported(census, reader.asker.session);
                 Answer::Done
             }
-            Query::Renew { ref open } => {
-                self.note_reader(reader.asker.session);
-                for &file in open {
-                    self.note_open(file);
-                    // Until it is reaped, as no close is told. Or a change could wait for its room for ever.
-                    self.leader.quotas.unlinked.set_holder(file, reader.asker.session, true);
-                }
-                Answer::Done
-            }
+            Query::Renew { .. } => return Err(Errno::Unsupported.into()),
             Query::Hold { ref open, ref closed } => {
                 self.note_reader(reader.asker.session);
                 Answer::Attrs(self.hold(id, reader, open, closed)?)

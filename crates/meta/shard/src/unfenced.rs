@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use shoal_namespace::Namespace;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Challenge, Recall};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Change, FromShard};
@@ -86,7 +85,7 @@ fn is_unseen(change: &Change) -> bool {
 
 impl Turn<'_, '_> {
     fn is_unfenced(&self) -> bool {
-        self.config.fenced_until <= self.cx.now && self.config.level >= Level::SAFEGUARDS
+        self.config.fenced_until <= self.cx.now
     }
 
     /// Waits until `task` may be logged, which holds only for this turn.

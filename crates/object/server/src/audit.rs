@@ -14,12 +14,11 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::data::{Object, PlacementGroupId};
-use shoal_proto::lock::CensusId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Intent, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
 use shoal_proto::{Caller, NodeId, ShardId};
-use shoal_session::{Notice, Notices, Session};
+use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
 use crate::collect::{TIMEOUT, ask};
@@ -43,8 +42,8 @@ pub async fn run(server: &Server, session: &Session) {
             let Some(map) = server.map() else { break };
             let outage = map.groups.list.iter().filter_map(|group| group.unaudited_since).max();
             if flushed.get(&shard) == Some(&outage)
-                || (bar_compactions(session, &map, shard, outage.unwrap_or(0)).await
-                    && flush_writers(session, &map, shard, &mut rows).await.is_some())
+                || (bar_compactions(session, shard, outage.unwrap_or(0)).await
+                    && flush_writers(session, shard, &mut rows).await.is_some())
             {
                 flushed.insert(shard, outage);
                 if let Some(audit) = audit(server, session, &map, shard, &mut rows).await {
@@ -56,37 +55,17 @@ pub async fn run(server: &Server, session: &Session) {
     }
 }
 
-/// Below level 3 an audit looks like any `stat`, so a census may later ask what the session holds. That is
-/// nothing. Returns when the session has ended.
-pub async fn answer_censuses(session: &Session, mut notices: Notices) {
-    while let Some(notice) = notices.next().await {
-        if let Notice::Recall(shard, recall) = notice
-            && let Some(census) = CensusId::of(&recall)
-        {
-            let _asked_again = ask(session, shard, Query::Reported(census)).await;
-        }
-    }
-}
-
 /// Returns whether the audit may go on.
-async fn bar_compactions(session: &Session, map: &ClusterMap, shard: ShardId, epoch: u64) -> bool {
-    let bar =
-        || session.change(shard, Caller::root(), Vec::new(), Change::BarCompactions { epoch });
-    !map.has_safeguards()
-        || timeout(TIMEOUT, bar()).await.is_ok_and(|outcome| outcome.result.is_ok())
+async fn bar_compactions(session: &Session, shard: ShardId, epoch: u64) -> bool {
+    let bar = session.change(shard, Caller::root(), Vec::new(), Change::BarCompactions { epoch });
+    timeout(TIMEOUT, bar).await.is_ok_and(|outcome| outcome.result.is_ok())
 }
 
 /// Returns `None` if the shard does not answer, or a writer is silent and not yet evicted.
-async fn flush_writers(
-    session: &Session,
-    map: &ClusterMap,
-    shard: ShardId,
-    rows_read: &mut u32,
-) -> Option<()> {
-    let intent = if map.has_safeguards() { Intent::Audit } else { Intent::Stat };
+async fn flush_writers(session: &Session, shard: ShardId, rows_read: &mut u32) -> Option<()> {
     let is_flushed = async |row| {
         let Row::Inode(attr) = row else { return false };
-        let stat = Query::Inode { file: attr.file, intent, silent: Vec::new() };
+        let stat = Query::Inode { file: attr.file, intent: Intent::Audit, silent: Vec::new() };
         matches!(ask(session, shard, stat).await, Some(Answer::Node(it)) if it.passed_over.is_empty())
     };
     let (mut after, mut are_all_flushed) = (None, true);

@@ -119,7 +119,7 @@ pub async fn serve(
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
     let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
-    // Below level 3 no disk has an age, and nobody testifies.
+    // A new, empty disk has no age to which anybody could testify.
     if age.get() == 0 {
         duties.lock().note_testimony(true);
     }
@@ -180,12 +180,11 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
             continue;
         }
         match Session::open(endpoint, options.clone()).await {
-            Ok((session, notices)) => {
+            Ok((session, _)) => {
                 tokio::join!(
                     biased;
                     collect::run(server, &session),
                     audit::run(server, &session),
-                    audit::answer_censuses(&session, notices),
                 );
             }
             Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
@@ -199,11 +198,7 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
     loop {
         // A disk that has just died must not seem to have shrunk.
         space = server.store.space().unwrap_or(space);
-        let is_active = server.map().is_some_and(|map| map.has_safeguards());
-        let wrap = |heartbeat| match server.age.get() {
-            0 if !is_active => Request::Heartbeat(heartbeat),
-            age => Request::AgedHeartbeat(heartbeat, age),
-        };
+        let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, server.age.get());
         let answer = reporter.report(space, Report::Object(server.report()), wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());
         let later = match answer {

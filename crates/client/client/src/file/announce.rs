@@ -13,11 +13,6 @@ use crate::request::unpack;
 use crate::{Client, File};
 
 impl Client {
-    /// Whether the cluster's level has any of this.
-    pub fn has_announcements(&self) -> bool {
-        self.map().has_safeguards()
-    }
-
     /// The bytes that others have changed between two versions, if the shard knows.
     pub async fn changes(&self, file: FileId, since: u64, until: u64) -> Option<Vec<Range<u64>>> {
         let query = Query::Changes { file, since, until };
@@ -33,10 +28,8 @@ impl Client {
         seen: Option<u64>,
     ) -> impl Future<Output = ()> + use<> {
         let mut announced = self.current().announced.subscribe();
-        if self.has_announcements() {
-            let _repeated =
-                self.query(file.shard(), &Caller::root(), Query::CaughtUp { file, seen }).await;
-        }
+        let _repeated =
+            self.query(file.shard(), &Caller::root(), Query::CaughtUp { file, seen }).await;
         async move {
             let next = async { while announced.recv().await.is_ok_and(|it| it != file) {} };
             let _is_time = timeout(RENEWAL_PERIOD, next).await;
@@ -51,9 +44,6 @@ impl Client {
         version: u64,
         called: Instant,
     ) -> Result<bool, Errno> {
-        if !self.has_announcements() {
-            return Ok(false);
-        }
         let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
         let query = Query::Announce { file, version, waited_ms };
         match self.query(file.shard(), &Caller::root(), query).await {
@@ -67,7 +57,7 @@ impl File {
     /// As [`Self::read`], for a client that tells when it has [caught up](Client::caught_up). Others commit
     /// each write before it returns then, so none is waited for: it may be coming out of pages that wait for ours.
     pub async fn read_beside_writers(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        self.read_as(!self.client.has_announcements(), offset, len).await
+        self.read_as(false, offset, len).await
     }
 
     /// Whether another client's kernel would miss a write that was not committed and announced.

@@ -309,9 +309,6 @@ impl OpenInode {
 
     /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
     async fn ask_room(&self, by: &Permit, len: u64, end: u64) -> Result<Option<Coming<'_>>, Errno> {
-        if !self.session.map().has_safeguards() {
-            return Ok(None);
-        }
         let end = self.data.size().max(end);
         let (bytes, known) = {
             let room = &self.writing.lock().room;

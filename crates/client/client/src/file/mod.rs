@@ -133,7 +133,7 @@ impl Client {
             standing: Standing::new(binding),
             pattern: Mutex::default(),
         };
-        if let Some(query) = query.filter(|_| self.map().has_safeguards()) {
+        if let Some(query) = query {
             Box::pin(self.query(file.id().shard(), caller, query)).await?;
         }
         Ok(file)

@@ -89,9 +89,6 @@ impl Client {
     /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
     pub(crate) async fn open_again(&self, old: &Permit) -> Result<Node, Errno> {
         let Permit { caller, capability, .. } = old;
-        if !self.map().has_safeguards() {
-            return self.node(caller, capability.file, Intent::Open(capability.rights)).await;
-        }
         unpack!(self.query(capability.file.shard(), caller, old.reopening()).await?, Node(node) => node)
     }
 

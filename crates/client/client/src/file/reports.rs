@@ -12,11 +12,12 @@ use std::sync::{Arc, OnceLock, Weak};
 use futures_util::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use shoal_proto::lock::CensusId;
-use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query};
+use shoal_proto::meta::{Intent, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, ShardId, Timestamp};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::request::unpack;
 use crate::{Client, Shared};
 
 #[derive(Default)]
@@ -137,13 +138,8 @@ impl Client {
 
     async fn report_page(&self, open: Vec<FileId>) -> Result<(), Errno> {
         let shard = open[0].shard();
-        let query = match self.map().has_safeguards() {
-            true => Query::Hold { open, closed: Vec::new() },
-            false => Query::Renew { open },
-        };
-        let Answer::Attrs(held) = self.query(shard, &Caller::root(), query).await? else {
-            return Ok(());
-        };
+        let query = Query::Hold { open, closed: Vec::new() };
+        let held = unpack!(self.query(shard, &Caller::root(), query).await?, Attrs(held) => held)?;
         let mut schedule = self.0.reports.0.lock();
         for Attr { file, .. } in held {
             match schedule.open.get_mut(&(shard, file)) {

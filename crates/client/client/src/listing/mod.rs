@@ -28,7 +28,7 @@ const RESTARTS: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attributes {
     Ignored,
-    /// Ignored, and the directory's owner gets its names whatever its mode. From level 3 on.
+    /// Ignored, and the directory's owner gets its names whatever its mode.
     Barred,
     /// Brought into the cache just ahead of the reader, so that a `stat` needs no request.
     Cached,

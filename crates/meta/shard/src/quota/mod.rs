@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 pub use master::Master;
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Charge, Count, Record, Round, Shortfall, Step};
-use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, Usage};
@@ -65,11 +64,10 @@ pub struct Quotas {
 }
 
 impl Turn<'_, '_> {
-    /// Invariant: from level 3 on, a shard changes nothing before it has joined. Else a new one would
+    /// Invariant: a shard changes nothing before it has joined. Else a new one would
     /// know of no limit, and the master could grant again what it uses.
     pub fn knows_limits(&self) -> bool {
-        let is_excused = self.config.shards > 0 && self.config.level < Level::SAFEGUARDS;
-        self.namespace.ledger().standing().has_joined || is_excused
+        self.namespace.ledger().standing().has_joined
     }
 
     pub fn on_limits(&mut self, limits: Vec<(Account, Amount)>) {
@@ -187,7 +185,7 @@ impl Turn<'_, '_> {
 
     fn ask_master(&mut self) {
         let Quotas { ref wants, ask_at, .. } = self.leader.quotas;
-        let must_join = self.config.level >= Level::SAFEGUARDS && !self.knows_limits();
+        let must_join = self.config.shards > 0 && !self.knows_limits();
         if self.cx.now < ask_at || wants.is_empty() && !must_join {
             return;
         }

@@ -109,7 +109,7 @@ fn an_unlinked_file_stays_while_it_is_reported_open() {
     world.change(Change::Unlink { dir: ROOT, name: name("file") }).unwrap();
     for _ in 0..3 {
         world.pass(READER_GRACE - MOMENT);
-        world.query(SHARD, Query::Renew { open: vec![file.file] }).unwrap();
+        world.query(SHARD, Query::Hold { open: vec![file.file], closed: Vec::new() }).unwrap();
     }
     assert_eq!(judge(&mut world, data), Verdict::Live);
 

@@ -51,7 +51,7 @@ fn a_file_goes_once_it_has_been_watched_for_the_readers_grace_and_not_at_a_rehea
 
 #[test]
 fn an_open_or_a_report_during_the_watch_saves_a_file_until_it_is_watched_anew() {
-    for sign in [open, |file| Query::Renew { open: vec![file] }] {
+    for sign in [open, |file| Query::Hold { open: vec![file], closed: Vec::new() }] {
         wherever_the_file_is(|world, file| {
             world.pass(READER_GRACE);
             world.query(file.shard(), sign(file)).unwrap();

@@ -419,10 +419,10 @@ fn an_unlinked_file_counts_while_a_session_that_has_not_reported_it_has_it_open(
     }
 }
 
-/// A session looks a file up and holds it. After `meanwhile` it is unlinked, and a write needs its room.
-fn assert_a_hold_outlasts(level: level::Level, meanwhile: fn(&mut World, ShardId)) {
+#[test]
+fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
     for seed in 0..10 {
-        let (mut world, dir) = with_dir(World::at_level(level, 1, seed));
+        let (mut world, dir) = with_dir(World::at_level(level::Levels::OURS.newest, 1, seed));
         let [held, next] = ["held", "next"].map(|text| world.make(dir, text, Kind::File));
         let mut last = write(&held, 0, 600);
         let Change::Commit { is_last, .. } = &mut last else { unreachable!() };
@@ -432,22 +432,12 @@ fn assert_a_hold_outlasts(level: level::Level, meanwhile: fn(&mut World, ShardId
         world.lookup(dir, "held").unwrap();
         world.open.push((READER, file));
         world.session = writer;
-        meanwhile(&mut world, file.shard());
+        world.fail_over(file.shard());
         world.change(unlink(dir, "absent")).unwrap_err();
         limit(&mut world, ALICE, 1000, 0);
         world.change(unlink(dir, "held")).unwrap();
         assert_eq!(world.change(write(&next, 0, 600)), OVER, "seed {seed}");
     }
-}
-
-#[test]
-fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
-    assert_a_hold_outlasts(level::Level::SAFEGUARDS, World::fail_over);
-}
-
-#[test]
-fn a_session_that_was_shown_a_file_before_level_3_is_asked() {
-    assert_a_hold_outlasts(level::Level(2), |world, shard| world.tell_of_shards(shard, 1));
 }
 
 #[test]
@@ -490,14 +480,14 @@ fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_on
 }
 
 #[test]
-fn a_change_does_not_wait_for_the_room_of_a_file_that_a_client_of_level_2_reports() {
+fn a_change_does_not_wait_for_the_room_of_a_file_that_a_periodic_report_holds() {
     let (mut world, dir, file, next) = opened_by_another_session(1);
     world.silent = Some(READER);
     world.change(unlink(dir, "read")).unwrap();
     let call = world.begin(write(&next, 0, 600));
     world.pass(timeouts::OPEN_REPORT_PERIOD);
     let writer = std::mem::replace(&mut world.session, READER);
-    world.query(file.shard(), Query::Renew { open: vec![file] }).unwrap();
+    world.query(file.shard(), Query::Hold { open: vec![file], closed: Vec::new() }).unwrap();
     world.session = writer;
     world.pass(Duration::from_secs(3));
     assert_eq!(world.poll(&call).map(|reply| reply.result), Some(OVER));

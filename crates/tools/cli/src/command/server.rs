@@ -1,7 +1,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request};
 use shoal_proto::map::Node;
 
@@ -79,8 +78,6 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
     let server = name.clone();
     reach.operate(&match &verb {
         Verb::Drain { reason: Some(reason), .. } | Verb::Maintain { reason: Some(reason), .. } => {
-            // Until then the leading manager may be of a release that could not decode this.
-            reach::block_on(reach::status(&reach.load()?))?.level.require(Level::REASONS)?;
             Request::OperateFor { server, verb: order, reason: reason.clone() }
         }
         _ => Request::Operate { server, verb: order },

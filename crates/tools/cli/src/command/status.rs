@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_config::ClientConfig;
-use shoal_proto::level::{Level, Release, Switch};
+use shoal_proto::level::{Release, Switch};
 use shoal_proto::manager::{Answer, ClientsAt, NextLevel, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
@@ -143,7 +143,6 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
 }
 
 async fn find_reasons(config: &ClientConfig, status: &Status) -> Option<BTreeMap<NodeId, String>> {
-    status.level.require(Level::REASONS).ok()?;
     status.servers.iter().find(|server| server.node.draining || server.node.in_maintenance)?;
     let managers = Managers::new(&Endpoint::for_client(config).ok()?, &config.managers);
     match managers.call_within(INSPECTION_TIMEOUT, &Request::Reasons).await {
