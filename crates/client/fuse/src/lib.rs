@@ -33,6 +33,7 @@ mod lock_records;
 mod locks;
 mod mappings;
 mod model;
+mod mount;
 mod moved;
 mod names;
 mod originals;
@@ -52,169 +53,10 @@ mod watches;
 mod write_calls;
 mod xattrs;
 
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
-
 pub use fuser::{FileType, MountOption};
-use fuser::{Session, SessionACL};
-use kernel::Kernel;
 pub use model::{Descriptor, ModelMount};
-use page_cache::PageCache;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use shoal_client::Client;
-use tokio::runtime::Handle;
-use tokio::sync::oneshot;
-use tokio_util::task::AbortOnDropHandle;
-use volume::Volume;
+pub use mount::{Mount, Options, Runtimes};
 pub use xattrs::{
     DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, PROBLEMS_XATTR, PROJECT_XATTR, STRIPES_XATTR,
     usage_xattr,
 };
-
-/// Room for some eight million names.
-const LISTING_BYTES: usize = 256 << 20;
-
-/// How a [`Mount`] is made.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The client's config. It becomes the mount's source, by which commands find the cluster.
-    pub config: PathBuf,
-    /// Lets in users other than the daemon's. Only root may, unless `/etc/fuse.conf` says so.
-    pub allow_other: bool,
-    /// The node runs one user's job, so nothing that a user holds is limited.
-    pub single_user: bool,
-    /// How much of our memory one unprivileged user's open directories may take.
-    pub listing_bytes: usize,
-    /// How long the kernel may answer from its own copy of a name, attributes or bytes. With anything
-    /// but zero, other clients' changes can go unseen here for that long, and the mount is read-only.
-    pub kernel_cache: Duration,
-    /// How many threads take requests from the kernel.
-    pub threads: usize,
-    pub flags: Vec<MountOption>,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            config: PathBuf::new(),
-            allow_other: true,
-            single_user: false,
-            listing_bytes: LISTING_BYTES,
-            kernel_cache: Duration::ZERO,
-            threads: 1,
-            flags: Vec::new(),
-        }
-    }
-}
-
-/// Where requests that must wait for a server go on.
-#[derive(Clone)]
-pub struct Runtimes {
-    /// The client's own. It should have one thread: with more, each small message wakes two.
-    pub names: Handle,
-    /// For reads and writes.
-    pub bytes: Handle,
-}
-
-/// A mounted file system. Calls on it wait in the kernel until it is served. Dropping it unmounts.
-pub struct Mount {
-    mountpoint: PathBuf,
-    volume: Arc<Volume>,
-    names: Handle,
-    session: Session<Kernel>,
-}
-
-impl Mount {
-    pub fn new(runtimes: Runtimes, mountpoint: &Path, options: Options) -> io::Result<Self> {
-        let mountpoint = mountpoint.canonicalize()?;
-        let mut config = fuser::Config::default();
-        config.n_threads = Some(options.threads);
-        config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        let volume = Arc::new(Volume::new(&options, Arc::new(threads::Procfs::default())));
-        match backlog::Overflow::new() {
-            Ok(overflow) => _ = volume.overflow.set(overflow.into()),
-            Err(error) => {
-                tracing::warn!(%error, "no file for writes to wait in: too many at once will fail")
-            }
-        }
-        threads::warn_if_blind();
-        config.mount_options = options.flags;
-        if volume.check_writable().is_err() {
-            config.mount_options.retain(|it| ![MountOption::RW, MountOption::RO].contains(it));
-            config.mount_options.push(MountOption::RO);
-        }
-        let source = options.config.canonicalize()?;
-        config.mount_options.extend([
-            // Otherwise the kernel would take a step to `..` without a word.
-            MountOption::DefaultPermissions,
-            MountOption::FSName(source.to_string_lossy().into()),
-            // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
-            MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
-        ]);
-        if options.single_user {
-            // The table of mounts shows only the kernel's options, and `mount.shoal` goes by it.
-            // No read is as long as this, so it is a mark and no more.
-            config.mount_options.push(MountOption::CUSTOM(format!("max_read={}", i32::MAX)));
-        }
-        let names = runtimes.names.clone();
-        let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
-        let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
-        let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
-        let page_cache = PageCache::new(&session, device)?;
-        volume.page_cache.get_or_init(|| page_cache.into());
-        if let Err(error) = volume.page_cache().widen_readahead() {
-            tracing::info!(%error, "the kernel will read ahead in small pieces");
-        }
-        match volume.lock_records.begin(&source, device) {
-            Ok(sweep) => drop(names.spawn(sweep)),
-            Err(error) => tracing::warn!(%error, "a restart will not fence the holders of locks"),
-        }
-        Ok(Self { mountpoint, volume, names, session })
-    }
-
-    /// Serves, with threads of its own, until somebody unmounts, or until `stop`, which unmounts
-    /// even if files are open: at the place that it gives, if the mount has been moved. Then it saves
-    /// all that has been written, and fails if it cannot.
-    pub async fn serve(
-        self,
-        client: Client,
-        stop: impl Future<Output = Option<PathBuf>>,
-    ) -> io::Result<()> {
-        let Self { mountpoint, volume, names, session } = self;
-        volume.client.get_or_init(|| client);
-        // A kernel that keeps names would not hear of what is done behind its back.
-        let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
-        let _losses = AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_losses()));
-        let _watches = AbortOnDropHandle::new(names.spawn(volume.clone().tend_watches()));
-        let _unopened = AbortOnDropHandle::new(names.spawn(volume.clone().keep_unopened_files()));
-        let (end, ended) = oneshot::channel();
-        let (_, minor) = volume.page_cache().device;
-        std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _watchdog = watchdog::start(minor).inspect_err(|error| {
-                tracing::warn!(%error, "no watchdog: if killed, this daemon may leave its mount hanging");
-            });
-            end.send(session.run())
-        })?;
-        let (is_connected, served) = tokio::select! {
-            biased;
-            ended = ended => (false, ended.map_err(io::Error::other).flatten()),
-            moved = stop => {
-                // First, as the next daemon may start as soon as the place is free.
-                volume.lock_records.end();
-                (true, detach_own(&moved.unwrap_or(mountpoint), volume.page_cache().device))
-            }
-        };
-        volume.lock_records.end();
-        volume.save_all(is_connected).await.and(served)
-    }
-}
-
-/// After an `umount -l` the place may be empty, or the next daemon's.
-fn detach_own(mountpoint: &Path, device: (u32, u32)) -> io::Result<()> {
-    match statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
-        Ok(top) if (top.stx_dev_major, top.stx_dev_minor) != device => Ok(()),
-        _ => shoal_mounts::detach(mountpoint),
-    }
-}
