@@ -1,0 +1,129 @@
+//! The kernel checks by the owner, mode and ACL that another mount has set.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
+use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of, run, signal};
+use xattr::FileExt as _;
+
+use super::assert_at_once;
+use crate::posix::page_cache::beside;
+use crate::posix::users::as_user;
+use crate::posix::{on_both, remount_without_handles};
+
+/// The kernel discards the attributes in a reply if anything else has touched the inode since the
+/// request. Here that is the answer to another thread's `fgetxattr`.
+#[test]
+fn a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it() {
+    check_by_the_latest_mode(&cluster!(mounts: 2), 0);
+}
+
+#[test]
+fn a_check_goes_by_the_latest_mode_though_the_daemon_may_open_no_inode_by_its_number() {
+    let cluster = cluster!(mounts: 2);
+    let daemon = remount_without_handles(&cluster);
+    let pause = |is_on| signal(&daemon.0, if is_on { Signal::SIGSTOP } else { Signal::SIGCONT });
+    known_bug::sometimes("stale-mode-race", || open_by_the_latest_mode(&cluster, 0, pause));
+}
+
+pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
+    let pause = |is_on| if is_on { cluster.pause("mount0") } else { cluster.resume("mount0") };
+    open_by_the_latest_mode(cluster, owner, pause).unwrap();
+}
+
+fn open_by_the_latest_mode(
+    cluster: &TestCluster,
+    owner: u32,
+    pause: impl Fn(bool),
+) -> Result<(), String> {
+    let [here, there] = on_both(cluster, "fifo");
+    as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
+    let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
+    let path = path_of(&held);
+    let open = || File::options().read(true).write(true).open(&path).is_ok();
+    for mode in [0o777, 0o700].repeat(5) {
+        as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();
+        pause(true);
+        let is_open = thread::scope(|threads| {
+            threads.spawn(|| held.get_xattr("system.posix_acl_default"));
+            thread::sleep(Duration::from_millis(50));
+            let opener = threads.spawn(|| as_user(1000, open));
+            thread::sleep(Duration::from_millis(50));
+            pause(false);
+            opener.join().unwrap()
+        });
+        if is_open != (mode == 0o777) {
+            return Err(format!("an open went by the mode from before {mode:o}"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn one_whom_both_shut_out_opens_no_fifo_while_its_list_gives_way_to_a_mode() {
+    const LIST: &str = "system.posix_acl_access";
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "fifo");
+    mkfifo(&there, Mode::S_IRWXU).unwrap();
+    run(Command::new("setfacl").args(["--set", "u::rw,u:1000:-,g::rw,o::rw"]).arg(&there));
+    let list = xattr::get(&there, LIST).unwrap().unwrap();
+    // The header, then the owner's entry, the group's and the others'. That is mode 0600, and no list.
+    let entry = |tag, rights| [tag, 0, rights, 0, 255, 255, 255, 255];
+    let mode = [&list[..4], &entry(1, 6), &entry(4, 0), &entry(32, 0)].concat();
+    let change = || [&mode, &list].iter().for_each(|it| xattr::set(&there, LIST, it).unwrap());
+    let path = hold(&here);
+    let open = || File::options().read(true).write(true).open(path_of(&path)).is_ok();
+    beside(change, || assert_eq!(as_user(1000, || (1..=300).find(|_| open())), None));
+    xattr::set(&there, LIST, &mode).unwrap();
+    assert_eq!(xattr::get(&here, LIST).unwrap(), None);
+}
+
+#[test]
+fn a_descriptor_shows_the_acl_that_another_mount_has_set() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let held = File::create(here).unwrap();
+    for entry in ["u:1001:r", "u:1002:rw"] {
+        run(Command::new("setfacl").args(["-m", entry]).arg(&there));
+        let list = "system.posix_acl_access";
+        assert_eq!(held.get_xattr(list).unwrap(), xattr::get(&there, list).unwrap());
+    }
+}
+
+#[test]
+fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descriptor() {
+    let cluster = cluster!(mounts: 2);
+    let [file, dir] = ["file", "dir"].map(|it| on_both(&cluster, it));
+    fs::write(&file[1], "").and(fs::create_dir(&dir[1])).unwrap();
+    for [here, there] in [file, dir] {
+        let held = as_user(1000, || File::open(here)).unwrap();
+        let give = |turn| chown(&there, Some(1000 + turn % 2), None).unwrap();
+        let may_change = |turn| {
+            as_user(1000 + turn % 2, || {
+                held.set_modified(SystemTime::now())
+                    .and(held.set_permissions(Permissions::from_mode(0o755)))
+            })
+            .is_ok()
+        };
+        assert_at_once(&cluster, give, may_change);
+    }
+}
+
+/// No descriptor is watched in its first second, and none of root's.
+#[test]
+fn a_new_owner_may_change_the_mode_through_a_descriptor_that_has_just_been_opened() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let held = File::create(here).unwrap();
+    chown(there, Some(1000), None).unwrap();
+    let changed = as_user(1000, || held.set_permissions(Permissions::from_mode(0o600)));
+    known_bug::always("stale-owner-and-acl", || {
+        changed.map_err(|error| format!("fchmod: {error}"))
+    });
+}
