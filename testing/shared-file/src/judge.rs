@@ -88,12 +88,13 @@ fn falls_due(change: &Change, call: &Call, writes: bool, silences: &[Silence]) -
     if !change.is_kept() || change.end >= call.start {
         return false;
     }
-    let may_pass_over = || {
-        change.committed >= call.start
-            && silences.iter().any(|it| it.excuses(change.client, &(call.start..call.end)))
-    };
+    let may_pass_over =
+        || silences.iter().any(|it| it.excuses(change.client, &(call.start..call.end)));
     let asks_writers = matches!(call.op, Op::Open { .. } | Op::Size | Op::Sync);
-    writes || change.client == call.client || asks_writers && !may_pass_over()
+    writes
+        || change.client == call.client
+        || change.committed < call.start
+        || asks_writers && !may_pass_over()
 }
 
 /// Sorts the changes topologically, by real time and by the pairs of calls that reads have ordered.

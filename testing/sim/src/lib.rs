@@ -45,6 +45,8 @@ mod patience;
 mod perform;
 #[cfg(test)]
 mod quotas;
+#[cfg(test)]
+mod readers;
 mod server;
 mod shared_files;
 mod slips;

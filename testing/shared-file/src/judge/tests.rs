@@ -126,6 +126,19 @@ fn a_lost_clients_writes_are_dropped_whole_and_unread() {
 }
 
 #[test]
+fn a_reader_that_only_reads_sees_what_was_committed_before_its_read_began() {
+    let story = || Story::new().write(A, 0, 10, 1..2).call(A, Op::Sync, 2..4);
+    assert_eq!(story().read(READER, &[], 3).read(READER, &[10], 4).verdict(), KEPT);
+    assert_eq!(story().read(READER, &[], 4).verdict(), SHORT);
+
+    let overwritten = || story().write(B, 0, 20, 4..5);
+    assert_eq!(overwritten().read(READER, &[10], 6).verdict(), KEPT);
+    assert_eq!(overwritten().call(B, Op::Close, 5..6).read(READER, &[10], 6).verdict(), REPLACED);
+    let cut = story().call(B, Op::Truncate { len: 0 }, 4..5);
+    assert_eq!(cut.read(READER, &[10], 6).verdict(), REPLACED);
+}
+
+#[test]
 fn a_reader_passes_over_only_the_unflushed_writes_of_a_writer_that_was_silent_for_the_deadline() {
     let silent = |client| [Silence { client: Some(client), during: 3 * SECOND..20 * SECOND }];
     let story = || Story::new().write(A, 0, 10, 1..2);

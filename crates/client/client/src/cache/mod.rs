@@ -12,7 +12,7 @@ mod publisher;
 mod tests;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
-use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
+use shoal_proto::meta::{Answer, DirView, Found, Intent, Node, PAGE_ITEMS, Refusal};
 use shoal_proto::timeouts::{LEASE, RENEWAL_PERIOD};
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
 
@@ -133,6 +133,12 @@ impl Cache {
             Fact::Inode(inode) => Some(inode),
             _ => None,
         }
+    }
+
+    /// The attributes of a file that is being read. Its lease counts as in use.
+    pub fn open_file(&mut self, now: Time, file: FileId) -> Option<Node> {
+        self.leases.get_mut(&file.shard())?.note_use(now);
+        self.inode(now, file.shard(), file)?.answer(Intent::Stat)
     }
 
     /// Whether an alert about `file` would wait for us. Its lease counts as in use.

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Caller, Errno, FileId};
@@ -54,12 +53,6 @@ impl Client {
 }
 
 impl File {
-    /// As [`Self::read`], for a client that tells when it has [caught up](Client::caught_up). Others commit
-    /// each write before it returns then, so none is waited for: it may be coming out of pages that wait for ours.
-    pub async fn read_beside_writers(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        self.read_as(false, offset, len).await
-    }
-
     /// Whether another client's kernel would miss a write that was not committed and announced.
     pub fn is_beside_pages(&self) -> bool {
         !self.latest_inode().beside_pages.lock().is_empty()

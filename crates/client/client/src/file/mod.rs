@@ -13,6 +13,7 @@ mod loss;
 mod open;
 mod pattern;
 mod permit;
+mod read;
 mod reports;
 mod room;
 mod sightings;
@@ -20,13 +21,10 @@ mod table;
 mod write_lock;
 
 use std::borrow::Cow;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{Ahead, WHOLE_FILE};
 use shoal_proto::meta::{Node, SetAttr};
@@ -48,8 +46,9 @@ pub use table::OpenFiles;
 /// An open regular file.
 ///
 /// If it is open for writing, its reads see every write that has returned on any client. If not, they
-/// see this client's writes, and others' as of the latest open, `stat`, sync or lock of the file by this
-/// client. Dropping it closes it in the background, where errors reach nobody.
+/// see this client's writes, all that others have committed, and what others had written by the latest
+/// open, `stat`, sync or lock of the file by this client. Dropping it closes it in the background, where
+/// errors reach nobody.
 ///
 /// If the file's unflushed writes are lost, every handle that is open by then fails until it is closed.
 pub struct File {
@@ -155,7 +154,7 @@ impl File {
         self.is_new
     }
 
-    /// The size as this handle's reads see it. Asks nobody.
+    /// The size as far as this client has heard. Asks nobody.
     pub fn size(&self) -> u64 {
         self.latest_inode().data.size()
     }
@@ -218,56 +217,6 @@ impl File {
                 // It went out in the next session, where that capability is void.
                 Err(Errno::Denied) if binding.has_ended() => {}
                 result => return result,
-            }
-        }
-    }
-
-    /// Up to `len` bytes, fewer only at the end of the file.
-    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        self.read_as(true, offset, len).await
-    }
-
-    async fn read_as(&self, asks_writers: bool, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        if self.flags.rights == Rights::WRITE {
-            return Err(Errno::BadHandle);
-        }
-        let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
-        self.look_at(asks_writers.then_some(bytes), |binding| async move {
-            binding.inode.data.read(&binding.permit, offset, len).await
-        })
-        .await
-    }
-
-    /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
-    pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
-        let from = from.min(MAX_FILE_BYTES);
-        self.look_at(Some(from..MAX_FILE_BYTES), |binding| async move {
-            binding.inode.data.seek(&binding.permit, from, sought).await
-        })
-        .await
-    }
-
-    /// A writer's handle has the others commit what they have written in `bytes`, or else goes by their commits.
-    async fn look_at<T, F: Future<Output = Result<T, Errno>>>(
-        &self,
-        bytes: Option<Range<u64>>,
-        look: impl Fn(Arc<Binding>) -> F,
-    ) -> Result<T, Errno> {
-        loop {
-            let binding = self.binding().await.map_err(|_| Errno::Io)?;
-            let look = || look(binding.clone());
-            let found = match bytes.clone() {
-                _ if !self.is_writable() => look().await,
-                Some(bytes) if bytes.is_empty() => look().await,
-                Some(bytes) => binding.inode.look_past_writers(&binding.permit, bytes, look).await,
-                None => match Box::pin(self.client.committed(&Caller::root(), self.id())).await {
-                    Ok(_) | Err(Errno::Stale) => look().await,
-                    Err(errno) => Err(errno),
-                },
-            };
-            // A session that has ended may not have heard of its last commit.
-            if !binding.has_ended() {
-                return self.check().map_err(|_| Errno::Io).and(found);
             }
         }
     }

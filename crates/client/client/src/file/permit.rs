@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_file_data::{Link, SegmentPage};
-use shoal_proto::meta::{Answer, Change, Commit, Committed, Intent, Node, Query};
+use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
 use shoal_proto::{Caller, Capability, Errno, Rights};
 
 use crate::request::{errno, unpack};
@@ -48,14 +48,16 @@ impl Permit {
             .map_err(errno)
     }
 
-    /// The file, with all that other sessions have written and a read of `bytes` would show. A shard
-    /// lets us cache an inode only while nobody else has a write lock on it.
+    /// The file as last committed, if the cache has it. A shard lets us cache an inode only while
+    /// nobody else has a write lock on it.
+    pub fn cached(&self) -> Option<Node> {
+        self.session_state.use_cache(|cache, now| cache.open_file(now, self.capability.file))
+    }
+
+    /// The file, with all that other sessions have written and a read of `bytes` would show.
     pub async fn flushed(&self, bytes: Range<u64>) -> Result<Node, Errno> {
-        let capability @ Capability { file, .. } = self.capability;
-        let cached = self
-            .session_state
-            .with_cache(|cache, now| cache.inode(now, file.shard(), file)?.answer(Intent::Stat));
-        match cached {
+        let capability = self.capability;
+        match self.cached() {
             Some(node) => Ok(node),
             None => {
                 let answer = Box::pin(self.query(Query::Flush { capability, bytes })).await?;

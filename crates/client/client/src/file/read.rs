@@ -1,0 +1,102 @@
+//! Reading an open file, and what a read must first learn of other clients' writes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_file_data::Sought;
+use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::{Errno, Rights};
+
+use super::File;
+use super::table::Binding;
+
+/// Which of other clients' writes a read must show.
+#[derive(Clone, Copy)]
+enum Due {
+    /// Those that this client has heard of.
+    Known,
+    /// All that were committed before the read began. It waits for no writer.
+    Committed,
+    /// All that had returned before the read began. Their writers are made to commit them.
+    Written,
+}
+
+impl File {
+    /// Up to `len` bytes, fewer only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        self.read_as(self.due(), offset, len).await
+    }
+
+    /// As [`Self::read`], for a client that tells when it has [caught up](crate::Client::caught_up). Others commit
+    /// each write before it returns then, so none is waited for: it may be coming out of pages that wait for ours.
+    pub async fn read_beside_writers(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let due = if self.is_writable() { Due::Committed } else { Due::Known };
+        self.read_as(due, offset, len).await
+    }
+
+    /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
+    pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
+        let from = from.min(MAX_FILE_BYTES);
+        self.look_at(self.due(), from..MAX_FILE_BYTES, |binding| async move {
+            binding.inode.data.seek(&binding.permit, from, sought).await
+        })
+        .await
+    }
+
+    fn due(&self) -> Due {
+        if self.is_writable() { Due::Written } else { Due::Committed }
+    }
+
+    async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        if self.flags.rights == Rights::WRITE {
+            return Err(Errno::BadHandle);
+        }
+        let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
+        self.look_at(due, bytes, |binding| async move {
+            binding.inode.data.read(&binding.permit, offset, len).await
+        })
+        .await
+    }
+
+    /// Runs `look` once the file's data has the writes to `bytes` that are `due`.
+    async fn look_at<T, F: Future<Output = Result<T, Errno>>>(
+        &self,
+        due: Due,
+        bytes: Range<u64>,
+        look: impl Fn(Arc<Binding>) -> F,
+    ) -> Result<T, Errno> {
+        let due = if bytes.is_empty() { Due::Known } else { due };
+        loop {
+            let binding = self.binding().await.map_err(|_| Errno::Io)?;
+            let look = || look(binding.clone());
+            let found = match due {
+                Due::Known => look().await,
+                Due::Committed => match self.learn_commits(&binding).await {
+                    Ok(()) => look().await,
+                    Err(errno) => Err(errno),
+                },
+                Due::Written => {
+                    binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await
+                }
+            };
+            // A session that has ended may not have heard of its last commit.
+            if !binding.has_ended() {
+                return self.check().map_err(|_| Errno::Io).and(found);
+            }
+        }
+    }
+
+    /// Every commit recalls the inode's cache lock first, so a file that nobody writes takes no request.
+    async fn learn_commits(&self, Binding { inode, permit, .. }: &Binding) -> Result<(), Errno> {
+        if let Some(node) = permit.cached() {
+            inode.data.refresh(&node.attr, None);
+            return Ok(());
+        }
+        match Box::pin(self.client.committed(&permit.caller, self.id())).await {
+            // A file that has been reaped takes no more commits.
+            Ok(_) | Err(Errno::Stale) => Ok(()),
+            Err(errno) => Err(errno),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What a handle that only reads sees of other clients' commits, and what that costs.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::meta::{Answer, Query, SetAttr};
+use shoal_proto::timeouts::{LEASE, WRITER_DEADLINE};
+use shoal_proto::{Caller, ShardId};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::user::{User, tell_of, users};
+
+const OLD: &str = "old";
+const NEW: &str = "new and longer";
+
+/// A client, and its handle on the one file.
+struct Opener {
+    user: User,
+    file: Rc<File>,
+}
+
+impl Opener {
+    fn open(cluster: &mut Cluster, user: User, flags: OpenFlags) -> Self {
+        let file = user.run(cluster, async move |client| {
+            client.paths(&Caller::root()).open("/file", flags).await.unwrap()
+        });
+        Self { user, file: Rc::new(file) }
+    }
+
+    fn run<T: 'static>(
+        &self,
+        cluster: &mut Cluster,
+        call: impl AsyncFnOnce(&Client, &File) -> T + 'static,
+    ) -> T {
+        let file = self.file.clone();
+        self.user.run(cluster, async move |client| call(client, &file).await)
+    }
+
+    fn read(&self, cluster: &mut Cluster) -> Bytes {
+        self.run(cluster, async |_, file| file.read(0, 100).await.unwrap())
+    }
+
+    fn write(&self, cluster: &mut Cluster, text: &'static str) {
+        self.run(cluster, async |_, file| file.write(0, text.as_bytes()).await.unwrap());
+    }
+
+    fn save(&self, cluster: &mut Cluster, text: &'static str) {
+        self.write(cluster, text);
+        self.run(cluster, async |_, file| file.flush().await.unwrap());
+    }
+}
+
+/// Tells `story` of a writer, and of a reader that has read what the writer has saved.
+fn tell(story: impl Fn(&mut Cluster, &Opener, &Opener)) {
+    tell_of(0..4, |cluster| {
+        cluster.world.run_for(15_000);
+        let [writer, reader] = users(cluster);
+        let writer = Opener::open(cluster, writer, OpenFlags::WRITE.create_new(0o644));
+        writer.save(cluster, OLD);
+        let reader = Opener::open(cluster, reader, OpenFlags::READ);
+        assert_eq!(reader.read(cluster), OLD);
+        story(cluster, &writer, &reader);
+        for Opener { user, file } in [writer, reader] {
+            user.run(cluster, async |_| drop(file));
+        }
+    });
+}
+
+/// How many requests for an inode or its extents the shard has had.
+async fn questions(client: &Client, shard: ShardId) -> u64 {
+    let report = client.query(shard, &Caller::root(), Query::Report).await;
+    let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
+    ["getattr", "segments"].iter().filter_map(|verb| report.requests.get(*verb)).sum()
+}
+
+/// Reads so many times in ten leases. Returns how many requests that took.
+fn requests_of_reads(cluster: &mut Cluster, reader: &Opener, reads: u32) -> u64 {
+    reader.run(cluster, async move |client, file| {
+        let before = questions(client, file.id().shard()).await;
+        for _ in 0..reads {
+            file.read(0, 100).await.unwrap();
+            sleep(10 * LEASE / reads).await;
+        }
+        questions(client, file.id().shard()).await - before
+    })
+}
+
+#[test]
+fn a_reader_that_only_reads_sees_each_commit_and_truncation() {
+    tell(|cluster, writer, reader| {
+        writer.save(cluster, NEW);
+        let past_the_end = async |_: &Client, file: &File| file.read(OLD.len() as u64, 100).await;
+        assert_eq!(reader.run(cluster, past_the_end).unwrap(), NEW[OLD.len()..]);
+        assert_eq!(reader.read(cluster), NEW);
+
+        let cut = SetAttr { size: Some(1), ..SetAttr::default() };
+        writer.run(cluster, async |_, file| file.set_attr(cut).await.unwrap());
+        assert_eq!(reader.read(cluster), NEW[..1]);
+    });
+}
+
+#[test]
+fn a_reader_that_has_slept_through_a_recall_or_its_eviction_sees_the_commit() {
+    for pause in [0, 60_000] {
+        tell(|cluster, writer, reader| {
+            cluster.world.set_paused(reader.user.host, true);
+            writer.save(cluster, NEW);
+            cluster.world.run_for(pause);
+            cluster.world.set_paused(reader.user.host, false);
+            assert_eq!(reader.read(cluster), NEW);
+        });
+    }
+}
+
+#[test]
+fn a_read_takes_a_request_only_while_the_file_has_a_writer() {
+    const READS: u32 = 100;
+    tell(|cluster, writer, reader| {
+        assert_eq!(requests_of_reads(cluster, reader, READS), 0);
+        writer.write(cluster, NEW);
+        assert_eq!(requests_of_reads(cluster, reader, READS), u64::from(READS));
+    });
+}
+
+#[test]
+fn a_read_waits_for_no_silent_writer() {
+    tell(|cluster, writer, reader| {
+        writer.save(cluster, NEW);
+        writer.write(cluster, "unflushed");
+        cluster.world.set_paused(writer.user.host, true);
+        let began = cluster.world.now();
+        assert_eq!(reader.read(cluster), NEW);
+        assert!(Duration::from_millis(cluster.world.now() - began) < WRITER_DEADLINE);
+        cluster.world.set_paused(writer.user.host, false);
+    });
+}
