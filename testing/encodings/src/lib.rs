@@ -1,7 +1,8 @@
 //! Holds what is sent and stored to what each level says it is.
 //!
 //! `level-N.txt` lists the encodings that level N has added: a line for each message or row, each
-//! struct, and each variant of an enum. Beside each type that is encoded whole, a test calls [`check`].
+//! struct, each of its optional fields, and each variant of an enum.
+//! Beside each type that is encoded whole, a test calls [`check`].
 
 mod tracer;
 
@@ -40,12 +41,13 @@ fn listed() -> Shapes {
 
 /// The lines of the list that no longer hold, and those that it lacks, as in a diff.
 fn differences(listed: &Shapes, found: &Shapes) -> String {
-    let is_variant_of_found = |name: &str| {
+    let is_part_of_found = |name: &str| {
         name.split_once(" #").is_some_and(|(of, _)| found.contains_key(&format!("{of} #0")))
+            || name.split_once(" +").is_some_and(|(of, _)| found.contains_key(of))
     };
     let broken = listed.iter().filter(|&(name, shape)| match found.get(name) {
         Some(found) => found != shape,
-        None => is_variant_of_found(name),
+        None => is_part_of_found(name),
     });
     let unlisted = found.iter().filter(|&(name, shape)| listed.get(name) != Some(shape));
     let lines = broken.map(|line| ('-', line)).chain(unlisted.map(|line| ('+', line)));

@@ -139,10 +139,13 @@ impl<'de> Deserializer<'de> for &mut Tracer {
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         count: usize,
         visitor: V,
     ) -> Decoded<V::Value> {
+        if name == shoal_proto::optional::NAME {
+            return visitor.visit_map(Parts { tracer: self, of: name_of::<V::Value>(), next: 0 });
+        }
         self.named(|tracer| tracer.deserialize_tuple(count, visitor))
     }
 
@@ -214,6 +217,29 @@ impl<'de> MapAccess<'de> for Items<'_> {
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, value: V) -> Decoded<V::Value> {
         Ok(self.next_element_seed(value)?.expect("it follows its key"))
+    }
+}
+
+/// The required part of a struct, and then its optional fields, each of which gets a line.
+struct Parts<'a> {
+    tracer: &'a mut Tracer,
+    of: String,
+    next: usize,
+}
+
+impl<'de> MapAccess<'de> for Parts<'_> {
+    type Error = Error;
+
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, _: K) -> Decoded<Option<K::Value>> {
+        Ok(None)
+    }
+
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, part: V) -> Decoded<V::Value> {
+        self.next += 1;
+        match self.next - 1 {
+            0 => part.deserialize(&mut *self.tracer),
+            field => self.tracer.define(format!("{} +{field}", self.of), |it| part.deserialize(it)),
+        }
     }
 }
 

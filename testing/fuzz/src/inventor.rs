@@ -10,7 +10,7 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, MapAccess,
     SeqAccess, VariantAccess, Visitor,
 };
-use shoal_proto::codec;
+use shoal_proto::{codec, optional};
 
 /// Lets its input make each choice that a type's decoder asks for.
 pub struct Inventor<'a> {
@@ -151,6 +151,9 @@ impl<'de> Deserializer<'de> for &mut Source<'de, '_> {
         fields: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if name == optional::NAME {
+            return self.deserialize_map(visitor);
+        }
         match self.sample(name) {
             Some(mut sample) => sample.deserialize_tuple(fields, visitor),
             None => self.deserialize_tuple(fields, visitor),

@@ -1,7 +1,7 @@
 //! The one encoding used on the wire and on disk: postcard.
 //!
-//! It is not self-describing, so an encoded type never changes, but for variants added at its end:
-//! see [`level`](crate::level).
+//! It is not self-describing, so an encoded type never changes, but for variants added at its end
+//! and [optional fields](crate::optional): see [`level`](crate::level).
 
 use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub use crate::id::Level;
 
 impl Level {
+    /// A cluster must have reached this one to be served, and so must a client's build.
+    pub const OLDEST_SERVED: Self = Self(3);
     /// The level of release 0.4: structs have optional fields, and shards log who uses a file.
     pub const FOUR: Self = Self(4);
 }
@@ -22,8 +24,10 @@ pub struct Levels {
 }
 
 impl Levels {
-    /// Those at which this build can work.
+    /// Those whose disks this build can read. An old disk may come back into a cluster that has gone on.
     pub const OURS: Self = Self { oldest: Level(1), newest: Level(4) };
+    /// Those at which this build works with clients and servers.
+    pub const SERVED: Self = Self { oldest: Level::OLDEST_SERVED, ..Self::OURS };
 
     pub fn contains(self, level: Level) -> bool {
         (self.oldest..=self.newest).contains(&level)
@@ -42,6 +46,15 @@ impl fmt::Display for Levels {
         }
     }
 }
+
+/// A cluster that this build does not serve, as this is its active level.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "the cluster is at level {0}, and this release needs level {oldest}; \
+     run `shoal upgrade --level {oldest}` under release 0.3 first",
+    oldest = Level::OLDEST_SERVED
+)]
+pub struct NotServed(pub Level);
 
 /// The build that a server runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +86,10 @@ pub struct Switch {
 impl Switch {
     pub const fn at(level: Level) -> Self {
         Self { active: level, target: level }
+    }
+
+    pub fn check_served(self) -> Result<(), NotServed> {
+        if self.active >= Level::OLDEST_SERVED { Ok(()) } else { Err(NotServed(self.active)) }
     }
 
     /// Whether a server of such a build may take part.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::data::MAX_FILE_BYTES;
-use crate::{FileId, NameHash, SessionId, ShardId, Term, Time};
+use crate::{FileId, NameHash, SessionId, ShardId, Term};
 
 /// Every byte that a file can have.
 pub const WHOLE_FILE: Range<u64> = 0..MAX_FILE_BYTES;
@@ -25,7 +25,7 @@ pub enum LockKey {
     Subdirs(FileId),
     /// All of an inode: attributes, extended attributes, and bytes or listing.
     Inode(FileId),
-    /// Nothing. Its holder is to hear of an [`Alert`](crate::meta::Query::Alert). From level 3.
+    /// Nothing. Its holder is to hear of an [`Alert`](crate::meta::Query::Alert).
     Watch(FileId),
 }
 
@@ -79,45 +79,16 @@ pub struct Release {
     pub stamp: Stamp,
 }
 
-/// Tells one shard's censuses apart. In a census, from level 3 on, it has sessions report their open files at once.
+/// Tells one shard's censuses apart. In a census it has sessions report their open files at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CensusId(pub u64);
 
-impl CensusId {
-    /// A census goes out as a recall from before every term. That ends no lock, so it does no harm to a client
-    /// of level 2.
-    pub fn to_recall(self) -> Recall {
-        let stamp = Stamp { term: Term(0), serial: self.0 };
-        Recall::CacheLocks(vec![Release { key: LockKey::Inode(FileId::ROOT), stamp }])
-    }
-
-    pub fn of(recall: &Recall) -> Option<Self> {
-        let Recall::CacheLocks(locks) = recall else { return None };
-        let is_census =
-            |it: &&Release| matches!(it.key, LockKey::Inode(_)) && it.stamp.term == Term(0);
-        locks.first().filter(is_census).map(|it| Self(it.stamp.serial))
-    }
-}
-
-/// From level 3 on, a shard that does not hear the managers asks a session whether it still has all its file
-/// locks. That is a recall from before every term too, and to release it means yes. A client of level 2 always does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A shard that does not hear the managers asks a session whether it still has all its file locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge {
     pub term: Term,
     /// By the clock of that term's leader.
-    pub sent: Time,
-}
-
-impl Challenge {
-    pub fn to_release(self) -> Release {
-        let stamp = Stamp { term: Term(0), serial: self.sent.0.as_micros() as u64 };
-        Release { key: LockKey::Subdirs(FileId(self.term.0)), stamp }
-    }
-
-    pub fn of(Release { key, stamp }: Release) -> Option<Self> {
-        let (LockKey::Subdirs(FileId(term)), Term(0)) = (key, stamp.term) else { return None };
-        Some(Self { term: Term(term), sent: Time(Duration::from_micros(stamp.serial)) })
-    }
+    pub sent_us: u64,
 }
 
 /// The sole right to have unflushed writes in these bytes. It has no lease: it lasts until it is
@@ -182,6 +153,9 @@ pub enum Recall {
     WriteLocks(Vec<WriteLock>),
     /// To a session that has sent `Query::CaughtUp`, and should send the next. It is not repeated.
     Pages(FileId),
+    /// The session is to report its open files now, and then send `Query::Reported`.
+    Census(CensusId),
+    Challenge(Challenge),
 }
 
 /// What a session gives back, asked or not. It has no reply.
@@ -194,6 +168,8 @@ pub enum Releases {
     Files(Vec<(FileId, Generation)>),
     /// Nothing yet: it has heard a recall, and is committing.
     Pending,
+    /// Nothing: the shards of its file locks have just promised to keep them.
+    ChallengeMet(Challenge),
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.

@@ -181,7 +181,7 @@ impl Endpoint {
     pub(crate) fn levels(&self, dialer: Identity) -> Levels {
         match dialer {
             Identity::Server(_) => self.pledge.levels(),
-            Identity::Guest | Identity::Session(_) => Levels::OURS,
+            Identity::Guest | Identity::Session(_) => Levels::SERVED,
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{CensusId, Challenge, Recall, Release, Releases, Renewed};
+use shoal_proto::lock::{Challenge, Recall, Releases, Renewed};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
@@ -157,7 +157,7 @@ impl SessionState {
         result
     }
 
-    async fn meet_challenge(self: Arc<Self>, shard: ShardId, challenge: Release) {
+    async fn meet_challenge(self: Arc<Self>, shard: ShardId, challenge: Challenge) {
         // They are repeated, and a shard of our locks may be away for long.
         if !self.challengers.lock().insert(shard) {
             return;
@@ -168,21 +168,18 @@ impl SessionState {
         let is_kept = kept.await.is_ok();
         self.challengers.lock().remove(&shard);
         if is_kept {
-            self.session.release(shard, Releases::CacheLocks(vec![challenge]));
+            self.session.release(shard, Releases::ChallengeMet(challenge));
         }
     }
 
     fn heed(self: &Arc<Self>, notice: Notice) {
         match notice {
-            Notice::Recall(shard, recall) if let Some(census) = CensusId::of(&recall) => {
+            Notice::Recall(shard, Recall::Census(census)) => {
                 if let Some(client) = self.client.get().and_then(Weak::upgrade) {
                     self.runtime.spawn(Client(client).answer_census(shard, census));
                 }
             }
-            Notice::Recall(shard, Recall::CacheLocks(locks))
-                if let [challenge] = locks[..]
-                    && Challenge::of(challenge).is_some() =>
-            {
+            Notice::Recall(shard, Recall::Challenge(challenge)) => {
                 self.runtime.spawn(self.clone().meet_challenge(shard, challenge));
             }
             Notice::Recall(shard, Recall::CacheLocks(mut locks)) => {

@@ -35,11 +35,12 @@ pub use probe::Prober;
 pub use proxy::ManagerProxy;
 pub use reporter::{Progress, Reporter, Unanswered};
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
+use shoal_proto::level::{Level, NotServed};
 use shoal_proto::lock::{Grant, Recall, Release, Releases, Renewed};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
+use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, level3, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -84,6 +85,8 @@ impl From<&NodeConfig> for Options {
 /// Why there is no session.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    #[error(transparent)]
+    Level(#[from] NotServed),
     #[error(transparent)]
     Keys(#[from] shoal_config::Error),
     #[error(transparent)]
@@ -164,6 +167,7 @@ impl Session {
         let manager::Answer::Session { id, secret, map } = answer else {
             return Err(ManagerError::Unexpected.into());
         };
+        map.level.check_served()?;
         let endpoint = endpoint.with_session(id, secret);
         let managers = Managers::new(&endpoint, options.managers);
         let (shared, notices) = Shared::start(id, endpoint, managers, options.route, map)
@@ -242,6 +246,8 @@ impl Session {
 
     /// Gives locks back. If this is lost, the shard calls for them again.
     pub fn release(&self, shard: ShardId, releases: Releases) {
+        let is_level_3 = !self.map().has_level(Level::FOUR);
+        let releases = if is_level_3 { level3::lower_releases(releases) } else { releases };
         self.0.shared.with(|retrier, _| retrier.release(shard, &releases));
     }
 

@@ -54,6 +54,7 @@ pub struct Reporter {
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
     is_displaced: bool,
+    has_refused_level: bool,
     started: Instant,
 }
 
@@ -70,6 +71,7 @@ impl Reporter {
             map: None,
             complaint: None,
             is_displaced: false,
+            has_refused_level: false,
             started: Instant::now(),
         }
     }
@@ -170,6 +172,12 @@ impl Reporter {
             tracing::warn!(%error, level = %level.target, "cannot mark the disk with its level");
             // Its orders would bring it what an earlier build must not find there.
             self.map.take_if(|_| self.pledge.level() < Some(level.active));
+        }
+        if let Some(Err(error)) = self.map.as_ref().map(|map| map.level.check_served()) {
+            if !std::mem::replace(&mut self.has_refused_level, true) {
+                tracing::error!(%error, "this server takes no orders");
+            }
+            self.map = None;
         }
         if self.map.is_none() {
             self.seen.epoch = 0;

@@ -1,10 +1,12 @@
 //! The managers' state machine.
 
+use shoal_proto::level::Level;
 use shoal_proto::manager::{Answer, Profile, Refusal, Reply, Request};
 use shoal_proto::{NameKey, NodeId, Term, Time};
 use shoal_rpc::Identity;
 use shoal_state_machine::{Context, Machine, Read};
 
+use crate::cluster::Cluster;
 use crate::lead::Lead;
 use crate::state::State;
 
@@ -41,6 +43,11 @@ impl<Ticket> Manager<Ticket> {
     }
 }
 
+/// A switch that has begun may be finished, since every server has a build for it.
+fn is_served(cluster: &Cluster) -> bool {
+    cluster.map.level.target >= Level::OLDEST_SERVED
+}
+
 impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     type Input = Call<Ticket>;
     type Output = (Ticket, Reply);
@@ -68,6 +75,9 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
 
     fn handle(&mut self, cx: &mut Cx<'_, Ticket>, call: Call<Ticket>) {
         let reply = match (&mut self.lead, &self.state.cluster) {
+            (_, Some(cluster)) if !is_served(cluster) => {
+                Some((call.ticket, Err(Refusal::NeedsLevel(Level::OLDEST_SERVED))))
+            }
             // An old list does no harm, so followers take their share of a crowd.
             (_, Some(cluster)) if call.request == Request::Proxies => {
                 Some((call.ticket, cluster.proxies().map(Answer::Proxies)))
@@ -84,6 +94,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     fn flush(&mut self, cx: &mut Cx<'_, Ticket>) {
         let Some(lead) = self.lead.as_mut().filter(|_| cx.is_confirmed) else { return };
         match &self.state.cluster {
+            Some(cluster) if !is_served(cluster) => {}
             Some(cluster) => lead.decide(cx, &self.config, &self.state, cluster),
             None => lead.form(cx, &self.config),
         }

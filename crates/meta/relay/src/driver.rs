@@ -13,7 +13,7 @@ use shoal_proto::codec::{self, Malformed};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::timeouts::RELAY_REMINDER;
-use shoal_proto::{Errno, NodeId, ShardId, Time};
+use shoal_proto::{Errno, NodeId, ShardId, Time, level3};
 use shoal_rpc::{
     Closed, Connection, Endpoint, Frame, Frames, Identity, Lane, Link, LinkEvent, Listener, Outbox,
     Target,
@@ -120,6 +120,7 @@ impl Driver {
         let _runtime = self.runtime.enter();
         self.turn(|router, now| {
             if router.set_map(now, map) {
+                router.wires.set_level(map.level.active);
                 router
                     .wires
                     .set_peers(&others, |server, address, lane| self.link(server, address, lane));
@@ -141,9 +142,8 @@ impl Driver {
                     riders => Inbound::Shared(session, request, flow, riders),
                 })
             }
-            Sender::Releaser(session) => {
-                codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
-            }
+            Sender::Releaser(session) => codec::decode(&payload)
+                .map(|locks| Inbound::Release(session, level3::lift_releases(locks))),
             Sender::Renewer(relay) => {
                 codec::decode(&payload).map(|renewals| Inbound::Renew(relay, renewals))
             }
@@ -186,7 +186,11 @@ impl Driver {
             }
             Identity::Guest => unreachable!("none of a relay's lanes admits a guest"),
         };
-        self.router.lock().wires.attach(port, connection.outbox().clone());
+        self.router.lock().wires.attach(
+            port,
+            connection.outbox().clone(),
+            connection.dialer_level(),
+        );
         let closed = loop {
             let frames = connection.receive().await;
             if let Err(closed) = frames.and_then(|frames| Ok(self.take(port, frames)?)) {

@@ -5,11 +5,12 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::Serialize;
+use shoal_proto::level::Level;
 use shoal_proto::relay::FromRelay;
-use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId};
+use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, level3};
 use shoal_rpc::{Lane, Link, Outbox};
 
-use crate::hop::Hop;
+use crate::hop::{Fate, Hop};
 use crate::linger::Linger;
 use crate::router::{Sender, Wire, Wires};
 
@@ -28,6 +29,9 @@ pub struct Wiring {
     due: HashSet<Port>,
     lingering: [HashSet<Port>; Linger::ALL.len()],
     leftovers: Leftovers,
+    /// Until level 4 is active, any server may be of release 0.3.
+    active_level: Level,
+    level_3_clients: HashSet<Port>,
 }
 
 /// What a turn leaves to be done once the router is unlocked.
@@ -43,7 +47,10 @@ pub struct Leftovers {
 
 impl Wiring {
     /// A peer that dials again has given up its earlier connection.
-    pub fn attach(&mut self, port: Port, outbox: Outbox) {
+    pub fn attach(&mut self, port: Port, outbox: Outbox, level: Level) {
+        if matches!(port, Port::Client(_)) && level < Level::FOUR {
+            self.level_3_clients.insert(port);
+        }
         if let Some(earlier) = self.outboxes.insert(port, outbox) {
             earlier.close();
         }
@@ -52,7 +59,12 @@ impl Wiring {
     pub fn detach(&mut self, port: Port, outbox: &Outbox) {
         if self.outboxes.get(&port).is_some_and(|current| current.is(outbox)) {
             self.outboxes.remove(&port);
+            self.level_3_clients.remove(&port);
         }
+    }
+
+    pub fn set_level(&mut self, active: Level) {
+        self.active_level = active;
     }
 
     pub fn clients(&self) -> usize {
@@ -134,7 +146,14 @@ impl Wires for Wiring {
         payload: &Bytes,
         linger: Option<Linger>,
     ) {
-        self.queue(Port::Client(session), &head, payload, linger);
+        let port = Port::Client(session);
+        let lowered = match head {
+            _ if !self.level_3_clients.contains(&port) => None,
+            FromRelay::Reply { .. } => level3::lower_reply(payload),
+            FromRelay::Recall { .. } => level3::lower_recall(payload),
+            _ => None,
+        };
+        self.queue(port, &head, lowered.as_ref().unwrap_or(payload), linger);
     }
 
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {
@@ -146,7 +165,15 @@ impl Wires for Wiring {
     }
 
     fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, linger: Option<Linger>) {
-        self.queue(Port::Server(wire), head, payload, linger);
+        let lowered = match head {
+            _ if self.active_level >= Level::FOUR => None,
+            Hop::Reply { fate: Fate::Answered, .. } | Hop::Shares { .. } => {
+                level3::lower_reply(payload)
+            }
+            Hop::Recall { .. } => level3::lower_recall(payload),
+            _ => None,
+        };
+        self.queue(Port::Server(wire), head, lowered.as_ref().unwrap_or(payload), linger);
     }
 
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_namespace::{ALL_READERS, Namespace, Record};
-use shoal_proto::lock::CensusId;
+use shoal_proto::lock::{CensusId, Recall};
 use shoal_proto::meta::FromShard;
 use shoal_proto::timeouts::{READER_GRACE, RESEND_PERIOD};
 use shoal_proto::{Attr, FileId, SessionId, Time};
@@ -123,7 +123,7 @@ impl Turn<'_, '_> {
         for session in &census.awaited {
             self.cx
                 .outputs
-                .push(Output::Client(*session, FromShard::Recall(census.id.to_recall())));
+                .push(Output::Client(*session, FromShard::Recall(Recall::Census(census.id))));
         }
         self.leader.collector.unreported = files;
     }
@@ -141,7 +141,7 @@ impl Turn<'_, '_> {
         }
         if !leader.collector.unreported.is_empty() && census.resend_at <= now {
             census.resend_at = now + RESEND_PERIOD;
-            let ask = |session: &_| Output::Broadcast(*session, census.id.to_recall());
+            let ask = |session: &_| Output::Broadcast(*session, Recall::Census(census.id));
             self.cx.outputs.extend(census.awaited.iter().map(ask));
         }
         let files = leader.collector.reap(now, census.awaited.is_empty());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::load::WaitKind;
-use shoal_proto::lock::{Challenge, Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
+use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
@@ -273,10 +273,7 @@ impl Turn<'_, '_> {
     fn on_releases(&mut self, session: SessionId, releases: Releases) {
         match releases {
             Releases::CacheLocks(locks) => {
-                locks.into_iter().for_each(|lock| match Challenge::of(lock) {
-                    Some(challenge) => self.on_challenge_met(session, challenge),
-                    None => self.leader.cache_locks.release(session, lock),
-                });
+                locks.into_iter().for_each(|lock| self.leader.cache_locks.release(session, lock));
             }
             Releases::WriteLock(lock) => self.leader.write_locks.release(session, lock),
             Releases::Files(files) => {
@@ -284,6 +281,7 @@ impl Turn<'_, '_> {
                 self.deregister(files.map(|(file, generation)| (file, session, generation)));
             }
             Releases::Pending => {}
+            Releases::ChallengeMet(challenge) => self.on_challenge_met(session, challenge),
         }
     }
 

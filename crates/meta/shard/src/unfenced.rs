@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use shoal_namespace::Namespace;
 use shoal_proto::lock::{Challenge, Recall};
@@ -98,20 +99,21 @@ impl Turn<'_, '_> {
         if !self.is_unfenced() || is_unseen(change) {
             return Ok(());
         }
-        let challenge = Challenge { term: self.leader.term(), sent: now };
+        let challenge = Challenge { term: self.leader.term(), sent_us: now.0.as_micros() as u64 };
         let standing = self.leader.unfenced.sessions.entry(asker.session).or_default();
         if now < standing.changes_until {
             return Ok(());
         }
         if standing.waiting.is_empty() {
-            let recall = Recall::CacheLocks(vec![challenge.to_release()]);
+            let recall = Recall::Challenge(challenge);
             self.cx.outputs.push(Output::Client(asker.session, FromShard::Recall(recall)));
         }
         standing.waiting.insert(id);
         Err(Blocked)
     }
 
-    pub fn on_challenge_met(&mut self, session: SessionId, Challenge { term, sent }: Challenge) {
+    pub fn on_challenge_met(&mut self, session: SessionId, Challenge { term, sent_us }: Challenge) {
+        let sent = Time(Duration::from_micros(sent_us));
         if term == self.leader.term()
             && let Some(standing) = self.leader.unfenced.sessions.get_mut(&session)
         {

@@ -87,11 +87,11 @@ async fn a_peer_of_another_version_is_told_ours() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_server_must_read_the_pledged_level_and_a_client_any_of_ours() {
+async fn a_server_must_read_the_pledged_level_and_a_client_any_that_is_served() {
     let world = World::new();
     let server = world.server(SERVER);
     let _listener = world.echo_as(&server);
-    let Levels { oldest, newest } = Levels::OURS;
+    let Levels { oldest, newest } = Levels::SERVED;
     server.pledge().raise(newest).await.unwrap();
     let is_admitted = async |identity, oldest: u16, newest: u16| {
         let (mut stream, keys) = (connect(&world).await, world.keys.fingerprints().collect());

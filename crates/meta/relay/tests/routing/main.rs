@@ -370,7 +370,10 @@ async fn recalls_releases_and_peers_find_their_way() {
     let (session, mut recalls) = world.open(RoutePolicy::Relay).await;
     let _call = change(&session, SHARD);
     world.answer_next().await;
-    let locks = vec![Release { key: LockKey::Inode(FileId::ROOT), stamp: Stamp::default() }];
+    let locks = vec![Release {
+        key: LockKey::Inode(FileId::ROOT),
+        stamp: Stamp { term: shoal_proto::Term(1), serial: 0 },
+    }];
     let recall = Recall::CacheLocks(locks.clone());
 
     world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(recall.clone())));

@@ -106,6 +106,7 @@ pub struct World {
     /// A session that answers no census.
     pub silent: Option<SessionId>,
     censuses: Vec<(ShardId, SessionId, CensusId)>,
+    challenges: Vec<(ShardId, SessionId, lock::Challenge)>,
     /// That of each turn of a shard, while they are measured.
     costs: Option<Vec<Cost>>,
     servers: Vec<Server>,
@@ -178,6 +179,7 @@ impl World {
             open: Vec::new(),
             silent: None,
             censuses: Vec::new(),
+            challenges: Vec::new(),
             costs: None,
             servers: (0..shards).map(server).collect(),
             in_flight: VecDeque::new(),
@@ -316,10 +318,9 @@ impl World {
                 }
                 Output::Client(session, FromShard::Recall(recall))
                 | Output::Broadcast(session, recall) => match recall {
-                    _ if let Some(census) = CensusId::of(&recall) => {
-                        self.censuses.push((id, session, census))
-                    }
+                    Recall::Census(census) => self.censuses.push((id, session, census)),
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
+                    Recall::Challenge(challenge) => self.challenges.push((id, session, challenge)),
                     Recall::Pages(_) => self.page_recalls.push(session),
                     Recall::WriteLocks(locks) => {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
@@ -422,6 +423,9 @@ impl World {
                 self.send(shard, Body::Query(Query::Reported(census)));
             }
             self.session = present;
+        }
+        for (shard, session, challenge) in std::mem::take(&mut self.challenges) {
+            self.release(shard, session, Releases::ChallengeMet(challenge));
         }
         for (shard, session, locks) in std::mem::take(&mut self.recalls) {
             self.release(shard, session, Releases::CacheLocks(locks));
