@@ -73,7 +73,8 @@ quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 KERNEL ?= linux-image-amd64
 # The longest come first.
 KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
-	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode
+	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
+	posix::stopping
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \

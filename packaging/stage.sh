@@ -20,6 +20,7 @@ sed "s,^libdir=.*,libdir=/$libraries," "$here/../crates/client/capi/shoal.pc" | 
 put "${system}sbin/mount.shoal" 755 <"$here/mount.shoal"
 # A remount with no line in fstab goes by the type that the kernel shows.
 ln -s mount.shoal "$root/${system}sbin/mount.fuse.shoal"
+ln -s mount.shoal "$root/${system}sbin/mount.fuseblk.shoal"
 for role in manager meta object; do
 	sed "s/ROLE/$role/" "$here/server.service" | put "${system}lib/systemd/system/shoal-$role@.service"
 done

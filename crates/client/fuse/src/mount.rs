@@ -1,17 +1,23 @@
 //! Makes a mount, serves it, and takes it away.
 
+mod block;
+pub mod connection;
+pub mod loop_device;
+mod self_test;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{MountOption, Session, SessionACL};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::block::BlockMount;
+use crate::convert::IO_BYTES;
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
 use crate::volume::Volume;
@@ -68,6 +74,7 @@ pub struct Mount {
     volume: Arc<Volume>,
     names: Handle,
     session: Session<Kernel>,
+    block: Option<BlockMount>,
 }
 
 impl Mount {
@@ -103,19 +110,26 @@ impl Mount {
             config.mount_options.push(MountOption::CUSTOM(format!("max_read={}", i32::MAX)));
         }
         let names = runtimes.names.clone();
-        let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
+        let kernel = Kernel::new(volume.clone(), runtimes);
+        let misses_syncs = || self_test::passes_syncs().is_ok_and(|passes| !passes);
+        let (block, session) = if volume.check_writable().is_ok() && misses_syncs() {
+            let (block, session) = BlockMount::new(kernel, &source, &mountpoint, config)?;
+            (Some(block), session)
+        } else {
+            (None, Session::new(kernel, &mountpoint, &config)?)
+        };
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
         let page_cache = PageCache::new(&session, device)?;
         volume.page_cache.get_or_init(|| page_cache.into());
-        if let Err(error) = volume.page_cache().widen_readahead() {
+        if let Err(error) = widen_readahead(device) {
             tracing::info!(%error, "the kernel will read ahead in small pieces");
         }
         match volume.lock_records.begin(&source, device) {
             Ok(sweep) => drop(names.spawn(sweep)),
             Err(error) => tracing::warn!(%error, "a restart will not fence the holders of locks"),
         }
-        Ok(Self { mountpoint, volume, names, session })
+        Ok(Self { mountpoint, volume, names, session, block })
     }
 
     /// Serves, with threads of its own, until somebody unmounts, or until `stop`, which unmounts
@@ -126,7 +140,10 @@ impl Mount {
         client: Client,
         stop: impl Future<Output = Option<PathBuf>>,
     ) -> io::Result<()> {
-        let Self { mountpoint, volume, names, session } = self;
+        let Self { mountpoint, volume, names, session, block } = self;
+        if let Some(block) = block {
+            block.leave();
+        }
         volume.client.get_or_init(|| client);
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
@@ -134,9 +151,9 @@ impl Mount {
         let _watches = AbortOnDropHandle::new(names.spawn(volume.clone().tend_watches()));
         let _unopened = AbortOnDropHandle::new(names.spawn(volume.clone().keep_unopened_files()));
         let (end, ended) = oneshot::channel();
-        let (_, minor) = volume.page_cache().device;
+        let device = volume.page_cache().device;
         std::thread::Builder::new().name("mount".into()).spawn(move || {
-            let _watchdog = watchdog::start(minor).inspect_err(|error| {
+            let _watchdog = watchdog::start(device).inspect_err(|error| {
                 tracing::warn!(%error, "no watchdog: if killed, this daemon may leave its mount hanging");
             });
             end.send(session.run())
@@ -147,7 +164,7 @@ impl Mount {
             moved = stop => {
                 // First, as the next daemon may start as soon as the place is free.
                 volume.lock_records.end();
-                (true, detach_own(&moved.unwrap_or(mountpoint), volume.page_cache().device))
+                (true, shoal_mounts::detach_own(&moved.unwrap_or(mountpoint), device))
             }
         };
         volume.lock_records.end();
@@ -155,10 +172,9 @@ impl Mount {
     }
 }
 
-/// After an `umount -l` the place may be empty, or the next daemon's.
-fn detach_own(mountpoint: &Path, device: (u32, u32)) -> io::Result<()> {
-    match statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
-        Ok(top) if (top.stx_dev_major, top.stx_dev_minor) != device => Ok(()),
-        _ => shoal_mounts::detach(mountpoint),
-    }
+/// Has the kernel read ahead by whole requests. Its default, 128 KiB, is the most that we may ask
+/// for when we mount, and only root can raise it.
+pub fn widen_readahead(device: (u32, u32)) -> io::Result<()> {
+    let settings = shoal_mounts::cache_settings(device);
+    std::fs::write(settings.join("read_ahead_kb"), (IO_BYTES >> 10).to_string())
 }

@@ -11,13 +11,13 @@
 //! request that holds a page: a fetch or a write-back.
 
 use std::ffi::OsStr;
+use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io};
 
 use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
@@ -77,18 +77,10 @@ impl PageCache {
         Ok(Self {
             notifier: Some(session.notifier()),
             channel: Some(session.as_fd().try_clone_to_owned()?.into()),
-            board: Some(Board::new(device.1)?.into()),
+            board: Some(Board::new(shoal_mounts::connection(device))?.into()),
             device,
             ..Self::default()
         })
-    }
-
-    /// Has the kernel read ahead by whole requests. Its default, 128 KiB, is the most that we may ask
-    /// for when we mount, and only root can raise it.
-    pub fn widen_readahead(&self) -> io::Result<()> {
-        let (major, minor) = self.device;
-        let kibibytes = (IO_BYTES >> 10).to_string();
-        fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), kibibytes)
     }
 
     /// `None` if the kernel does not hold the inode, and so has nothing of it.

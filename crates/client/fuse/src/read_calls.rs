@@ -168,7 +168,7 @@ fn mapped_parts(
         _ => ReadCall::new(thread, number, arguments)?,
     };
     let ReadCall { descriptor, buffers, position } = call;
-    let is_ours = |it: &Area| it.device.0 == 0 && board.has_notice(Some(it.device.1));
+    let is_ours = |it: &Area| board.has_notice(Some(shoal_mounts::connection(it.device)));
     let span = buffers.iter().map(|it| it.start).min()?..buffers.iter().map(|it| it.end).max()?;
     let areas = query_areas(thread, &span).or_else(|| list_areas(thread, &span))?;
     let areas = Vec::from_iter(areas.into_iter().filter(is_ours));

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use shoal_proto::{Errno, FileId};
 use tokio::time::{sleep, timeout};
 
 use crate::files::OpenFile;
+use crate::mount::loop_device;
 use crate::volume::Volume;
 
 /// Beyond these, only the log names them.
@@ -42,9 +42,14 @@ impl Unsaved {
 }
 
 impl Volume {
-    /// As `syncfs`, whose kernel has written its pages back by now.
+    /// As `syncfs`. The kernel has at most begun to write the pages of mappings back.
     pub async fn sync_all(&self) -> Result<(), Errno> {
-        self.client().sync_all(CALL_TIMEOUT).await.is_empty().then_some(()).ok_or(Errno::Io)
+        let handles = self.files.all();
+        let mapped = handles.iter().filter(|(_, open)| open.may_have_stores());
+        let stores = try_join_all(mapped.map(|(_, open)| self.flush_stores(0, open)));
+        let has_stores = matches!(timeout(CALL_TIMEOUT, stores).await, Ok(Ok(_)));
+        let unsaved = self.client().sync_all(CALL_TIMEOUT).await;
+        (has_stores && unsaved.is_empty()).then_some(()).ok_or(Errno::Io)
     }
 
     /// Commits what has been written or stored so far. Every later write fails.
@@ -60,8 +65,8 @@ impl Volume {
             // An `umount` has written all pages back, and may have overtaken their releases. After an
             // abort they stay, and keep the device.
             sleep(DEVICE_LINGERS).await;
-            let (major, minor) = self.page_cache().device;
-            !Path::new(&format!("/sys/class/bdi/{major}:{minor}")).exists()
+            let device = self.page_cache().device;
+            !shoal_mounts::cache_settings(device).exists() && !loop_device::is_still_ours(device)
         };
         if !has_stores {
             mapped.iter().for_each(|(_, open)| self.unsaved.note(open.file.id()));

@@ -14,12 +14,12 @@ use shoal_mounts::abort_switch;
 /// Signals that are meant for the daemon's whole group must leave it on guard.
 const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; read _";
 
-/// Starts a process that aborts the mount with this minor number when the calling thread ends,
+/// Starts a process that aborts the mount of this device when the calling thread ends,
 /// unless the result has been dropped.
-pub fn start(minor: u32) -> io::Result<Child> {
+pub fn start(device: (u32, u32)) -> io::Result<Child> {
     let mut shell = Command::new("/bin/sh");
     shell.arg0("shoal-watchdog").args(["-c", SCRIPT]).current_dir("/").process_group(0);
-    shell.stdin(Stdio::piped()).stdout(abort_switch(minor)?).stderr(Stdio::null());
+    shell.stdin(Stdio::piped()).stdout(abort_switch(device)?).stderr(Stdio::null());
     // SAFETY: the closure makes one system call, and neither allocates nor locks.
     unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
     shell.spawn()

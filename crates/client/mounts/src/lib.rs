@@ -4,19 +4,22 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
-use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat, openat2};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, open, openat, openat2, statx,
+};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen, mount_bind,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen, mount_bind,
 };
 
-/// A mount's type is `fuse.shoal`, and its source is the path of its client config.
+/// A mount's type is `fuse.shoal` or `fuseblk.shoal`, and its source is the path of its client config.
 pub const SUBTYPE: &str = "shoal";
 
 /// One line of the table.
@@ -32,7 +35,12 @@ pub struct Mounted {
 
 /// The Shoal mounts that this process can see, oldest first.
 pub fn mounts() -> io::Result<Vec<Mounted>> {
-    Ok(lines(&std::fs::read("/proc/self/mountinfo")?).filter_map(parse).collect())
+    Ok(mounts_in(&std::fs::read("/proc/self/mountinfo")?).collect())
+}
+
+/// The Shoal mounts in `table`, a `mountinfo`.
+pub fn mounts_in(table: &[u8]) -> impl Iterator<Item = Mounted> {
+    lines(table).filter_map(parse)
 }
 
 /// The config of the cluster that `path` is in, or `None` if it is not on a Shoal mount.
@@ -54,6 +62,29 @@ pub fn detach(mountpoint: &Path) -> io::Result<()> {
     }
 }
 
+/// As [`detach`], if the mount there is of `device`. After an `umount -l` the place may be empty, or
+/// the next daemon's.
+pub fn detach_own(mountpoint: &Path, device: (u32, u32)) -> io::Result<()> {
+    match statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
+        Ok(top) if (top.stx_dev_major, top.stx_dev_minor) != device => Ok(()),
+        _ => detach(mountpoint),
+    }
+}
+
+/// Mounts a file system of this `kind` in no namespace, and returns its root. Each option is `KEY` or
+/// `KEY=VALUE`.
+pub fn private<'a>(kind: &str, options: impl IntoIterator<Item = &'a str>) -> io::Result<OwnedFd> {
+    let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for option in options {
+        match option.split_once('=') {
+            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
+            None => fsconfig_set_flag(&context, option)?,
+        }
+    }
+    fsconfig_create(&context)?;
+    Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+}
+
 /// Shows the directory `part` of `whole` at `mountpoint`. No symlink is followed on the way to it.
 pub fn bind_beneath(whole: &Path, part: &Path, mountpoint: &Path) -> io::Result<()> {
     let (flags, mode) = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
@@ -66,23 +97,30 @@ impl Mounted {
     /// Fails every call on it, now and for good. That also frees a killed daemon which waits for its own
     /// answer. The mount stays in the tree, so that no program writes to the directory beneath.
     pub fn abort(&self) -> io::Result<()> {
-        abort_switch(self.device.1)?.write_all(b"1")
+        abort_switch(self.device)?.write_all(b"1")
     }
 }
 
-/// The file to write to, to abort the connection of the mount with this minor number.
+/// The name of a mount's folder in `fusectl`, which is the kernel's own form of its device's number.
+pub fn connection((major, minor): (u32, u32)) -> u32 {
+    major << 20 | minor
+}
+
+/// The file to write to, to abort the connection of the mount of this device.
 ///
 /// It is in the `fusectl` file system, of which root gets a private mount if the system has none.
-pub fn abort_switch(minor: u32) -> io::Result<File> {
-    let (name, flags) = (format!("{minor}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
-    let switch = open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty());
-    let switch = switch.or_else(|_| {
-        let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&context)?;
-        let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        openat(root, name, flags, Mode::empty())
-    });
-    Ok(switch?.into())
+pub fn abort_switch(device: (u32, u32)) -> io::Result<File> {
+    let (name, flags) = (format!("{}/abort", connection(device)), OFlags::WRONLY | OFlags::CLOEXEC);
+    match open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()) {
+        Ok(switch) => Ok(switch.into()),
+        Err(_) => Ok(openat(private("fusectl", [])?, name, flags, Mode::empty())?.into()),
+    }
+}
+
+/// The folder with the settings of a mount's page cache.
+pub fn cache_settings((major, minor): (u32, u32)) -> PathBuf {
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    format!("/sys/class/bdi/{major}:{minor}{suffix}").into()
 }
 
 /// The last name of every mount point in `table`, a `mountinfo`, that may lie in a Shoal mount.
@@ -131,7 +169,8 @@ fn parse(line: &[u8]) -> Option<Mounted> {
     let device = (major.parse().ok()?, minor.parse().ok()?);
     let mut fields = fields.skip_while(|field| *field != b"-").skip(1);
     let (kind, source) = (fields.next()?, fields.next()?);
-    (kind.strip_prefix(b"fuse.")? == SUBTYPE.as_bytes()).then(|| Mounted {
+    let subtype = kind.strip_prefix(b"fuse.").or_else(|| kind.strip_prefix(b"fuseblk."))?;
+    (subtype == SUBTYPE.as_bytes()).then(|| Mounted {
         mountpoint: unescape(mountpoint),
         config: unescape(source),
         root: unescape(root),
@@ -164,6 +203,8 @@ mod tests {
             device: (0, 52),
         };
         assert_eq!(parse(ours), Some(expected));
+        let block = parse(b"93 29 7:3 / /b rw - fuseblk.shoal /etc/c.toml rw");
+        assert_eq!(block.map(|it| (it.device, it.config)), Some(((7, 3), "/etc/c.toml".into())));
         assert_eq!(parse(b"92 29 0:53 / /remote rw - fuse.sshfs host: rw"), None);
     }
 

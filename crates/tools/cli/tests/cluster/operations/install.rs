@@ -23,6 +23,7 @@ fn the_packages_helper_mounts_and_remounts_and_its_units_and_pages_are_there() {
     run(verify.args(["manager", "meta", "object"].map(|role| format!("shoal-{role}@a.service"))));
     assert!(root.join("usr/share/man/man1/shoal-server-drain.1.gz").exists());
     assert!(root.join("sbin/mount.fuse.shoal").exists());
+    assert!(root.join("sbin/mount.fuseblk.shoal").exists());
     assert!(root.join("usr/lib/libshoal_preload.so").exists());
     let completions = root.join("usr/share/bash-completion/completions/shoal");
     assert!(fs::read_to_string(completions).unwrap().contains("getdirstripe"));

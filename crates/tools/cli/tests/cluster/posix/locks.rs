@@ -253,7 +253,8 @@ fn a_lock_does_not_end_with_the_late_close_of_an_earlier_open_file() {
 
 /// Sets how many requests that nobody waits for, such as releases, the kernel passes on at a time.
 fn limit_background_requests(cluster: &TestCluster, limit: u32) {
-    let connection = libc::minor(cluster.mount(0).metadata().unwrap().dev());
+    let device = cluster.mount(0).metadata().unwrap().dev();
+    let connection = shoal_mounts::connection((libc::major(device), libc::minor(device)));
     let script = format!("mount -t fusectl none $0; echo {limit} >$0/{connection}/max_background");
     let mut shell = Command::new("unshare");
     shoal_testkit::run(shell.args(["--mount", "sh", "-ec", &script, "/sys/fs/fuse/connections"]));

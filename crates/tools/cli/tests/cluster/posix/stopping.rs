@@ -1,15 +1,16 @@
-//! A mount that stops first saves all that it has.
+//! A mount that stops first saves all that it has, and so does a `sync`.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use memmap2::MmapMut;
 use nix::sys::signal::Signal;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run, signal};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, open, run, signal};
 
 use super::mappings::map;
 use super::users::as_user;
@@ -151,8 +152,8 @@ fn a_mount_that_is_aborted_under_a_mapping_fails() {
     });
 }
 
-/// What is left of a write to a file that stays open, if its daemon is killed after `sync -f`.
-fn kept_after_syncfs(launcher: Launcher) -> Vec<u8> {
+/// What is left of a write to a file that stays open, if its daemon is killed after `sync` has run on its mount.
+fn kept_after(sync: impl FnOnce(PathBuf) -> String) -> Vec<u8> {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     let write = || {
@@ -160,19 +161,78 @@ fn kept_after_syncfs(launcher: Launcher) -> Vec<u8> {
         file.write_all(b"unflushed").and(Ok(file)).unwrap()
     };
     while_open(write, || {
-        run(launcher.command("sync").arg("-f").arg(cluster.mount(0)));
+        sync(cluster.mount(0));
         cluster.kill("mount0");
     });
     fs::read(there).unwrap()
 }
 
+fn kept_after_syncfs(launcher: Launcher) -> Vec<u8> {
+    kept_after(|mount| run(launcher.command("sync").arg("-f").arg(mount)))
+}
+
 #[test]
 fn syncfs_saves_the_open_files() {
-    let kept = kept_after_syncfs(Launcher::default());
-    // It shows on every kernel that does not pass the call on.
-    known_bug::sometimes("stopped-mount-drops-writes-kill", || {
-        (kept == b"unflushed").then_some(()).ok_or(format!("the file has {kept:?}"))
+    assert_eq!(kept_after_syncfs(Launcher::default()), b"unflushed");
+}
+
+#[test]
+#[ignore = "it would save the files of every other test, so `make test-kernel` gives it a machine"]
+fn sync_saves_the_open_files() {
+    assert_eq!(kept_after(|_| run(&mut Command::new("sync"))), b"unflushed");
+}
+
+#[test]
+fn syncfs_saves_what_was_stored_into_a_mapping() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        let _mapping = fill(open(here));
+        rustix::fs::syncfs(File::open(cluster.mount(0)).unwrap()).unwrap();
+        cluster.kill("mount0");
     });
+    assert!(fs::read(there).unwrap() == vec![7; BYTES]);
+}
+
+/// Tells whether the first mount's loop device, if it has one, has been freed since. The kernel gives
+/// a disk a new sequence number then.
+fn watch_device(cluster: &TestCluster) -> impl Fn() -> bool + use<> {
+    let device = cluster.mount(0).metadata().unwrap().dev();
+    let path = format!("/sys/dev/block/{}:{}/diskseq", libc::major(device), libc::minor(device));
+    let before = fs::read(&path).ok();
+    move || before.is_none() || fs::read(&path).ok() != before
+}
+
+#[test]
+fn umount_waits_for_no_paused_daemon_and_no_end_of_a_daemon_leaks_its_device() {
+    let cluster = cluster!(mounts: 1);
+    let patience = Duration::from_secs(60);
+    // Without `-c` or `-l`, umount(8) itself first asks the file system.
+    for (flag, order) in [("-c", Signal::SIGCONT), ("-l", Signal::SIGCONT), ("-l", Signal::SIGKILL)]
+    {
+        let mut daemon = watched_daemon(&cluster, "rw");
+        let is_freed = watch_device(&cluster);
+        eventually("it is unmounted while its daemon is paused", patience, || {
+            signal(&daemon, Signal::SIGSTOP);
+            let mut umount =
+                Command::new("umount").arg(flag).arg(cluster.mount(0)).spawn().unwrap();
+            eventually("umount returns", patience, || umount.try_wait().unwrap().is_some());
+            // Another program may be looking at every mount, and keep this one busy.
+            let is_unmounted = umount.wait().unwrap().success();
+            signal(&daemon, if is_unmounted { order } else { Signal::SIGCONT });
+            is_unmounted
+        });
+        assert_eq!(daemon.wait().unwrap().success(), order == Signal::SIGCONT);
+        eventually("the device is free", patience, is_freed);
+        cluster.restart("mount0");
+    }
+    let is_freed = watch_device(&cluster);
+    cluster.kill("mount0");
+    run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
+    eventually("a dead mount's device is free", patience, is_freed);
 }
 
 #[test]
