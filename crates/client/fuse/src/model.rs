@@ -19,7 +19,7 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use crate::inodes::Place;
 use crate::listing::OpenDirectory;
 use crate::removed::Walker;
-use crate::threads::{Aim, PathCall, Purpose, Threads};
+use crate::threads::{Activity, Aim, PathCall, Purpose, Threads};
 use crate::users::User;
 use crate::volume::Volume;
 use crate::{Options, convert};
@@ -56,6 +56,10 @@ impl Threads for ModelThreads {
 
     fn has_path(&self, thread: u32) -> Option<bool> {
         Some(self.0.lock().get(&thread).is_none_or(|shown| shown.1.is_some()))
+    }
+
+    fn is_in(&self, _: u32, _: Activity) -> Option<bool> {
+        Some(false)
     }
 
     fn may_write(&self, _: Arc<User>, _: u32, _: (u32, u32)) -> BoxFuture<'static, bool> {

@@ -4,6 +4,8 @@
 //! elsewhere. So a thread of ours makes that lookup. It needs locks that a program's call may hold, so
 //! only a call that holds none waits for it: one that is walking a path, or has come to its end.
 
+mod gates;
+
 use std::ffi::OsStr;
 use std::future::ready;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -19,9 +21,10 @@ use shoal_client::Attributes;
 use shoal_proto::{Caller, Errno, FileId, HashMap, Name};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::gates::Gates;
 use crate::inodes::Place;
 use crate::removed::{Walker, unless_gone};
-use crate::threads::Purpose;
+use crate::threads::{Activity, Purpose};
 use crate::users::User;
 use crate::volume::Volume;
 use crate::walks::Retry;
@@ -41,6 +44,7 @@ const STEP: OFlags =
 pub struct Moves {
     /// By our thread.
     under_way: Arc<Mutex<HashMap<u32, Move>>>,
+    gates: Gates,
 }
 
 struct Move {
@@ -73,6 +77,9 @@ impl Volume {
         inode: INodeNo,
         why: Purpose,
     ) -> Result<(), Errno> {
+        if why == Purpose::Walk {
+            self.moves.gates.pass(inode, self.is_in(walker.thread, Activity::Rename)).await;
+        }
         let may_hold_locks = why == Purpose::Unknown && !walker.trail.is_second_try();
         let patience = if may_hold_locks { SHORT_PATIENCE } else { PATIENCE };
         match self.follow(&walker.caller, inode, patience).await {
@@ -194,7 +201,7 @@ impl Volume {
         is_done: impl Fn() -> F,
     ) -> Result<bool, Errno> {
         let (end, mut caller) = (Instant::now() + patience, Caller::root());
-        let user = self.users.get(waiter.uid);
+        let (user, mut _gate) = (self.users.get(waiter.uid), None);
         while Instant::now() < end {
             let Ok(turn) = timeout_at(end, user.moving.lock()).await else { break };
             if is_done().await? {
@@ -211,7 +218,11 @@ impl Volume {
             match self.try_move(&user, &caller, inode, (dir, parent), end).await {
                 Ok(()) => return Ok(true),
                 Err(Errno::Denied) if caller.uid != waiter.uid => caller = waiter.clone(),
-                // The locks were taken, or something has moved again.
+                Err(Errno::Busy) => {
+                    let old_parent = self.inodes.lock().parent(inode);
+                    _gate = old_parent.map(|dir| self.moves.gates.close(dir));
+                }
+                // Something has moved again.
                 Err(Errno::Stale | Errno::NotFound) => {}
                 Err(_) => break,
             }
@@ -221,6 +232,7 @@ impl Volume {
         Ok(false)
     }
 
+    /// `EBUSY` if the kernel found its locks taken.
     async fn try_move(
         &self,
         user: &User,
@@ -337,6 +349,7 @@ fn walk_to(device: (u32, u32), path: &Path) -> Result<(OwnedFd, &OsStr), Errno> 
 fn step(dir: &OwnedFd, name: &OsStr) -> Result<OwnedFd, Errno> {
     openat(dir, name, STEP, Mode::empty()).map_err(|errno| match errno {
         rustix::io::Errno::ACCESS => Errno::Denied,
+        rustix::io::Errno::STALE => Errno::Busy,
         _ => Errno::Stale,
     })
 }

@@ -67,6 +67,15 @@ pub enum Purpose {
     Recheck,
 }
 
+/// What a thread may be seen to do in the kernel.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    /// Any part of a `rename`, from the walk of its paths on.
+    Rename,
+    /// The part of an `unlink` or a `rename` that asks us, and then counts the file's links down.
+    Removal,
+}
+
 /// A system call that takes a path. Its program may say anything here, so this is good only for hints.
 #[derive(Clone)]
 pub struct PathCall {
@@ -124,6 +133,9 @@ pub trait Threads: Send + Sync {
     /// after `ESTALE`. `None` if it is too early to tell.
     fn has_path(&self, thread: u32) -> Option<bool>;
 
+    /// `None` while `thread` is on a processor.
+    fn is_in(&self, thread: u32, activity: Activity) -> Option<bool>;
+
     /// Whether `thread` surely has no read-only mount of the file system on `device`.
     fn may_write(&self, user: Arc<User>, thread: u32, device: Device) -> BoxFuture<'static, bool>;
 
@@ -138,14 +150,12 @@ impl Volume {
         if self.moves.caller(thread).is_some() {
             return Purpose::Stat;
         }
-        for look in 0..QUICK_LOOKS + SLOW_LOOKS {
-            match self.threads.purpose(thread) {
-                Some(purpose) => return purpose,
-                None if look < QUICK_LOOKS => std::thread::yield_now(),
-                None => tokio::time::sleep(SLOW_PERIOD).await,
-            }
-        }
-        Purpose::Unknown
+        once_off_processor(|| self.threads.purpose(thread)).await.unwrap_or(Purpose::Unknown)
+    }
+
+    /// No such activity keeps a thread on its processor for long.
+    pub async fn is_in(&self, thread: u32, activity: Activity) -> bool {
+        once_off_processor(|| self.threads.is_in(thread, activity)).await.unwrap_or(false)
     }
 
     /// `thread` must be waiting for us.
@@ -167,6 +177,18 @@ impl Volume {
             }
         }
     }
+}
+
+/// Repeats a look at a thread's stack until there is one to see.
+async fn once_off_processor<T>(look: impl Fn() -> Option<T>) -> Option<T> {
+    for turn in 0..QUICK_LOOKS + SLOW_LOOKS {
+        match look() {
+            None if turn < QUICK_LOOKS => std::thread::yield_now(),
+            None => tokio::time::sleep(SLOW_PERIOD).await,
+            seen => return seen,
+        }
+    }
+    None
 }
 
 /// The threads of this machine.
@@ -239,6 +261,15 @@ impl Threads for Procfs {
             (libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, _) => true,
             _ => false,
         })
+    }
+
+    fn is_in(&self, thread: u32, activity: Activity) -> Option<bool> {
+        let Ok(stack) = kernel_stack(thread) else { return Some(false) };
+        let functions: &[_] = match activity {
+            Activity::Rename => &["_sys_rename", " io_renameat"],
+            Activity::Removal => &[" fuse_unlink", " fuse_rename"],
+        };
+        (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
     }
 
     fn may_write(&self, user: Arc<User>, thread: u32, device: Device) -> BoxFuture<'static, bool> {

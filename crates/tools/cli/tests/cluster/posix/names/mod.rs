@@ -1,6 +1,7 @@
 //! What a node holds stays itself, and shows where it is, while other mounts move and remove names.
 
 mod access;
+mod busy_moves;
 mod held;
 mod links;
 mod moves;

@@ -1,0 +1,50 @@
+//! Keeps new calls from the kernel's locks while a directory's move needs them.
+//!
+//! To move a directory, `__d_unalias` only *tries* for the old parent's lock and for the mount's rename
+//! lock. While calls queue for either, it is never free. A call walks its path before it queues, and holds
+//! no lock then. So its walk waits here, and the queue runs empty.
+
+use std::time::Duration;
+
+use fuser::INodeNo;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// The lock's holder may be waiting for a shard that is down. A walk that needs neither goes on after this.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+/// The old parent of each move that the kernel has refused.
+#[derive(Default)]
+pub struct Gates(watch::Sender<Vec<INodeNo>>);
+
+/// Opens when it is dropped.
+pub struct ClosedGate<'a> {
+    gates: &'a Gates,
+    dir: INodeNo,
+}
+
+impl Gates {
+    pub fn close(&self, dir: INodeNo) -> ClosedGate<'_> {
+        self.0.send_modify(|closed| closed.push(dir));
+        ClosedGate { gates: self, dir }
+    }
+
+    /// Before a walk steps through `dir`. A rename takes a lock of the whole mount, so any gate stops it.
+    pub async fn pass(&self, dir: INodeNo, is_rename: impl Future<Output = bool>) {
+        if self.0.borrow().is_empty() {
+            return;
+        }
+        let (is_rename, mut closed) = (is_rename.await, self.0.subscribe());
+        let is_open = |closed: &Vec<_>| !closed.iter().any(|it| is_rename || *it == dir);
+        let _goes_on_anyway = timeout(LONGEST_WAIT, closed.wait_for(is_open)).await;
+    }
+}
+
+impl Drop for ClosedGate<'_> {
+    fn drop(&mut self) {
+        self.gates.0.send_modify(|closed| {
+            let ours = closed.iter().position(|it| *it == self.dir);
+            closed.swap_remove(ours.expect("each closed gate is listed"));
+        });
+    }
+}
