@@ -13,6 +13,6 @@ If it is another, and has lost its name too, the daemon links whatever has that 
 would be made by then. Whether to follow a new symlink is not in the request either. ext4 gives `ENOENT` after one replacement of any kind (`vfs_link`).
 
 **Test.** `a_link_finds_a_source_that_is_replaced_now_and_then`, `a_link_finds_a_source_that_is_replaced_without_a_pause`, `a_link_of_a_descriptor_never_takes_the_file_that_has_replaced_its_own`.
-Expected to fail: `a_link_finds_a_source_that_keeps_changing_its_kind`.
+Expected to fail: `a_link_finds_a_source_that_keeps_changing_its_kind`, which holds each try up in a paused mount and replaces the source meanwhile.
 
 **Cost.** A link that fails with `ENOENT` is tried twice. One that keeps losing the race keeps trying, with its target's directory locked on its node.

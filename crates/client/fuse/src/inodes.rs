@@ -52,6 +52,15 @@ struct Held {
     age: Duration,
     /// We have told of a mode that is not all there is to check.
     has_had_list: bool,
+    removal: Option<Removal>,
+}
+
+/// The kernel's latest removal of one of a file's several names. The inode's lock allows one at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Removal {
+    pub thread: u32,
+    /// How many the file had before.
+    pub links: u32,
 }
 
 /// What no lookup has found for `time` at least.
@@ -356,6 +365,21 @@ impl Inodes {
         {
             held.kept = Some(keep(last));
         }
+    }
+
+    /// A file's last name needs no note, as the kernel is right to count that down to none.
+    pub fn begin_removal(&mut self, file: FileId, thread: u32) {
+        let Some(held) = self.held.get_mut(&file) else { return };
+        let last = held.last.as_ref().filter(|it| it.kind != Kind::Directory && it.links > 1);
+        held.removal = last.map(|it| Removal { thread, links: it.links });
+    }
+
+    pub fn removal(&self, file: FileId) -> Option<Removal> {
+        self.held.get(&file)?.removal
+    }
+
+    pub fn end_removal(&mut self, file: FileId, ended: Removal) {
+        self.held.get_mut(&file).and_then(|held| held.removal.take_if(|it| *it == ended));
     }
 
     pub fn keep_until_forgotten(&mut self, file: FileId, keep: impl FnOnce() -> Kept) {

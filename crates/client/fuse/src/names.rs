@@ -1,5 +1,7 @@
 //! Names and attributes, as the kernel wants them told.
 
+mod link_counts;
+
 use std::fs;
 use std::time::Duration;
 
@@ -97,15 +99,18 @@ impl Volume {
         let moving = self.moving(thread, entry.file, &place);
         // A name that is renamed to itself must be one inode both times.
         let earlier = trail.found_at(dir, name).map(|it| it.inode);
-        let mut inodes = self.inodes.lock();
-        let ino = moving.unwrap_or_else(|| match needs_alias {
-            true => inodes.alias_again(earlier, entry, place),
-            false => inodes.show(entry, place),
-        });
-        attr.iter().for_each(|attr| inodes.remember(attr));
-        access.iter().for_each(|access| inodes.remember_access(entry.file, access));
+        let ino = {
+            let mut inodes = self.inodes.lock();
+            let ino = moving.unwrap_or_else(|| match needs_alias {
+                true => inodes.alias_again(earlier, entry, place),
+                false => inodes.show(entry, place),
+            });
+            attr.iter().for_each(|attr| inodes.remember(attr));
+            access.iter().for_each(|access| inodes.remember_access(entry.file, access));
+            ino
+        };
         let attr = match attr.filter(|attr| attr.kind != Kind::Directory) {
-            Some(attr) => convert::attributes(&attr),
+            Some(attr) => self.with_kernels_links(ino, convert::attributes(&attr)).await,
             None => guarded(entry.file, access.as_ref(), caller),
         };
         let name_for = if needs_alias { Duration::ZERO } else { self.kernel_cache };
@@ -177,7 +182,10 @@ impl Volume {
             self.catch_up(walker.thread, attr).await
         };
         let attr = match unless_gone(stat.await)? {
-            Some(attr) if attr.links > 0 => return Ok(self.inode(&attr)),
+            Some(attr) if attr.links > 0 => {
+                self.tell_links(inode, attr.links).await;
+                return Ok(self.inode(&attr));
+            }
             attr => attr,
         };
         // No path leads to an inode without links, so show it as it was just before.
@@ -261,6 +269,7 @@ impl Volume {
     pub async fn unlink(&self, walker: &Walker, place: &Place) -> Result<(), Errno> {
         let dir = self.file(place.0);
         self.look_ahead(&walker.caller, dir);
+        self.begin_removal(walker, place);
         self.client().unlink(&walker.caller, dir, &place.1).await?;
         self.keep_if_held(&walker.trail, place);
         Ok(())
@@ -289,6 +298,7 @@ impl Volume {
             let mode = only.map_or(mode, RenameMode::ReplaceOnly);
             self.client().rename(&walker.caller, dir, &from.1, to_dir, &to.1, mode)
         };
+        self.begin_removal(walker, &to);
         self.displace(walker, &to, rename).await?;
         if mode == RenameMode::Replace {
             self.keep_if_held(&walker.trail, &to);

@@ -76,7 +76,7 @@ impl Volume {
     async fn guard(&self, caller: &Caller, inode: INodeNo) -> Result<FileAttr, Errno> {
         let file = self.file(inode);
         let attr = match unless_gone(self.owner_and_mode(caller, inode).await)? {
-            Some(attr) => attr,
+            Some(attr) => self.with_kernels_links(inode, attr).await,
             None => match self.last_of(file).await? {
                 Some(last) => convert::attributes(&last),
                 None => guarded(file, None, caller),

@@ -1,15 +1,18 @@
 //! `link` while its source or its target's directory is replaced.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::fcntl::{AT_FDCWD, AtFlags};
-use nix::unistd::linkat;
-use shoal_testkit::{cluster, hold, known_bug, path_of};
+use nix::sys::stat::{Mode, SFlag, mknod};
+use nix::unistd::{AccessFlags, access, linkat};
+use rustix::fs::inotify;
+use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of};
 
 use super::{beside_rivals, exchange};
 use crate::posix::on_both;
@@ -86,14 +89,14 @@ fn a_link_into_a_directory_that_keeps_being_replaced_is_never_stale() {
     });
 }
 
-/// Each of the kernel's two tries finds the source, and is then held up on its way to the target, in a paused mount.
-#[test]
-fn a_link_whose_sources_directory_is_replaced_under_both_tries_is_not_stale() {
-    let cluster = cluster!(mounts: 4);
+/// Links `dir/source` on the first mount. Each of the kernel's two tries finds the source, and is then held
+/// up on its way to the target, in a paused mount. After `pause`, `meddle` runs with the number of the try.
+fn link_with_both_tries_held_up(
+    cluster: &TestCluster,
+    pause: Duration,
+    meddle: impl Fn(usize),
+) -> io::Result<()> {
     let (root, gate) = (cluster.mount(0), cluster.scratch("gate"));
-    let dir = cluster.mount(3).join("dir");
-    let make = || fs::create_dir(&dir).and_then(|()| fs::write(dir.join("source"), "")).unwrap();
-    make();
     symlink(&root, root.join("back")).unwrap();
     let lead_through = |mount| {
         let new = cluster.scratch("new");
@@ -106,48 +109,61 @@ fn a_link_whose_sources_directory_is_replaced_under_both_tries_is_not_stale() {
     let paths = (root.join("dir/source"), gate.join("link"));
     let linking = thread::spawn(move || fs::hard_link(paths.0, paths.1));
     for mount in [1, 2] {
-        thread::sleep(Duration::from_secs(1));
-        fs::remove_dir_all(&dir).unwrap();
+        thread::sleep(pause);
+        meddle(mount);
         if mount == 1 {
-            make();
             lead_through(2);
         }
         cluster.resume(&format!("mount{mount}"));
     }
-    let failure = linking.join().unwrap().err().and_then(|it| it.raw_os_error());
+    linking.join().unwrap()
+}
+
+fn make_source_in(dir: &Path) {
+    fs::create_dir(dir).and_then(|()| fs::write(dir.join("source"), "")).unwrap();
+}
+
+#[test]
+fn a_link_whose_sources_directory_is_replaced_under_both_tries_is_not_stale() {
+    let cluster = cluster!(mounts: 4);
+    let dir = cluster.mount(3).join("dir");
+    make_source_in(&dir);
+    let linked = link_with_both_tries_held_up(&cluster, Duration::from_secs(1), |attempt| {
+        fs::remove_dir_all(&dir).unwrap();
+        if attempt == 1 {
+            make_source_in(&dir);
+        }
+    });
+    let failure = linked.err().and_then(|it| it.raw_os_error());
     assert!(matches!(failure, None | Some(libc::ENOENT)), "{failure:?}");
 }
 
-/// The kernel refuses an answer of another kind, though the link is made by then.
+/// The kernel refuses an answer of another kind, though the link is made by then. On a busy machine a
+/// short pause may end before the source is found.
 #[test]
 fn a_link_finds_a_source_that_keeps_changing_its_kind() {
-    let cluster = cluster!(mounts: 4);
-    let source = cluster.mount(0).join("source");
-    fs::write(&source, "").unwrap();
-    let replace = |root: &Path, new: &str| {
-        let new = root.join(new);
-        if fastrand::bool() { symlink("none", &new) } else { fs::write(&new, "") }.unwrap();
-        fs::rename(new, root.join("source")).unwrap();
+    let link = |seconds| {
+        let cluster = cluster!(mounts: 4);
+        let [dir, new] = ["dir", "new"].map(|it| cluster.mount(3).join(it));
+        make_source_in(&dir);
+        let linked =
+            link_with_both_tries_held_up(&cluster, Duration::from_secs(seconds), |attempt| {
+                if attempt == 1 { fs::write(&new, "") } else { symlink("none", &new) }.unwrap();
+                fs::rename(&new, dir.join("source")).unwrap();
+            });
+        linked.inspect_err(|error| {
+            assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
+            assert!(cluster.mount(3).join("link").symlink_metadata().is_err());
+        })
     };
-    let absent = AtomicUsize::new(0);
-    beside_rivals(&cluster, replace, || {
-        for _ in 0..20 {
-            if let Err(error) =
-                fs::hard_link(&source, cluster.mount(0).join(fastrand::u64(..).to_string()))
-            {
-                assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
-                absent.fetch_add(1, Relaxed);
-            }
-        }
-    });
-    known_bug::sometimes("link-misses-a-replaced-source", || match absent.into_inner() {
-        0 => Ok(()),
-        absent => Err(format!("{absent} of 40 links gave ENOENT")),
+    known_bug::always("link-misses-a-replaced-source", || {
+        [1, 4, 16].into_iter().try_for_each(link).map_err(|error| format!("link: {error}"))
     });
 }
 
-#[test]
-fn a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name() {
+/// Links `source` while its own mount renames files onto it that have a second name, and `bystander` is
+/// given each of those files over and over.
+fn link_beside_own_renames(bystander: impl Fn(&File) + Sync) {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it));
     let (source, dir, mut turns) = (here.join("source"), here.join("links"), 0u32..);
@@ -155,15 +171,48 @@ fn a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name()
         let kept = there.join(turns.next().unwrap().to_string());
         fs::write(&kept, "").and_then(|()| fs::hard_link(&kept, there.join("new"))).unwrap();
         fs::rename(here.join("new"), &source).unwrap();
+        Arc::new(hold(&source))
     };
     fs::create_dir(&dir).unwrap();
-    replace();
-    beside(replace, || {
-        let began = std::time::Instant::now();
-        let mut turns = (0u32..).take_while(|_| began.elapsed().as_secs() < 10);
-        let linked = turns.try_for_each(|it| fs::hard_link(&source, dir.join(it.to_string())));
-        known_bug::sometimes("link-beside-its-own-nodes-rename", || {
-            linked.map_err(|error| format!("link: {error}"))
-        });
-    });
+    let latest = Mutex::new(replace());
+    let look = || {
+        let held = latest.lock().unwrap().clone();
+        bystander(&held);
+    };
+    let link = || {
+        let began = Instant::now();
+        for turn in (0u32..).take_while(|_| began.elapsed().as_secs() < 10) {
+            fs::hard_link(&source, dir.join(turn.to_string())).unwrap();
+        }
+    };
+    beside(|| *latest.lock().unwrap() = replace(), || beside(look, link));
+}
+
+#[test]
+fn a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name() {
+    link_beside_own_renames(|held| access(&path_of(held), AccessFlags::R_OK).unwrap());
+}
+
+#[test]
+fn a_link_finds_such_a_source_though_a_stat_has_told_of_the_rename_before_it_returns() {
+    link_beside_own_renames(|held| assert!(held.metadata().unwrap().nlink() > 0));
+}
+
+#[test]
+fn a_watcher_hears_of_a_files_end_when_its_last_name_goes_and_no_sooner() {
+    let cluster = cluster!(mounts: 1);
+    for count in 1..=3 {
+        let names = Vec::from_iter((0..count).map(|it| cluster.mount(0).join(it.to_string())));
+        // Never opened, as the kernel holds a closed file until its release is answered.
+        mknod(&names[0], SFlag::S_IFREG, Mode::S_IRWXU, 0).unwrap();
+        names[1..].iter().for_each(|name| fs::hard_link(&names[0], name).unwrap());
+        let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+        inotify::add_watch(&watcher, &names[0], inotify::WatchFlags::DELETE_SELF).unwrap();
+        let has_heard = || rustix::io::ioctl_fionread(&watcher).unwrap() > 0;
+        for name in names {
+            assert!(!has_heard(), "of {count} names");
+            fs::remove_file(name).unwrap();
+        }
+        assert!(has_heard(), "of {count} names");
+    }
 }
