@@ -4,13 +4,12 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
-use shoal_testkit::{cluster, known_bug};
+use shoal_testkit::cluster;
 
 use super::{beside_rivals, exchange};
 use crate::posix::Daemon;
@@ -74,7 +73,8 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
 }
 
 #[test]
-fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks() {
+fn an_open_that_may_create_is_at_worst_stale_while_others_make_its_name_and_their_target_symlinks()
+{
     let cluster = cluster!(mounts: 4);
     let come_and_go = |root: &Path, turn: &str| {
         let (name, target) =
@@ -82,19 +82,14 @@ fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_
         let _taken = symlink(target, root.join(name));
         let _gone = fs::remove_file(root.join(name));
     };
-    let stale = AtomicUsize::new(0);
+    // `benchmarks/create-meets-symlink.py` counts how often it is.
     beside_rivals(&cluster, come_and_go, || {
         let name = cluster.mount(0).join("name");
-        for _ in (0..500).take_while(|_| stale.load(Relaxed) == 0) {
+        for _ in 0..500 {
             if let Err(error) = File::options().append(true).create(true).open(&name) {
                 assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
-                stale.fetch_add(1, Relaxed);
             }
         }
-    });
-    known_bug::sometimes("create-meets-symlink", || match stale.into_inner() {
-        0 => Ok(()),
-        _ => Err("an open gave ESTALE".into()),
     });
 }
 
