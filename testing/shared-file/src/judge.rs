@@ -67,14 +67,16 @@ pub fn judge(calls: &[Call], cell_bytes: u64, silences: &[Silence]) -> Result<Ta
     let mut precedences = BTreeSet::new();
     for indexes in descriptors.values() {
         let writes = calls[indexes[0]].op == Op::Open { writes: true };
-        let mut due = vec![false; changes.len()];
+        let mut lasting = vec![false; changes.len()];
         for &index in indexes {
             let call = &calls[index];
-            for (is_due, change) in due.iter_mut().zip(&changes) {
-                *is_due = *is_due || falls_due(change, call, writes, silences);
+            let mut due = Vec::new();
+            for (stays_due, change) in lasting.iter_mut().zip(&changes) {
+                let is_due = *stays_due || is_due(change, call, writes, silences);
+                // A read asks only the writers of its own bytes.
+                *stays_due |= is_due && !matches!(call.op, Op::Read { .. });
+                due.extend(is_due.then_some(change));
             }
-            let due = changes.iter().zip(&due).filter(|(_, is_due)| **is_due);
-            let due = due.map(|(change, _)| change).collect();
             Look { index, call, changes: &changes, due }.check(cell_bytes, &mut precedences)?;
         }
     }
@@ -83,18 +85,14 @@ pub fn judge(calls: &[Call], cell_bytes: u64, silences: &[Silence]) -> Result<Ta
     Ok(tally)
 }
 
-/// Whether this call, and each later one on its descriptor, must show `change`.
-fn falls_due(change: &Change, call: &Call, writes: bool, silences: &[Silence]) -> bool {
+/// Whether this call must show `change`.
+fn is_due(change: &Change, call: &Call, writes: bool, silences: &[Silence]) -> bool {
     if !change.is_kept() || change.end >= call.start {
         return false;
     }
     let may_pass_over =
         || silences.iter().any(|it| it.excuses(change.client, &(call.start..call.end)));
-    let asks_writers = matches!(call.op, Op::Open { .. } | Op::Size | Op::Sync);
-    writes
-        || change.client == call.client
-        || change.committed < call.start
-        || asks_writers && !may_pass_over()
+    writes || change.client == call.client || change.committed < call.start || !may_pass_over()
 }
 
 /// Sorts the changes topologically, by real time and by the pairs of calls that reads have ordered.

@@ -69,22 +69,22 @@ fn tell(story: impl Fn(&mut Cluster, &Opener, &Opener)) {
     });
 }
 
-/// How many requests for an inode or its extents the shard has had.
-async fn questions(client: &Client, shard: ShardId) -> u64 {
+/// How many commits, and requests for an inode or its extents, the shard has had.
+async fn requests(client: &Client, shard: ShardId) -> u64 {
     let report = client.query(shard, &Caller::root(), Query::Report).await;
     let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
-    ["getattr", "segments"].iter().filter_map(|verb| report.requests.get(*verb)).sum()
+    ["getattr", "segments", "commit"].iter().filter_map(|verb| report.requests.get(*verb)).sum()
 }
 
 /// Reads so many times in ten leases. Returns how many requests that took.
 fn requests_of_reads(cluster: &mut Cluster, reader: &Opener, reads: u32) -> u64 {
     reader.run(cluster, async move |client, file| {
-        let before = questions(client, file.id().shard()).await;
+        let before = requests(client, file.id().shard()).await;
         for _ in 0..reads {
             file.read(0, 100).await.unwrap();
             sleep(10 * LEASE / reads).await;
         }
-        questions(client, file.id().shard()).await - before
+        requests(client, file.id().shard()).await - before
     })
 }
 
@@ -116,24 +116,37 @@ fn a_reader_that_has_slept_through_a_recall_or_its_eviction_sees_the_commit() {
 }
 
 #[test]
-fn a_read_takes_a_request_only_while_the_file_has_a_writer() {
+fn a_read_takes_a_request_only_while_the_file_has_a_writer_and_no_commit_of_other_bytes() {
     const READS: u32 = 100;
     tell(|cluster, writer, reader| {
         assert_eq!(requests_of_reads(cluster, reader, READS), 0);
-        writer.write(cluster, NEW);
+        writer.run(cluster, async |_, file| {
+            file.allocate(1000).await.and(file.save().await).unwrap();
+            file.write(500, b"unflushed").await.unwrap();
+        });
+        reader.read(cluster);
         assert_eq!(requests_of_reads(cluster, reader, READS), u64::from(READS));
     });
 }
 
 #[test]
-fn a_read_waits_for_no_silent_writer() {
+fn a_read_fetches_a_live_writers_unflushed_bytes() {
+    tell(|cluster, writer, reader| {
+        writer.write(cluster, NEW);
+        assert_eq!(reader.read(cluster), NEW);
+    });
+}
+
+#[test]
+fn a_silent_writer_costs_a_reader_one_deadline_and_hides_no_commit() {
     tell(|cluster, writer, reader| {
         writer.save(cluster, NEW);
         writer.write(cluster, "unflushed");
         cluster.world.set_paused(writer.user.host, true);
         let began = cluster.world.now();
-        assert_eq!(reader.read(cluster), NEW);
-        assert!(Duration::from_millis(cluster.world.now() - began) < WRITER_DEADLINE);
+        (0..10).for_each(|_| assert_eq!(reader.read(cluster), NEW));
+        let took = Duration::from_millis(cluster.world.now() - began);
+        assert!(took < WRITER_DEADLINE + LEASE / 2, "{took:?}");
         cluster.world.set_paused(writer.user.host, false);
     });
 }

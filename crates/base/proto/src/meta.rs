@@ -148,6 +148,8 @@ pub enum Intent {
     Open(Rights),
     /// As `Stat`, for a server. That holds no file, so no census asks it.
     Audit,
+    /// From level 4 on. As `Stat`, but only for the writes that a read of these bytes would show.
+    Read { start: u64, end: u64 },
 }
 
 impl Intent {

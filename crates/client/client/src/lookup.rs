@@ -355,7 +355,11 @@ impl Client {
                     return None;
                 }
                 Intent::Open(rights) => node.attr.check_open(caller, rights),
-                Intent::Walk | Intent::WalkToRead | Intent::Stat | Intent::Audit => Ok(()),
+                Intent::Walk
+                | Intent::WalkToRead
+                | Intent::Stat
+                | Intent::Audit
+                | Intent::Read { .. } => Ok(()),
             };
             Some(is_allowed.map(|()| Answer::Node(node)))
         };

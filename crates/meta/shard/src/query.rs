@@ -445,10 +445,14 @@ impl Turn<'_, '_> {
             return Ok(Node::new(attr, target));
         }
 
+        let bytes = match intent {
+            Intent::Read { start, end } => shown_by_read(within_file(&(start..end))?, &attr),
+            _ => WHOLE_FILE,
+        };
         // A descriptor that may write asks at each read, and only for the bytes that it reads.
         let passed_over = match rights {
             Some(rights) if rights.contains(Rights::WRITE) => Vec::new(),
-            _ => self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Inquire(silent))?,
+            _ => self.await_writes(id, reader, &inode, bytes, Purpose::Inquire(silent))?,
         };
         let opened = rights.map(|rights| {
             self.note_open(file);
@@ -480,13 +484,10 @@ impl Turn<'_, '_> {
         id: OpId,
         reader: &mut Reader,
         capability: &Capability,
-        mut bytes: Range<u64>,
+        bytes: Range<u64>,
     ) -> Answering<Node> {
         let inode = self.opened(id, reader, capability, Rights::WRITE)?;
-        // Past the end, any later write decides whether these bytes are a hole or not there at all.
-        if bytes.end > inode.attr.size {
-            bytes.end = WHOLE_FILE.end;
-        }
+        let bytes = shown_by_read(bytes, &inode.attr);
         self.await_writes(id, reader, &inode, bytes, Purpose::Read)?;
         self.offer_lock(reader, &inode);
         Ok(Node::new(inode.attr, inode.target))
@@ -599,6 +600,11 @@ fn visible_xattrs(caller: &Caller, (attr, mut xattrs): (Attr, BTreeMap<Bytes, By
     let hidden = xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
     hidden.for_each(|(_, value)| value.clear());
     Answer::Xattrs { attr, xattrs }
+}
+
+/// Past the end, any later write decides whether `bytes` are a hole or not there at all.
+fn shown_by_read(bytes: Range<u64>, file: &Attr) -> Range<u64> {
+    if bytes.end > file.size { bytes.start..WHOLE_FILE.end } else { bytes }
 }
 
 fn within_file(bytes: &Range<u64>) -> Result<Range<u64>, Errno> {

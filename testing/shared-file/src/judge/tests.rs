@@ -126,26 +126,29 @@ fn a_lost_clients_writes_are_dropped_whole_and_unread() {
 }
 
 #[test]
-fn a_reader_that_only_reads_sees_what_was_committed_before_its_read_began() {
+fn a_reader_that_only_reads_sees_what_even_a_silent_writer_had_committed() {
+    let silent = [Silence { client: None, during: 0..20 * SECOND }];
+    let verdict = |story: Story| story.verdict_without(None, &silent);
     let story = || Story::new().write(A, 0, 10, 1..2).call(A, Op::Sync, 2..4);
-    assert_eq!(story().read(READER, &[], 3).read(READER, &[10], 4).verdict(), KEPT);
-    assert_eq!(story().read(READER, &[], 4).verdict(), SHORT);
+    assert_eq!(verdict(story().read(READER, &[], 3).read(READER, &[10], 4)), KEPT);
+    assert_eq!(verdict(story().read(READER, &[], 4)), SHORT);
 
     let overwritten = || story().write(B, 0, 20, 4..5);
-    assert_eq!(overwritten().read(READER, &[10], 6).verdict(), KEPT);
-    assert_eq!(overwritten().call(B, Op::Close, 5..6).read(READER, &[10], 6).verdict(), REPLACED);
+    assert_eq!(verdict(overwritten().read(READER, &[10], 6)), KEPT);
+    assert_eq!(verdict(overwritten().call(B, Op::Close, 5..6).read(READER, &[10], 6)), REPLACED);
     let cut = story().call(B, Op::Truncate { len: 0 }, 4..5);
-    assert_eq!(cut.read(READER, &[10], 6).verdict(), REPLACED);
+    assert_eq!(verdict(cut.read(READER, &[10], 6)), REPLACED);
 }
 
 #[test]
 fn a_reader_passes_over_only_the_unflushed_writes_of_a_writer_that_was_silent_for_the_deadline() {
     let silent = |client| [Silence { client: Some(client), during: 3 * SECOND..20 * SECOND }];
     let story = || Story::new().write(A, 0, 10, 1..2);
-    assert_eq!(story().read(READER, &[], 5).verdict(), KEPT);
-    assert_eq!(story().call(READER, Op::Sync, 3..4).read(READER, &[], 5).verdict(), SHORT);
+    assert_eq!(story().read(READER, &[], 5).verdict(), SHORT);
 
     let verdict = |story: Story, client| story.verdict_without(None, &silent(client));
+    assert_eq!(verdict(story().read(READER, &[], 5), A), KEPT);
+    assert_eq!(verdict(story().call(READER, Op::Sync, 3..4).read(READER, &[], 5), A), SHORT);
     assert_eq!(verdict(story().size(READER, 0, 3..5), A), KEPT);
     assert_eq!(verdict(story().size(READER, 0, 3..4), A), SHORT);
     assert_eq!(verdict(story().size(READER, 0, 21..23), A), SHORT);

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::level::Level;
+use shoal_proto::meta::Intent;
 use shoal_proto::{Errno, Rights};
 
 use super::File;
@@ -18,7 +20,9 @@ enum Due {
     Known,
     /// All that were committed before the read began. It waits for no writer.
     Committed,
-    /// All that had returned before the read began. Their writers are made to commit them.
+    /// Also those that had returned on clients that are not silent, which are made to commit them.
+    Live,
+    /// Also those of silent clients, until their eviction.
     Written,
 }
 
@@ -45,7 +49,7 @@ impl File {
     }
 
     fn due(&self) -> Due {
-        if self.is_writable() { Due::Written } else { Due::Committed }
+        if self.is_writable() { Due::Written } else { Due::Live }
     }
 
     async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
@@ -70,12 +74,14 @@ impl File {
         loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
             let look = || look(binding.clone());
+            let look_after = async |intent| {
+                self.learn(&binding, intent).await?;
+                look().await
+            };
             let found = match due {
                 Due::Known => look().await,
-                Due::Committed => match self.learn_commits(&binding).await {
-                    Ok(()) => look().await,
-                    Err(errno) => Err(errno),
-                },
+                Due::Committed => look_after(Intent::Walk).await,
+                Due::Live => look_after(Intent::Read { start: bytes.start, end: bytes.end }).await,
                 Due::Written => {
                     binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await
                 }
@@ -87,16 +93,22 @@ impl File {
         }
     }
 
-    /// Every commit recalls the inode's cache lock first, so a file that nobody writes takes no request.
-    async fn learn_commits(&self, Binding { inode, permit, .. }: &Binding) -> Result<(), Errno> {
-        if let Some(node) = permit.cached() {
-            inode.data.refresh(&node.attr, None);
-            return Ok(());
-        }
-        match Box::pin(self.client.committed(&permit.caller, self.id())).await {
+    /// Brings the file's data up to the shard's answer to `intent`. Every commit and every grant of
+    /// a write lock first recalls the inode's cache lock, so a file that nobody writes takes no request.
+    async fn learn(&self, binding: &Binding, intent: Intent) -> Result<(), Errno> {
+        let Binding { inode, permit, .. } = binding;
+        let node = match permit.cached() {
+            Some(node) => Ok(node),
+            None => {
+                let is_known = self.client.map().has_level(Level::FOUR);
+                let intent = if is_known { intent } else { Intent::Walk };
+                Box::pin(self.client.node(&permit.caller, self.id(), intent)).await
+            }
+        };
+        match node {
             // A file that has been reaped takes no more commits.
-            Ok(_) | Err(Errno::Stale) => Ok(()),
-            Err(errno) => Err(errno),
+            Err(Errno::Stale) => Ok(()),
+            node => node.map(|node| inode.data.refresh(&node.attr, None)),
         }
     }
 }

@@ -33,6 +33,11 @@ fn ranks_on_two_mounts_read_each_others_bytes_after_sync_barrier_sync() {
 }
 
 #[test]
+fn hdf5_and_netcdf_readers_follow_a_file_that_another_mount_is_writing() {
+    live_readers(&Launcher::default());
+}
+
+#[test]
 fn git_tar_and_rsync_carry_a_source_tree_between_mounts() {
     source_tree(&Launcher::default());
 }
@@ -56,6 +61,14 @@ pub fn shared_file(launcher: &Launcher) {
     for (way, mpi_io) in [("hdf5", "ompio"), ("hdf5", "^ompio"), ("strided", "^ompio")] {
         let paths = on_both(&cluster, &format!("{way}-{mpi_io}"));
         run(mpirun(launcher, 4).args(["--mca", "io", mpi_io]).arg(&program).arg(way).args(paths));
+    }
+}
+
+pub fn live_readers(launcher: &Launcher) {
+    let cluster = cluster!(mounts: 2);
+    let program = compile(&cluster, &fixture("live.c"), "hdf5-openmpi netcdf");
+    for way in ["swmr", "netcdf"] {
+        run(mpirun(launcher, 2).arg(&program).arg(way).args(on_both(&cluster, way)));
     }
 }
 

@@ -295,6 +295,11 @@ fn hdf5_and_mpi_io_work() {
 }
 
 #[test]
+fn live_hdf5_and_netcdf_readers_work() {
+    programs::live_readers(&preloaded());
+}
+
+#[test]
 fn git_tar_and_rsync_work() {
     programs::source_tree(&preloaded());
 }
