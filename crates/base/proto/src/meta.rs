@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -370,6 +371,7 @@ pub enum SetTime {
 
 /// Makes a session's writes to one file visible, all or none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Commit {
     pub mode: CommitMode,
     /// Ranges of offsets to make holes of, before the extents are laid down. In order, and disjoint.
@@ -383,6 +385,20 @@ pub struct Commit {
     pub abandon_below: u64,
     /// For how long the shard may keep it back, so that others share its entry in the log.
     pub linger_ms: u8,
+    /// From level 4 on. Without it the file is modified at the time of the commit's log entry.
+    #[serde(skip)]
+    pub last_write: Option<LastWrite>,
+}
+
+crate::optional_fields!(Commit { last_write });
+
+/// When the last of a commit's writes was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LastWrite {
+    /// So long before the request was first sent. Clients tell this, so that no client's clock is stored.
+    Ago(Duration),
+    /// By the leader's clock. The leader logs this, so that its own waits do not count.
+    At(Timestamp),
 }
 
 impl Commit {

@@ -34,13 +34,38 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
+const NANOS_PER_SECOND: i128 = 1_000_000_000;
+
+impl Timestamp {
+    /// Stops at the earliest and the latest second that there is.
+    fn shifted(self, nanos: i128) -> Self {
+        let nanos = i128::from(self.seconds) * NANOS_PER_SECOND + i128::from(self.nanos) + nanos;
+        let seconds = nanos.div_euclid(NANOS_PER_SECOND).clamp(i64::MIN.into(), i64::MAX.into());
+        Self { seconds: seconds as i64, nanos: nanos.rem_euclid(NANOS_PER_SECOND) as u32 }
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        self.shifted(span.as_nanos() as i128)
+    }
+}
+
+impl Sub<Duration> for Timestamp {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        self.shifted(-(span.as_nanos() as i128))
+    }
+}
+
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
-        let nanos = match time.duration_since(SystemTime::UNIX_EPOCH) {
-            Ok(after) => after.as_nanos() as i128,
-            Err(before) => -(before.duration().as_nanos() as i128),
-        };
-        let (seconds, nanos) = (nanos.div_euclid(1_000_000_000), nanos.rem_euclid(1_000_000_000));
-        Self { seconds: seconds as i64, nanos: nanos as u32 }
+        match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(after) => Self::default() + after,
+            Err(before) => Self::default() - before.duration(),
+        }
     }
 }
