@@ -14,6 +14,7 @@ use crate::cells::{self, Call};
 use crate::clock::{Clock, Nanos};
 use crate::syscall::Syscall;
 use crate::topic::overlapping_writes::habit;
+use crate::topic::running_programs::{LAST_RUN, ProgramCall};
 
 /// A writer dawdles, so that faults find it with unflushed writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(15);
@@ -88,8 +89,15 @@ pub enum Action {
     /// One call on a [`Descriptor`](cells::Descriptor). A read that has none opens the file for itself.
     Cells {
         path: String,
+        /// Tells the descriptors of a file apart.
+        #[serde(default)]
+        descriptor: u64,
         cell_bytes: u64,
         call: Call,
+    },
+    Program {
+        path: String,
+        call: ProgramCall,
     },
     /// One call on a descriptor of a file whose bytes all clients share. The audit's read has none.
     Shared {
@@ -141,6 +149,11 @@ impl Outcome {
         Self { result: "unknown".into(), ..Self::default() }
     }
 
+    /// `None` if the call failed.
+    pub fn ok(&self) -> Option<()> {
+        (self.result == "ok").then_some(())
+    }
+
     pub fn names(&self) -> &[String] {
         self.seen.names.as_deref().unwrap_or_default()
     }
@@ -151,6 +164,7 @@ impl Action {
         match self {
             Self::Name(op) => op.path(),
             Self::System { path, .. }
+            | Self::Program { path, .. }
             | Self::Save { path, .. }
             | Self::Append { path, .. }
             | Self::Dictate { path, .. }
@@ -172,6 +186,7 @@ impl Action {
         match self {
             Self::Save { manner: Manner::ReplaceLate, .. } => LATE,
             Self::Dictate { lines, .. } => DICTATION / *lines as u32,
+            Self::Program { call: ProgramCall::Run { is_last: true }, .. } => LAST_RUN,
             _ => Duration::ZERO,
         }
     }
@@ -217,7 +232,7 @@ impl Action {
                 };
                 calls.with_file(path, Opening::Write, overwrite).await
             }
-            Self::System { .. } => unreachable!("only a mount has it"),
+            Self::System { .. } | Self::Program { .. } => unreachable!("only a mount has it"),
             Self::Append { path, stamp } => {
                 let append = async |file: &_| calls.append(file, &blocks::make(*stamp, 0..1)).await;
                 calls.with_file(path, Opening::Append, append).await
@@ -295,7 +310,7 @@ impl Action {
                 };
                 calls.with_file(path, Opening::Update, raise).await
             }
-            &Self::Cells { ref path, cell_bytes, call } => {
+            &Self::Cells { ref path, cell_bytes, call, .. } => {
                 let Call::Read { first, len, .. } = call else { return Err(Errno::EBADF) };
                 read_cells(calls, path, first, len, cell_bytes, got).await
             }

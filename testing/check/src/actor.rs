@@ -18,6 +18,7 @@ use crate::Error;
 use crate::action::{Action, Outcome};
 use crate::clock::{Clock, Nanos, nanos};
 use crate::history::Journal;
+use crate::signals::Signals;
 use crate::topic::Repertoire;
 
 /// The number of a client of the harness itself.
@@ -50,6 +51,7 @@ pub struct Actor {
     pub company: u32,
     pub door: Door,
     pub runtime: Runtime,
+    pub signals: Signals,
     journal: Journal,
 }
 
@@ -89,7 +91,7 @@ impl Actor {
             Way::Mount(root) => Door::Mount(Mount(root.clone()).into()),
         };
         let journal = Journal::create(history, &format!("client{number}"), clock)?;
-        Ok(Self { number, company, door, runtime, journal })
+        Ok(Self { number, company, door, runtime, signals: Signals::beside(history), journal })
     }
 
     /// A client of the harness itself, which has no part to play.

@@ -66,7 +66,7 @@ pub enum Excuse {
     Nothing,
     /// This client was itself the victim: it may wait as long as the fault lasts, and be evicted.
     Client(u32),
-    /// This client was paused, though not for long enough to be evicted.
+    /// This client was paused or cut off, though not for long enough to be evicted.
     SilentClient(u32),
     /// Changes may fail with `ENOSPC`.
     NoSpace,
@@ -177,6 +177,17 @@ impl History {
             Some(Silence { client, during: fault.start..fault.end + WAKING })
         };
         self.disturbances.iter().filter_map(silence).collect()
+    }
+
+    /// Whether the client was killed, paused or cut off at some time in `span`.
+    pub fn was_silent(&self, client: u32, span: &Range<Nanos>) -> bool {
+        let mut own = self.silences().into_iter().filter(|it| it.client == Some(client));
+        own.any(|it| it.during.start <= span.end && span.start <= it.during.end)
+    }
+
+    /// Whether a fault may have ended the client's session at some time in `span`.
+    pub fn may_have_evicted(&self, client: u32, span: &Range<Nanos>) -> bool {
+        self.excusing(Excuse::Client(client)).any(|fault| fault.meets(span))
     }
 
     pub fn excusing(&self, excuse: Excuse) -> impl Iterator<Item = &Disturbance> {

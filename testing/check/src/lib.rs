@@ -13,6 +13,7 @@ mod clock;
 mod history;
 mod rig;
 pub mod scenario;
+mod signals;
 mod syscall;
 mod topic;
 mod verdict;

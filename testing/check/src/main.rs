@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use shoal_check::scenario::{self, Faults, Rush, Series, Storm};
+use shoal_check::scenario::{self, Choice, Faults, Rush, Series, Storm};
 use shoal_check::{Clock, Error, History, Repertoire, Role, Verdict, Way, sandbox};
 use tracing_subscriber::EnvFilter;
 
@@ -23,7 +23,7 @@ struct Args {
     check: Check,
     /// What to log: a level, or a filter such as "info,shoal_rpc=debug".
     #[arg(long, global = true, env = "SHOAL_LOG", value_name = "FILTER")]
-    #[arg(default_value = "warn,shoal=info")]
+    #[arg(default_value = "warn,shoal=info,fuser=error")]
     log: String,
 }
 
@@ -68,6 +68,14 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// A disk fails a sync, its server restarts and saves more, and then the page cache is lost.
+    #[command(mut_arg("count", |it| it.default_value("9")))]
+    FailedSyncs {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
     /// Random, overlapping faults of every kind under a mixed load.
     Faults {
         #[command(flatten)]
@@ -97,6 +105,16 @@ enum Check {
     },
     /// Files are read before their writers close them, while metadata servers stop.
     LiveWriters {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
+    /// Four mounts play the named loads, while servers and clients are paused, cut off and killed.
+    #[command(mut_arg("count", |it| it.default_value("11")))]
+    Loads {
+        #[command(flatten)]
+        choice: Choice,
         #[command(flatten)]
         stage: Stage,
         #[command(flatten)]
@@ -311,6 +329,9 @@ fn main() -> anyhow::Result<()> {
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
             scenario::contention(dir, Duration::from_secs(seconds), preload.as_deref(), seed)
         }),
+        Check::FailedSyncs { stage, series } => {
+            stage.play(|dir| scenario::failed_syncs(dir, &series))
+        }
         Check::Faults { stage, count, seed, brief, wide, preload } => {
             let repertoire = if wide { Repertoire::Wide } else { Repertoire::Basic };
             let faults =
@@ -322,6 +343,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::LiveWriters { stage, series } => {
             stage.play(|dir| scenario::live_writers(dir, &series))
+        }
+        Check::Loads { choice, stage, series } => {
+            stage.play(|dir| scenario::loads(dir, &choice, &series))
         }
         Check::LostWrites { stage, series } => {
             stage.play(|dir| scenario::lost_writes(dir, &series))

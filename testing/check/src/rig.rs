@@ -1,7 +1,9 @@
 //! A local cluster, with the means to hurt it and the notebook in which that is written down.
 
+pub mod block_disk;
 pub mod company;
 pub mod disk;
+mod failing_image;
 pub mod metrics;
 pub mod network;
 pub mod sandbox;

@@ -3,9 +3,12 @@
 
 mod attrition;
 mod contention;
+mod failed_syncs;
 mod faults;
 mod flipped_bits;
+mod in_turn;
 mod live_writers;
+mod loads;
 mod lost_writes;
 mod managers_away;
 mod overlapping_writes;
@@ -24,9 +27,11 @@ use std::path::{Path, PathBuf};
 
 pub use self::attrition::attrition;
 pub use self::contention::contention;
+pub use self::failed_syncs::failed_syncs;
 pub use self::faults::{Faults, faults};
 pub use self::flipped_bits::flipped_bits;
 pub use self::live_writers::live_writers;
+pub use self::loads::{Choice, loads};
 pub use self::lost_writes::lost_writes;
 pub use self::managers_away::managers_away;
 pub use self::overlapping_writes::{cached_readers, overlapping_writes};

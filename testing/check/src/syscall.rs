@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::errno::Errno;
-use nix::fcntl::{AT_FDCWD, OFlag, RenameFlags, openat, renameat2};
+use nix::fcntl::{AT_FDCWD, FcntlArg, OFlag, RenameFlags, fcntl, openat, renameat2};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::stat::Mode;
 use nix::unistd::{AccessFlags, Uid, UnlinkatFlags, access, chdir, setfsuid, unlinkat};
@@ -39,6 +39,16 @@ pub enum Syscall {
     Enter,
     /// Opens a directory and works in it, whatever becomes of its name.
     Visit,
+    /// Makes it the thread's working directory for good.
+    Stay,
+    /// Makes a file in the working directory.
+    CreateHere,
+    /// Finds the name of the working directory's parent.
+    ParentByGetcwd,
+    /// The same, from the symlink `../name`.
+    ParentByDots,
+    /// Reads the modification time, in nanoseconds.
+    ModifiedAt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,9 +110,30 @@ impl Syscall {
             Self::ListXattrs => drop(xattr::list_deref(path)?),
             Self::Enter => enter(path).and_then(|()| enter(root))?,
             Self::Visit => visit(&File::open(path)?)?,
+            Self::Stay => enter(path)?,
+            Self::CreateHere => drop(File::create_new(format!("{:x}", rand::random::<u64>()))?),
+            Self::ParentByGetcwd => {
+                let here = std::env::current_dir()?;
+                let parent = here.parent().and_then(Path::file_name).unwrap_or_default();
+                got.seen.names = Some(vec![parent.display().to_string()]);
+            }
+            Self::ParentByDots => {
+                got.seen.names = Some(vec![fs::read_link("../name")?.display().to_string()]);
+            }
+            Self::ModifiedAt => {
+                let time = fs::metadata(path)?.modified()?.duration_since(UNIX_EPOCH);
+                got.number = Some(time.unwrap_or_default().as_nanos() as u64);
+            }
         }
         Ok(())
     }
+}
+
+/// Sets the process's lock on a range of bytes, if that is free. A `len` of 0 has no end.
+pub fn lock(file: &File, kind: i32, start: u64, len: u64) -> io::Result<()> {
+    let (l_type, l_start, l_len) = (kind as i16, start as i64, len as i64);
+    let range = nix::libc::flock { l_type, l_whence: 0, l_start, l_len, l_pid: 0 };
+    Ok(fcntl(file, FcntlArg::F_SETLK(&range)).map(drop)?)
 }
 
 fn enter(dir: &Path) -> io::Result<()> {

@@ -2,19 +2,28 @@
 //! name in it is a *subject* that is judged by itself.
 
 mod blocking_locks;
+mod busy_parents;
 pub mod disjoint_writes;
 mod documents;
+mod due_writes;
 mod large_listings;
+mod large_mappings;
 pub mod live_writers;
 mod locks;
 mod logs;
+mod long_writes;
+mod modification_times;
 mod names;
 pub mod one_mount_threads;
 pub mod overlapping_writes;
 pub mod permissions;
+mod plain_readers;
 pub mod range_locks;
+mod remapped_files;
 mod rename_cycles;
 pub mod replaced_names;
+mod round;
+pub mod running_programs;
 mod truncate_xattr;
 
 use porcupine_rs::{LinearizationInfo, Model, Operation};
@@ -24,6 +33,7 @@ use shoal_bench::op::Op;
 use crate::action::Action;
 use crate::actor::{Actor, OUTSIDER, Player};
 use crate::cells::Call;
+use crate::clock::{Nanos, SECOND};
 use crate::history::{History, NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
@@ -61,6 +71,30 @@ pub enum Topic {
     OverlappingWrites,
     /// The same, under readers that came before the writers.
     CachedReaders,
+    /// Each file is followed by readers that never call `fstat`.
+    PlainReaders,
+    /// Each file is mapped over and over, and written by another client.
+    RemappedFiles,
+    /// Each file is filtered in place through a mapping of over 128 MiB.
+    LargeMappings,
+    /// Each file gets writes of over 1 MiB.
+    LongWrites,
+    /// Working directories are moved out of parents that are being filled.
+    BusyParents,
+    /// Programs are opened to write while they run.
+    RunningPrograms,
+    /// Files are saved long after their last write, and their times are read.
+    ModificationTimes,
+}
+
+/// A topic that is played only when it is named. Its actors need mounts on one machine.
+pub struct Load {
+    parts: &'static [fn(&mut Player)],
+    audit: fn(&str) -> Vec<Action>,
+    refusals: &'static [&'static str],
+    judge: fn(&Subject, &mut Verdict),
+    /// What its judge counts. A run must have some of each.
+    pub judged: &'static [&'static str],
 }
 
 /// Which topics are played.
@@ -79,11 +113,24 @@ pub enum Repertoire {
     Overlapping,
     /// Also overlapping writes under cached readers.
     Cached,
+    /// No topics but these: a bit for each.
+    Only(u32),
 }
 
 impl Repertoire {
+    pub(crate) fn only(topics: &[Topic]) -> Self {
+        Self::Only(topics.iter().fold(0, |bits, &topic| bits | 1 << topic as u32))
+    }
+
     pub(crate) fn topics(self) -> impl Iterator<Item = Topic> {
-        Topic::ALL.into_iter().filter(move |topic| match topic {
+        Topic::ALL.into_iter().filter(move |&topic| self.has(topic))
+    }
+
+    fn has(self, topic: Topic) -> bool {
+        if let Self::Only(bits) = self {
+            return bits & 1 << topic as u32 != 0;
+        }
+        match topic {
             Topic::TruncateXattr | Topic::RangeLocks => self == Self::Wide,
             Topic::Permissions | Topic::ReplacedNames | Topic::BlockingLocks => {
                 self == Self::System
@@ -92,8 +139,8 @@ impl Repertoire {
             Topic::OneMountThreads | Topic::DisjointWrites => self == Self::Shared,
             Topic::OverlappingWrites => self == Self::Overlapping,
             Topic::CachedReaders => self == Self::Cached,
-            _ => true,
-        })
+            _ => topic.load().is_none(),
+        }
     }
 }
 
@@ -108,6 +155,24 @@ impl Subject<'_> {
     /// The last call of the audit, if there was one.
     fn audit(&self) -> Option<&Record> {
         self.records.last().copied().filter(|record| record.client == OUTSIDER)
+    }
+
+    /// How many such calls on its descriptors succeeded.
+    fn count_done(&self, is_such: fn(Call) -> bool) -> u64 {
+        let done = self.records.iter().filter(|it| it.is_ok());
+        done.filter(|it| matches!(it.action, Action::Cells { call, .. } if is_such(call))).count()
+            as u64
+    }
+
+    /// With no fault, a call that takes this long has waited for a timeout.
+    fn judge_stalls_before_any_fault(&self, verdict: &mut Verdict) {
+        const LIMIT: Nanos = 10 * SECOND;
+        let first_fault = self.history.disturbances.iter().map(|it| it.start).min();
+        for &call in &self.records {
+            if self.history.given_up(call).min(first_fault.unwrap_or(NEVER)) - call.start > LIMIT {
+                verdict.contradicted(Promise::Available, "stalled over 10 s with no fault", [call]);
+            }
+        }
     }
 
     /// `ENOENT` is an answer only until a call has found the subject there, and again once it is being
@@ -133,7 +198,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 16] = [
+    const ALL: [Self; 23] = [
         Self::Names,
         Self::LargeListings,
         Self::RenameCycles,
@@ -150,7 +215,39 @@ impl Topic {
         Self::DisjointWrites,
         Self::OverlappingWrites,
         Self::CachedReaders,
+        Self::PlainReaders,
+        Self::RemappedFiles,
+        Self::LargeMappings,
+        Self::LongWrites,
+        Self::BusyParents,
+        Self::RunningPrograms,
+        Self::ModificationTimes,
     ];
+
+    pub fn load(self) -> Option<&'static Load> {
+        match self {
+            Self::PlainReaders => Some(&plain_readers::LOAD),
+            Self::RemappedFiles => Some(&remapped_files::LOAD),
+            Self::LargeMappings => Some(&large_mappings::LOAD),
+            Self::LongWrites => Some(&long_writes::LOAD),
+            Self::BusyParents => Some(&busy_parents::LOAD),
+            Self::RunningPrograms => Some(&running_programs::LOAD),
+            Self::ModificationTimes => Some(&modification_times::LOAD),
+            _ => None,
+        }
+    }
+
+    fn as_load(self) -> &'static Load {
+        self.load().expect("every other topic has an arm of its own")
+    }
+
+    pub fn loads() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().filter(|topic| topic.load().is_some())
+    }
+
+    pub fn name(self) -> &'static str {
+        self.directory().trim_start_matches("/check-")
+    }
 
     pub fn directory(self) -> &'static str {
         match self {
@@ -170,6 +267,13 @@ impl Topic {
             Self::DisjointWrites => "/check-disjoint-writes",
             Self::OverlappingWrites => "/check-overlapping-writes",
             Self::CachedReaders => "/check-cached-readers",
+            Self::PlainReaders => "/check-plain-readers",
+            Self::RemappedFiles => "/check-remapped-files",
+            Self::LargeMappings => "/check-large-mappings",
+            Self::LongWrites => "/check-long-writes",
+            Self::BusyParents => "/check-busy-parents",
+            Self::RunningPrograms => "/check-running-programs",
+            Self::ModificationTimes => "/check-modification-times",
         }
     }
 
@@ -253,6 +357,7 @@ impl Topic {
             ],
             Self::OverlappingWrites => &[overlapping_writes::play],
             Self::CachedReaders => &[overlapping_writes::play_cached],
+            _ => self.as_load().parts,
         }
     }
 
@@ -273,6 +378,7 @@ impl Topic {
             Self::OneMountThreads => one_mount_threads::audit(subject),
             Self::DisjointWrites => disjoint_writes::audit(subject),
             Self::OverlappingWrites | Self::CachedReaders => overlapping_writes::audit(subject),
+            _ => (self.as_load().audit)(subject),
         }
     }
 
@@ -294,6 +400,7 @@ impl Topic {
             Self::Permissions => &["ENOENT", "EACCES"],
             Self::ReplacedNames => &["ENOTEMPTY"],
             Self::BlockingLocks => &[],
+            _ => self.as_load().refusals,
         }
     }
 
@@ -319,6 +426,7 @@ impl Topic {
             Self::OverlappingWrites | Self::CachedReaders => {
                 overlapping_writes::judge(subject, verdict)
             }
+            _ => (self.as_load().judge)(subject, verdict),
         }
     }
 }

@@ -35,6 +35,16 @@ pub enum Promise {
     SharedFile,
     /// To the threads of one mount, a file that no other client changes is as a local one.
     OneMount,
+    /// A read through any descriptor sees all that was synced or closed before it began.
+    FreshReads,
+    /// A mapping shows the writes that are due to it, and what is stored through it is kept.
+    Mappings,
+    /// A write of any length shows whole or not at all.
+    WholeWrites,
+    /// Opening a program to write, or truncating it, gives `ETXTBSY` just while some client runs it.
+    RunningPrograms,
+    /// A file's modification time is that of its last write, and every commit of bytes changes it.
+    ModificationTimes,
     ExactlyOnce,
     /// An evicted client's unflushed writes leave no trace.
     DroppedWhole,

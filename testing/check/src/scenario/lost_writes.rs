@@ -10,7 +10,6 @@ use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use memmap2::MmapMut;
-use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use shoal_bench::door::Library;
 use shoal_local::Shape;
@@ -181,6 +180,5 @@ fn close(file: File) -> io::Result<()> {
 
 /// Sets the process's lock on all of a file, if that is free.
 fn lock(file: &File, kind: i32) -> io::Result<()> {
-    let all = libc::flock { l_type: kind as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
-    Ok(fcntl(file, FcntlArg::F_SETLK(&all)).map(drop)?)
+    crate::syscall::lock(file, kind, 0, 0)
 }

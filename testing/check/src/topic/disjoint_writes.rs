@@ -107,10 +107,7 @@ impl Pattern {
 }
 
 pub fn audit(path: &str) -> Vec<Action> {
-    let read = |pattern: &Pattern| {
-        let call = Call::Read { first: pattern.first(), len: pattern.cells, fresh: true };
-        Action::Cells { path: path.into(), cell_bytes: pattern.cell_bytes, call }
-    };
+    let read = |it: &Pattern| cells::audit(path, it.cell_bytes, it.first(), it.cells);
     let name = path.rsplit('/').next().unwrap_or_default();
     PATTERNS.iter().filter(|pattern| name.starts_with(pattern.name)).map(read).collect()
 }

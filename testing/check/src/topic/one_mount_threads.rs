@@ -75,8 +75,7 @@ pub fn force_commits(player: &mut Player) {
 
 pub fn audit(path: &str) -> Vec<Action> {
     let (cell_bytes, first) = shape(path);
-    let call = Call::Read { first, len: CELLS, fresh: true };
-    vec![Action::Cells { path: path.into(), cell_bytes, call }]
+    vec![cells::audit(path, cell_bytes, first, CELLS)]
 }
 
 /// A file in one machine's memory.
@@ -123,6 +122,8 @@ impl Model for LocalFile {
                 is_legal = due.eq(&record.outcome.cells);
             }
             Call::Open { .. } | Call::Close | Call::Map { .. } | Call::Sync => {}
+            // This topic makes no other call.
+            _ => is_legal = false,
         }
         (is_legal, file)
     }

@@ -1,5 +1,7 @@
 //! The judge must be able to fail: each story here breaks one promise, by a hair.
 
+mod loads;
+
 use shoal_bench::op::{Kind, Op};
 
 use super::*;
@@ -293,7 +295,7 @@ fn a_file_that_nobody_unlinks_is_absent_only_until_it_is_made() {
 #[test]
 fn an_unlinked_file_is_absent_by_name_and_not_through_a_descriptor() {
     let path = || String::from("/check-disjoint-writes/x");
-    let cells = |call| Action::Cells { path: path(), cell_bytes: 512, call };
+    let cells = |call| Action::Cells { path: path(), descriptor: 0, cell_bytes: 512, call };
     let (mut story, open) = (Story::default(), Call::Open { creates: false, truncates: false });
     story.call(cells(open), "ok");
     story.op(Op::Unlink { path: path() }, "ok");
@@ -324,8 +326,12 @@ fn a_history_does_not_pass_for_having_nothing_to_judge() {
 
 #[test]
 fn a_read_is_not_torn_even_by_a_write_that_overlaps_it() {
-    let cells =
-        |call| Action::Cells { path: "/check-one-mount-threads/x".into(), cell_bytes: 512, call };
+    let cells = |call| Action::Cells {
+        path: "/check-one-mount-threads/x".into(),
+        descriptor: 0,
+        cell_bytes: 512,
+        call,
+    };
     let wrong = &[Promise::OneMount][..];
     for (found, broken) in [([5, 6], &[][..]), ([5, TORN], wrong), ([HOLE, 6], wrong)] {
         let mut story = Story::default();
