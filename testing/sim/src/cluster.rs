@@ -91,6 +91,7 @@ impl Cluster {
                 _ if crate::SHARED_FILE_SEEDS.contains(&seed) => {
                     rng.bool().then(|| Strain::draw_for_job(rng))
                 }
+                _ if crate::OLD_LEASE_SEEDS.contains(&seed) => None,
                 crate::FIRST_STRAINED_SEED..crate::FIRST_PARTIAL_SEED => Some(Strain::draw(rng)),
                 _ => None,
             },

@@ -30,6 +30,7 @@ mod losses;
 mod model;
 #[cfg(test)]
 mod neighbours;
+mod old_leases;
 #[cfg(test)]
 mod outages;
 #[cfg(test)]
@@ -54,7 +55,6 @@ mod slips;
 mod slow;
 #[cfg(test)]
 mod starving;
-#[cfg(test)]
 mod user;
 mod workload;
 mod world;
@@ -98,6 +98,8 @@ pub const FIRST_SEED_TO_SLIP_OBJECTS: u64 = 6_500_000;
 pub const FIRST_SEED_TO_FORM_ANEW: u64 = 6_900_000;
 /// In these, metadata servers' disks are nearly full too.
 pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
+/// These begin by cutting each metadata server off, while a client lives on its leases.
+pub const OLD_LEASE_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
 pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
@@ -122,6 +124,8 @@ pub enum Failure {
     Checkpoint(String),
     #[error("a shared file gave a wrong answer: {0}")]
     SharedFile(String),
+    #[error("a cache hid a change that a new leader had acknowledged: {0}")]
+    StaleCache(String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
     #[error("work did not go on under {fault}: {call}")]
@@ -221,6 +225,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
+        if OLD_LEASE_SEEDS.contains(&seed) {
+            old_leases::strike(&mut cluster)?;
+        }
         let slip = SLIP_SEEDS.contains(&seed).then(|| slips::strike(&mut cluster, seed));
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         if FULL_DISK_SEEDS.contains(&seed) {

@@ -1,7 +1,6 @@
 //! A client for stories, in which faults come between its calls.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::rc::Rc;
 
 use futures_util::FutureExt;
@@ -10,7 +9,6 @@ use shoal_client::Client;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::Cluster;
-use crate::panics;
 use crate::world::{Host, Millis};
 
 /// The longest that a few calls may take, with all their stalls.
@@ -19,13 +17,15 @@ const PROMPT: Millis = 15_000;
 type Task = Box<dyn for<'a> FnOnce(&'a Client) -> LocalBoxFuture<'a, ()>>;
 
 /// Tells `story` of each seed's cluster. A panic in any of its tasks fails the test.
-pub fn tell_of(seeds: Range<u64>, story: impl Fn(&mut Cluster)) {
+#[cfg(test)]
+pub fn tell_of(seeds: std::ops::Range<u64>, story: impl Fn(&mut Cluster)) {
     for seed in seeds {
-        assert_eq!(panics::catch(|| story(&mut Cluster::boot(seed))), Ok(()), "seed {seed}");
+        assert_eq!(crate::panics::catch(|| story(&mut Cluster::boot(seed))), Ok(()), "seed {seed}");
     }
 }
 
 /// One on each of the cluster's first clients.
+#[cfg(test)]
 pub fn users<const N: usize>(cluster: &mut Cluster) -> [User; N] {
     std::array::from_fn(|client| User::on(cluster, client))
 }
@@ -38,6 +38,7 @@ pub struct User {
 }
 
 impl User {
+    #[cfg(test)]
     pub fn on(cluster: &mut Cluster, client: usize) -> Self {
         Self::start(cluster, cluster.clients[client])
     }

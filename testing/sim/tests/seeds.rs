@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use shoal_sim::{
     FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
     FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FULL_DISK_SEEDS, Fault,
-    JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
+    JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -100,6 +100,11 @@ fn nothing_is_lost_or_stale_when_object_servers_or_two_roles_run_on_the_wrong_di
 #[test]
 fn no_client_is_answered_by_a_file_system_that_was_formed_beside_its_own() {
     pass(FIRST_SEED_TO_FORM_ANEW..FIRST_SEED_TO_FORM_ANEW + 4);
+}
+
+#[test]
+fn no_cache_is_stale_after_its_leader_was_cut_off() {
+    pass(OLD_LEASE_SEEDS.start..OLD_LEASE_SEEDS.start + 30);
 }
 
 #[test]
