@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 use shoal_client::Charge;
 use shoal_proto::Errno;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::convert::IO_BYTES;
@@ -35,7 +35,8 @@ pub struct Overflow {
 /// The bytes of one write.
 pub enum Payload {
     InMemory(Bytes, Room),
-    OnDisk(Arc<User>, Spilled),
+    /// With the rooms that it waits for.
+    OnDisk(Vec<Arc<Semaphore>>, Spilled),
 }
 
 /// Of a user's room, and of that of all users.
@@ -77,31 +78,36 @@ impl Drop for Spilled {
 }
 
 impl Payload {
-    /// Copies `bytes` to where there is room, and never waits for that.
+    /// Copies `bytes` to where there is room, and never waits for that. A request that `is_sequel` goes on
+    /// with a long write.
     pub fn take(
-        user: Arc<User>,
+        user: &User,
+        is_sequel: bool,
         overflow: Option<&Arc<Overflow>>,
         bytes: &[u8],
     ) -> Result<Self, Errno> {
-        let rooms = user.writing.iter().cloned();
-        let room = rooms.map(|room| room.try_acquire_many_owned(bytes.len() as u32).ok()).collect();
-        if let Some(room) = room {
+        let take = |rooms: &[Arc<Semaphore>]| -> Option<Room> {
+            let rooms = rooms.iter().cloned();
+            rooms.map(|room| room.try_acquire_many_owned(bytes.len() as u32).ok()).collect()
+        };
+        let reserved = is_sequel.then_some(&user.reserved);
+        if let Some(room) = take(&user.writing).or_else(|| take(reserved?)) {
             return Ok(Self::InMemory(Bytes::copy_from_slice(bytes), room));
         }
         let charge = user.overflow.charge(bytes.len());
         let spilled = overflow.zip(charge).and_then(|(file, charge)| file.put(bytes, charge));
-        Ok(Self::OnDisk(user, spilled.ok_or(Errno::NoMemory)?))
+        Ok(Self::OnDisk(reserved.unwrap_or(&user.writing).clone(), spilled.ok_or(Errno::NoMemory)?))
     }
 
     /// Keep the room until the write is done.
     pub async fn load(self) -> Result<(Bytes, Room), Errno> {
-        let (user, spilled) = match self {
+        let (rooms, spilled) = match self {
             Self::InMemory(bytes, room) => return Ok((bytes, room)),
-            Self::OnDisk(user, spilled) => (user, spilled),
+            Self::OnDisk(rooms, spilled) => (rooms, spilled),
         };
         let mut room = Room::new();
-        for part in &user.writing {
-            let part = timeout(ROOM_TIMEOUT, part.clone().acquire_many_owned(spilled.len as u32));
+        for part in rooms {
+            let part = timeout(ROOM_TIMEOUT, part.acquire_many_owned(spilled.len as u32));
             room.push(part.await.map_err(|_| Errno::TimedOut)?.expect("it is never closed"));
         }
         let mut bytes = vec![0; spilled.len];
@@ -129,7 +135,8 @@ mod tests {
             waiting.push_back((number, overflow.put(&bytes(number), charge).unwrap()));
             if waiting.len() == 3 {
                 let (number, oldest) = waiting.pop_front().unwrap();
-                let (loaded, _) = Payload::OnDisk(user.clone(), oldest).load().await.unwrap();
+                let (loaded, _) =
+                    Payload::OnDisk(user.writing.clone(), oldest).load().await.unwrap();
                 assert!(loaded == bytes(number));
             }
         }

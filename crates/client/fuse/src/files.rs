@@ -25,7 +25,7 @@ use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::walks::Retry;
-use crate::write_calls::WriteCalls;
+use crate::write_calls::AppendGuard;
 use crate::{convert, descriptors, inodes};
 
 /// How often a change of size that waits for other mounts looks what they have done to the file.
@@ -39,7 +39,7 @@ pub struct OpenFile {
     pub locker: AtomicU32,
     /// A `close` of it has reported that writes are lost.
     pub has_told: AtomicBool,
-    pub calls: WriteCalls,
+    pub appends: AppendGuard,
     mapping: Arc<Mapping>,
     page_cache: Arc<PageCache>,
     is_writable: bool,
@@ -281,7 +281,7 @@ impl Volume {
             opener,
             locker: AtomicU32::new(0),
             has_told: AtomicBool::new(false),
-            calls: WriteCalls::default(),
+            appends: AppendGuard::default(),
             mapping: mapping.clone(),
             page_cache,
             is_writable: rights.contains(Rights::WRITE),
@@ -317,6 +317,21 @@ impl OpenFile {
             Ok(start..start + bytes.len() as u64)
         };
         self.pass_pages_by(offset + bytes.len() as u64, write).await
+    }
+
+    /// During a write, has the kernel hold at least the size that the client knows, whatever replies it discards.
+    pub async fn show_size(&self) -> Result<(), Errno> {
+        let end = self.file.size();
+        if let Some(held) = self.kernel_size().filter(|held| *held < end) {
+            self.pass_pages_by(end, async { Ok(held..end) }).await?;
+        }
+        self.page_cache.lengthen(self.mapping.inode, end).await;
+        Ok(())
+    }
+
+    /// Whether [`Self::end_write`] has anything to do.
+    pub fn must_save(&self, flags: i32) -> bool {
+        flags & libc::O_DSYNC != 0 || self.file.is_beside_pages() || self.file.is_near_quota()
     }
 
     /// Ends a call that has written with these flags.

@@ -19,6 +19,7 @@ use shoal_client::{Sought, for_call, for_root};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind};
+use tokio::time::Instant;
 
 use crate::backlog::Payload;
 use crate::caller::is_confined_root;
@@ -27,6 +28,7 @@ use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
 use crate::removed::{Walker, unless_gone};
 use crate::volume::Volume;
+use crate::write_calls::{Call, Sequel, WriteRequest, is_barrier};
 use crate::{Runtimes, acl, inodes, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
@@ -412,25 +414,40 @@ impl Filesystem for Kernel {
             self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
         let (volume, thread) = (&self.bytes.volume, request.pid());
         let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
-        let payload = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        let (is_write_back, flags) = (origin.contains(WriteFlags::FUSE_WRITE_CACHE), flags.0);
+        let (payload, earlier) = match is_write_back {
             // Other writes may be waiting for these pages, and the kernel sends only so many at once.
-            true => Ok(Payload::InMemory(Bytes::copy_from_slice(bytes), Vec::new())),
-            false => Payload::take(user.clone(), volume.overflow.get(), bytes),
+            true => (Ok(Payload::InMemory(Bytes::copy_from_slice(bytes), Vec::new())), None),
+            false => {
+                let earlier = volume.write_calls.resume(thread, Sequel { handle, offset, flags });
+                (Payload::take(&user, earlier.is_some(), volume.overflow.get(), bytes), earlier)
+            }
         };
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            let called = open.called(thread, offset);
+            let called = earlier.as_ref().and_then(Call::called).unwrap_or_else(Instant::now);
             let (bytes, _room) =
                 volume.client().data().unless_hopeless(called, payload?.load()).await??;
-            match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            match is_write_back {
                 true if volume.has_fenced_stores(&open).await => {
                     open.file.lose(Errno::Io);
                     Err(Errno::Io)
                 }
                 true => open.write_back(offset, &bytes).await,
                 false => {
-                    let write = open.write_for((user, thread), called, offset, &bytes, flags.0);
-                    let write = for_call(called, for_root(is_roots, write));
+                    let (volume, open, bytes) = (&volume, &*open, &*bytes);
+                    let request = WriteRequest {
+                        volume,
+                        handle,
+                        open,
+                        user,
+                        thread,
+                        called,
+                        offset,
+                        bytes,
+                        flags,
+                    };
+                    let write = for_call(called, for_root(is_roots, request.serve(earlier)));
                     volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
                 }
             }
@@ -602,6 +619,11 @@ impl Filesystem for Kernel {
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if is_barrier(name) {
+            let volume = &self.names.volume;
+            volume.write_calls.end_all_in(volume.file(inode));
+            return reply.send(Err(Errno::Unsupported));
+        }
         self.change_xattr(request, inode, name, None, libc::XATTR_REPLACE, reply);
     }
 

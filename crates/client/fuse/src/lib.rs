@@ -21,6 +21,7 @@ mod backlog;
 mod bypass;
 mod cached;
 mod caller;
+mod calls;
 mod convert;
 mod descriptors;
 mod dispatch;

@@ -23,6 +23,9 @@ const BLOCKING_THREADS: usize = 16;
 /// The bytes of writes that are under way, in memory and beyond that on the local disk.
 const WRITING_BYTES: usize = 256 << 20;
 const OVERFLOW_BYTES: usize = 16 * WRITING_BYTES;
+/// Memory that only the further requests of long writes may take. The writes that hold all the rest may be
+/// waiting for those to end.
+const RESERVED_BYTES: usize = 16 << 20;
 /// All unprivileged users together may hold this many times what one may.
 const SHARES: usize = 4;
 
@@ -33,6 +36,7 @@ pub struct Users {
     all_handles: Budget,
     all_locks: Budget,
     all_writing: Arc<Semaphore>,
+    all_reserved: Arc<Semaphore>,
     all_overflow: Budget,
     known: Mutex<HashMap<u32, Arc<User>>>,
 }
@@ -48,6 +52,8 @@ pub struct User {
     pub moving: tokio::sync::Mutex<()>,
     /// Its own room and then, unless it is trusted, that of all users.
     pub writing: Vec<Arc<Semaphore>>,
+    /// The same of [`RESERVED_BYTES`].
+    pub reserved: Vec<Arc<Semaphore>>,
     pub overflow: Budget,
     handles: Budget,
     blocking_threads: Arc<Semaphore>,
@@ -62,6 +68,7 @@ impl Users {
             all_handles: Budget::new(HANDLES * SHARES),
             all_locks: Budget::new(LOCKS * SHARES),
             all_writing: Arc::new(Semaphore::new(WRITING_BYTES * SHARES)),
+            all_reserved: Arc::new(Semaphore::new(RESERVED_BYTES * SHARES)),
             all_overflow: Budget::new(OVERFLOW_BYTES * SHARES),
             known: Mutex::default(),
         }
@@ -74,11 +81,14 @@ impl Users {
     fn admit(&self, uid: u32) -> User {
         let is_trusted = uid == 0 || self.is_single_user;
         let unless_trusted = |budget| if is_trusted { Budget::unlimited() } else { budget };
-        let mut writing = vec![Arc::new(Semaphore::new(WRITING_BYTES))];
-        writing.extend((!is_trusted).then(|| self.all_writing.clone()));
+        let rooms = |bytes, of_all: &Arc<Semaphore>| {
+            let own = std::iter::once(Arc::new(Semaphore::new(bytes)));
+            own.chain((!is_trusted).then(|| of_all.clone())).collect()
+        };
         User {
             is_trusted,
-            writing,
+            writing: rooms(WRITING_BYTES, &self.all_writing),
+            reserved: rooms(RESERVED_BYTES, &self.all_reserved),
             overflow: unless_trusted(self.all_overflow.share(OVERFLOW_BYTES)),
             listings: ListingMemory::new(unless_trusted(
                 self.all_listings.share(self.listing_bytes),

@@ -28,6 +28,7 @@ use crate::threads::Threads;
 use crate::users::Users;
 use crate::walks::Walks;
 use crate::watches::Watches;
+use crate::write_calls::WriteCalls;
 
 pub struct Volume {
     /// Set before the first request is taken from the kernel, which may be long after mounting.
@@ -46,6 +47,7 @@ pub struct Volume {
     pub walks: Walks,
     pub watches: Watches,
     pub files: Handles<OpenFile>,
+    pub write_calls: WriteCalls,
     pub mappings: Mappings,
     pub copies: Copies,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
@@ -74,6 +76,7 @@ impl Volume {
             walks: Walks::default(),
             watches: Watches::default(),
             files: Handles::default(),
+            write_calls: WriteCalls::default(),
             mappings: Mappings::default(),
             copies: Copies::default(),
             directories: Handles::default(),

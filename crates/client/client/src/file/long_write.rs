@@ -3,6 +3,9 @@
 //! Such a write has the lock on all its bytes before its first piece, and keeps it. So no piece waits for
 //! another client, and everybody can wait for its end: commits, recalls, and this client's other writes and
 //! reads of those bytes. No wait is for good, as the rest of a call may never come.
+//!
+//! An *open-ended* one, whose length nobody knows, has the lock on the rest of the file. On this client it
+//! stands in the way only of those who want the bytes that it has come to.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,8 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_file_data::Sought;
 use shoal_proto::Errno;
 use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::lock::Ahead;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -28,7 +33,7 @@ const MOST_WAITS: usize = 5;
 #[derive(Default)]
 pub struct LongWrites {
     state: Mutex<State>,
-    /// Told when one ends, and when a [`Between`] does.
+    /// Told when one ends, and when a [`Between`] begins or ends.
     changed: Notify,
 }
 
@@ -36,13 +41,34 @@ pub struct LongWrites {
 struct State {
     /// By their numbers. Invariant: disjoint, and added to only with the gate alone.
     ranges: BTreeMap<u64, Range<u64>>,
-    begun: u64,
+    /// How often one has begun or grown.
+    claims: u64,
     pieces: u64,
     betweens: usize,
 }
 
 /// Lasts until it is dropped.
 pub struct LongWrite(Arc<OpenInode>, u64);
+
+impl LongWrite {
+    /// Before each piece of an open-ended write. It waits only for writes further on in the file, so no two
+    /// wait for each other.
+    pub async fn extend_to(&self, end: u64) {
+        let Self(inode, number) = self;
+        loop {
+            let gate = inode.enter(ALONE).await;
+            let Err(taken) = inode.long_writes.state.lock().extend(*number, end) else { return };
+            drop(gate);
+            drop(inode.between_long_writes(&taken).await);
+        }
+    }
+
+    /// Is ready once somebody waits for a long write in its file to end.
+    pub fn awaited(&self) -> impl Future<Output = ()> + use<> {
+        let inode = self.0.clone();
+        async move { inode.long_writes.until(|it| it.betweens > 0).await }
+    }
+}
 
 impl Drop for LongWrite {
     fn drop(&mut self) {
@@ -64,6 +90,28 @@ impl Drop for Between<'_> {
 impl State {
     fn overlaps(&self, bytes: &Range<u64>) -> bool {
         self.ranges.values().any(|other| other.start < bytes.end && bytes.start < other.end)
+    }
+
+    /// The number of a new write, unless it must wait.
+    fn begin(&mut self, bytes: &Range<u64>) -> Option<u64> {
+        (self.betweens == 0 && !self.overlaps(bytes)).then(|| {
+            self.claims += 1;
+            self.ranges.insert(self.claims, bytes.clone());
+            self.claims
+        })
+    }
+
+    /// Fails with the bytes that the write `number` lacks, if another has any of them.
+    fn extend(&mut self, number: u64, end: u64) -> Result<(), Range<u64>> {
+        let Some(own) = self.ranges.get(&number).filter(|it| it.end < end).cloned() else {
+            return Ok(());
+        };
+        if self.overlaps(&(own.end..end)) {
+            return Err(own.end..end);
+        }
+        self.claims += 1;
+        self.ranges.insert(number, own.start..end);
+        Ok(())
     }
 }
 
@@ -95,26 +143,51 @@ impl File {
         len: u64,
     ) -> Result<LongWrite, Errno> {
         let span = offset.map_or(Span::Tail, |offset| {
-            let start = offset.min(MAX_FILE_BYTES - 1);
-            let bytes = start..start.saturating_add(len).min(MAX_FILE_BYTES);
+            let bytes = within_file(offset, len);
             Span::Bytes(bytes.clone(), self.pattern.lock().note(bytes))
         });
+        self.begin_pieces(&span, &span).await
+    }
+
+    /// The same for a write of which only the first piece's length is known. See [`LongWrite::extend_to`].
+    pub async fn begin_open_ended_write(
+        &self,
+        offset: Option<u64>,
+        first_len: u64,
+    ) -> Result<LongWrite, Errno> {
+        let span = |len| {
+            offset.map_or(Span::Tail, |it| Span::Bytes(within_file(it, len), Ahead::default()))
+        };
+        self.begin_pieces(&span(u64::MAX), &span(first_len)).await
+    }
+
+    /// Other clients are kept out of `locked`, and this one's other calls out of `claimed`.
+    async fn begin_pieces(&self, locked: &Span, claimed: &Span) -> Result<LongWrite, Errno> {
         loop {
             let binding = self.binding().await?;
             let (inode, all) = (&binding.inode, &binding.inode.long_writes);
             inode.commit_if_scattered().await?;
             all.until(|it| it.betweens == 0).await;
-            let _gate = match inode.hold(&binding.permit, &span, ALONE, true).await {
+            let gate = match inode.hold(&binding.permit, locked, ALONE, false).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
-            let (bytes, state) = (inode.bytes_of(&span), &mut *all.state.lock());
-            if state.betweens == 0 {
-                state.begun += 1;
-                state.ranges.insert(state.begun, bytes);
-                return Ok(LongWrite(inode.clone(), state.begun));
+            let bytes = inode.bytes_of(claimed);
+            if let Some(number) = all.state.lock().begin(&bytes) {
+                return Ok(LongWrite(inode.clone(), number));
+            }
+            drop(gate);
+            if all.overlaps(&bytes) {
+                drop(inode.between_long_writes(&bytes).await);
             }
         }
+    }
+
+    /// Whether any of `bytes`, on which a long write has the lock, is neither in a hole nor past the end.
+    pub async fn has_data(&self, bytes: Range<u64>) -> Result<bool, Errno> {
+        let binding = self.binding().await?;
+        let first = binding.inode.data.seek(&binding.permit, bytes.start, Sought::Data).await?;
+        Ok(first.is_some_and(|it| it < bytes.end))
     }
 
     /// Whether a long write has come so near a quota that it must be saved before it returns. Or the next
@@ -138,7 +211,7 @@ impl File {
         let (inode, bytes) = (self.latest_inode(), offset..offset.saturating_add(len as u64));
         let lull = || {
             let state = inode.long_writes.state.lock();
-            (!state.overlaps(&bytes)).then_some(state.begun)
+            (!state.overlaps(&bytes)).then_some(state.claims)
         };
         if let before @ Some(_) = lull() {
             let read = self.read(offset, len).await;
@@ -151,11 +224,17 @@ impl File {
     }
 }
 
+fn within_file(offset: u64, len: u64) -> Range<u64> {
+    let start = offset.min(MAX_FILE_BYTES - 1);
+    start..start.saturating_add(len).min(MAX_FILE_BYTES)
+}
+
 impl OpenInode {
     /// Waits until none is under way in `bytes`. The caller must have no share of the gate.
     pub(super) async fn between_long_writes(&self, bytes: &Range<u64>) -> Between<'_> {
         let all = &self.long_writes;
         all.state.lock().betweens += 1;
+        all.changed.notify_waiters();
         let between = Between(all);
         for _ in 0..MOST_WAITS {
             let pieces = all.state.lock().pieces;

@@ -1,21 +1,27 @@
 //! A write is one step, though the kernel cuts its call into requests and leaves its flags out.
 
+mod unseen;
+
 use std::fs::{self, File};
-use std::io::{IoSlice, Write};
+use std::io::{IoSlice, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use memmap2::MmapOptions;
 use shoal_proto::{Caller, FileId};
-use shoal_testkit::{cluster, known_bug, open};
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open};
 
 use super::{on_both, with_own_descriptors};
 
 const MIB: usize = 1 << 20;
 const LARGE: usize = 64 * MIB;
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Runs `work` for each of two letters at once, with descriptors that no other test's child can flush.
 fn race(work: impl Fn(usize, u8, &Barrier) + Sync) {
@@ -148,14 +154,18 @@ impl Ring {
         }
     }
 
-    /// As [`write_with`].
-    fn write(self, flags: i32, file: &File, bytes: &[u8]) {
+    /// As `pwritev2`, but an error is its negated number.
+    fn write(&self, flags: i32, file: &File, bytes: &[u8], offset: u64) -> i32 {
         const IORING_OP_WRITE: u8 = 23;
-        self.run(IORING_OP_WRITE, file, bytes, flags);
+        self.run_at(IORING_OP_WRITE, file, bytes, offset, flags)
     }
 
     /// The result of a request that only reads `bytes`.
     pub fn run(&self, operation: u8, file: &File, bytes: &[u8], flags: i32) -> i32 {
+        self.run_at(operation, file, bytes, 0, flags)
+    }
+
+    fn run_at(&self, operation: u8, file: &File, bytes: &[u8], offset: u64, flags: i32) -> i32 {
         let Self(ring, parameters) = self;
         let [tail, taken, results] = [11, 20, 25].map(|it| parameters[it] as usize);
         // SAFETY: the queues and their entries are laid out as io_uring_setup(2) says. We wait for the request.
@@ -164,40 +174,23 @@ impl Ring {
             let (mut queues, mut entry) = (map(0), map(0x1000_0000));
             entry[0] = operation;
             entry[4..8].copy_from_slice(&file.as_raw_fd().to_ne_bytes());
+            entry[8..16].copy_from_slice(&offset.to_ne_bytes());
             entry[16..24].copy_from_slice(&(bytes.as_ptr() as u64).to_ne_bytes());
             entry[24..28].copy_from_slice(&(bytes.len() as u32).to_ne_bytes());
             entry[28..32].copy_from_slice(&flags.to_ne_bytes());
             let result = results + 16 * usize::from(queues[tail] % 2) + 8;
-            queues[tail] += 1;
+            count_up(&mut queues[tail..]);
             let (enter, ring) = (libc::SYS_io_uring_enter, ring.as_raw_fd());
             assert_eq!(libc::syscall(enter, ring, 1, 1, 1, 0i64, 0i64), 1);
-            queues[taken] += 1;
+            count_up(&mut queues[taken..]);
             i32::from_ne_bytes(queues[result..result + 4].try_into().unwrap())
         }
     }
 }
 
-#[test]
-fn an_append_by_flag_through_io_uring_overwrites_nothing() {
-    let Some(ring) = Ring::new() else { return };
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "log");
-    let file = open(&here);
-    fs::write(there, "a").unwrap();
-    ring.write(libc::RWF_APPEND, &file, b"b");
-    let log = fs::read_to_string(here).unwrap();
-    assert_ne!(log, "a");
-    known_bug::always("append-by-flag", || (log == "ab").then_some(()).ok_or(format!("{log:?}")));
-}
-
-#[test]
-fn a_large_write_through_io_uring_is_committed_whole() {
-    let Some(ring) = Ring::new() else { return };
-    let write = |file: &File, bytes: &[u8]| ring.write(0, file, bytes);
-    let first = first_committed(0, write, |file| drop(file.try_clone()));
-    known_bug::sometimes("large-write-in-part", || {
-        (first == LARGE).then_some(()).ok_or(format!("{first} bytes were committed"))
-    });
+fn count_up(bytes: &mut [u8]) {
+    let counter = bytes.first_chunk_mut().unwrap();
+    *counter = (u32::from_ne_bytes(*counter) + 1).to_ne_bytes();
 }
 
 #[test]
@@ -214,15 +207,89 @@ fn a_write_that_declines_to_append_goes_to_its_offset() {
 
 #[test]
 fn another_threads_close_commits_no_part_of_a_large_write() {
-    assert_eq!(first_committed(0, write, |file| drop(file.try_clone())), LARGE);
+    assert_eq!(first_committed(write, |file| drop(file.try_clone())), LARGE);
+}
+
+/// One write of [`LARGE`] zeros, which stands still after a few MiB: its buffer is mapped from a paused mount.
+///
+/// It has a process of its own, as its page fault may hold up every `mmap` there.
+struct StalledWrite<'a>(&'a TestCluster, Child);
+
+impl<'a> StalledWrite<'a> {
+    const PROGRAM: &'static str = "
+import mmap, os, sys
+zeros = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+target = os.open(sys.argv[2], os.O_WRONLY | int(sys.argv[3]))
+os.write(1, zeros[: 2 << 20][-1:])
+sys.stdin.read()
+assert os.write(target, zeros) == len(zeros)
+";
+
+    fn begin(cluster: &'a TestCluster, target: &Path, flags: i32) -> Self {
+        let (source, mut python) = (cluster.mount(1).join("source"), Command::new("python3"));
+        open(&source).set_len(LARGE as u64).unwrap();
+        python.args(["-c", Self::PROGRAM]).args([&source, target]).arg(flags.to_string());
+        let mut writer = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        cluster.pause("mount1");
+        drop(writer.stdin.take());
+        await_frames(writer.id() as i32, &["write_iter", "filemap_fault"]);
+        Self(cluster, writer)
+    }
+
+    fn finish(mut self) {
+        self.0.resume("mount1");
+        assert!(self.1.wait().unwrap().success());
+    }
 }
 
 #[test]
 fn a_large_synchronous_write_is_committed_whole() {
-    let first = first_committed(libc::O_SYNC, write, |_| {});
+    let (cluster, runtime) = (cluster!(mounts: 2), tokio::runtime::Runtime::new().unwrap());
+    let (client, path) = (runtime.block_on(cluster.client()), cluster.mount(0).join("file"));
+    let id = FileId(open(&path).metadata().unwrap().ino());
+    let stalled = StalledWrite::begin(&cluster, &path, libc::O_SYNC);
+    let committed = runtime.block_on(client.committed(&Caller::root(), id)).unwrap().size;
+    stalled.finish();
     known_bug::sometimes("large-write-in-part", || {
-        (first == LARGE).then_some(()).ok_or(format!("{first} bytes were committed"))
+        (committed == 0).then_some(()).ok_or(format!("{committed} bytes were committed"))
     });
+}
+
+#[test]
+fn a_large_write_goes_on_though_the_writes_that_wait_for_it_have_all_their_users_memory() {
+    let cluster = cluster!(mounts: 2);
+    let (path, ones) = (cluster.mount(0).join("file"), vec![1; MIB]);
+    with_own_descriptors(|| {
+        let file = File::create(&path).unwrap();
+        file.set_len(LARGE as u64).unwrap();
+        let stalled = StalledWrite::begin(&cluster, &path, 0);
+        thread::scope(|threads| {
+            let overwrite = || file.write_all_at(&ones, (LARGE - MIB) as u64).unwrap();
+            for writer in Vec::from_iter((0..300).map(|_| spawn_traced(threads, overwrite))) {
+                await_frames(writer, &["write_iter"]);
+            }
+            stalled.finish();
+        });
+    });
+    assert!(fs::read(path).unwrap().ends_with(&ones));
+}
+
+/// Returns the new thread's id.
+fn spawn_traced<'a>(threads: &'a thread::Scope<'a, '_>, work: impl FnOnce() + Send + 'a) -> i32 {
+    let (tell, told) = std::sync::mpsc::channel();
+    threads.spawn(move || {
+        tell.send(rustix::thread::gettid().as_raw_pid()).unwrap();
+        work();
+    });
+    told.recv().unwrap()
+}
+
+/// Waits until `thread` sleeps under these functions of the kernel's, or has ended.
+fn await_frames(thread: i32, functions: &[&str]) {
+    let stack = || fs::read_to_string(format!("/proc/self/task/{thread}/stack")).ok();
+    let shows_all = |stack: String| functions.iter().all(|it| stack.contains(it));
+    eventually("the write waits", PATIENCE, || stack().is_none_or(shows_all));
 }
 
 #[test]
@@ -247,15 +314,11 @@ fn write(file: &File, bytes: &[u8]) {
     file.write_all_at(bytes, 0).unwrap();
 }
 
-/// The first size that the shard has of a file, during one large write through a descriptor with `flags`.
-fn first_committed(
-    flags: i32,
-    write: impl FnOnce(&File, &[u8]) + Send,
-    meanwhile: impl Fn(&File),
-) -> usize {
+/// The first size that the shard has of a file, during one large write.
+fn first_committed(write: impl FnOnce(&File, &[u8]) + Send, meanwhile: impl Fn(&File)) -> usize {
     let (cluster, runtime) = (cluster!(mounts: 1), tokio::runtime::Runtime::new().unwrap());
     let (client, path) = (runtime.block_on(cluster.client()), cluster.mount(0).join("file"));
-    let file = File::options().write(true).create_new(true).custom_flags(flags).open(path).unwrap();
+    let file = File::create(path).unwrap();
     let (root, id) = (Caller::root(), FileId(file.metadata().unwrap().ino()));
     thread::scope(|threads| {
         threads.spawn(|| write(&file, &vec![7; LARGE]));

@@ -1,0 +1,90 @@
+//! How the kernel cuts a read or a write into requests, and how we learn that its thread has left the call.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use procfs::process::{Process, StatFlags};
+
+use crate::convert::IO_BYTES;
+use crate::threads::{Registers, pieces, registers};
+
+/// Linux cuts a longer call short.
+pub const MOST_CALL_BYTES: u64 = 0x7fff_f000;
+/// A process's memory cannot be read while a page fault of its waits, perhaps for this very call.
+pub const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often we make sure that a thread is still in its call.
+pub const WATCH_PERIOD: Duration = Duration::from_millis(100);
+
+/// The limits on this machine.
+pub static REQUEST_LIMITS: LazyLock<RequestLimits> =
+    LazyLock::new(|| RequestLimits { page_bytes: procfs::page_size() as usize });
+
+/// A request holds as many of its caller's pages as make [`IO_BYTES`], however little of each page it uses.
+#[derive(Clone, Copy)]
+pub struct RequestLimits {
+    page_bytes: usize,
+}
+
+impl RequestLimits {
+    /// Whether more can follow a request of `len` bytes, in a call with one buffer.
+    pub fn may_cut_buffer(self, len: usize) -> bool {
+        len > IO_BYTES as usize - self.page_bytes
+    }
+
+    /// The same in a call with any vector, whose pieces may be of one byte each.
+    pub fn may_cut_vector(self, len: usize) -> bool {
+        len >= self.most_pages()
+    }
+
+    /// The same if no piece of the vector is shorter than a page. At worst such a piece touches three.
+    pub fn may_cut_vector_of_pages(self, len: usize) -> bool {
+        len >= self.most_pages() / 3 * self.page_bytes
+    }
+
+    fn most_pages(self) -> usize {
+        IO_BYTES as usize / self.page_bytes
+    }
+}
+
+/// The bytes in the vector of a call such as `writev`, whose arguments these are. This may block.
+pub fn vector_bytes(thread: u32, address: u64, count: u64) -> Option<u64> {
+    let lengths = pieces(thread, address, count)?.into_iter().map(|it| it.end - it.start);
+    Some(lengths.fold(0, u64::saturating_add))
+}
+
+/// Whether `thread` is no longer in `call`, as after a fatal signal or a bad address. This may block.
+pub fn has_left(thread: u32, call: Registers) -> bool {
+    let look = || {
+        let process = Process::new(thread as i32).ok()?;
+        let is_exiting = process.stat().ok()?.flags & StatFlags::PF_EXITING.bits() != 0;
+        Some(is_exiting || registers(&process).ok()?.is_some_and(|it| it != call))
+    };
+    look().unwrap_or(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bytes in the first request for an endless vector, whose pieces each begin `skew` bytes into a page.
+    fn first_request(page_bytes: usize, skew: usize, piece_bytes: usize) -> usize {
+        let end = skew + piece_bytes;
+        let used = |page: usize| end.min(page + page_bytes) - skew.max(page);
+        (0..end).step_by(page_bytes).map(used).cycle().take(IO_BYTES as usize / page_bytes).sum()
+    }
+
+    #[test]
+    fn no_request_that_the_kernel_has_cut_is_taken_for_its_calls_last_at_any_page_size() {
+        for page_bytes in [4 << 10, 16 << 10, 64 << 10] {
+            let limits = RequestLimits { page_bytes };
+            for skew in [0, 1, page_bytes / 2, page_bytes - 1] {
+                let first = |piece_bytes| first_request(page_bytes, skew, piece_bytes);
+                assert!(limits.may_cut_buffer(first(2 * IO_BYTES as usize)));
+                assert!(limits.may_cut_vector(first(1)) && !limits.may_cut_vector(first(1) - 1));
+                let mut lengths = page_bytes..3 * page_bytes;
+                assert!(lengths.all(|it| limits.may_cut_vector_of_pages(first(it))));
+            }
+            assert!(!limits.may_cut_buffer(IO_BYTES as usize - page_bytes));
+        }
+    }
+}

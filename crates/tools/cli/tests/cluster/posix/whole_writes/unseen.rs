@@ -1,0 +1,117 @@
+//! Writes through io_uring, whose length and flags the daemon cannot see.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use shoal_testkit::{cluster, open};
+
+use super::{LARGE, MIB, Ring, first_committed, on_both, race};
+
+/// Tries again after each `EAGAIN`, and returns how many there were.
+fn append(ring: &Ring, file: &File, bytes: &[u8]) -> usize {
+    let tries = std::iter::repeat_with(|| ring.write(libc::RWF_APPEND, file, bytes, 0));
+    let refusals = tries.take_while(|it| *it != bytes.len() as i32);
+    refusals.inspect(|it| assert_eq!(*it, -libc::EAGAIN)).count()
+}
+
+fn write(ring: &Ring, file: &File, bytes: &[u8], offset: usize) {
+    assert_eq!(ring.write(0, file, bytes, offset as u64), bytes.len() as i32);
+}
+
+#[test]
+fn an_append_by_flag_through_io_uring_overwrites_nothing() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    for len in [1, 4096, 3 * MIB] {
+        let [here, there] = on_both(&cluster, &format!("log-{len}"));
+        let (file, record) = (open(&here), vec![b'b'; len]);
+        fs::write(there, "a").unwrap();
+        assert_eq!(append(&ring, &file, &record), 1);
+        assert!(fs::read(here).unwrap() == [b"a", &record[..]].concat());
+    }
+}
+
+#[test]
+fn no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_node_knows_of() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    for len in [1000, MIB] {
+        let paths = on_both(&cluster, &format!("file-{len}"));
+        race(|side, letter, barrier| {
+            let (ring, file, block) = (Ring::new().unwrap(), open(&paths[side]), vec![letter; len]);
+            let fill =
+                |slice| (0..8).for_each(|it| write(&ring, &file, &block, (8 * slice + it) * len));
+            // The later slice is there first.
+            for turn in [1, 0] {
+                barrier.wait();
+                if turn == side {
+                    fill(side);
+                }
+            }
+            barrier.wait();
+            file.sync_all().unwrap();
+            barrier.wait();
+            fill(1 - side);
+        });
+        assert!(fs::read(&paths[0]).unwrap() == b"ba".map(|it| vec![it; 8 * len]).concat());
+    }
+}
+
+#[test]
+fn a_large_write_through_io_uring_is_committed_whole() {
+    let Some(ring) = Ring::new() else { return };
+    let write = |file: &File, bytes: &[u8]| write(&ring, file, bytes, 0);
+    assert_eq!(first_committed(write, |file| drop(file.try_clone())), LARGE);
+}
+
+#[test]
+fn a_stat_from_elsewhere_finds_a_stream_of_large_writes_through_io_uring_between_two_of_them() {
+    const BYTES: usize = 4 * MIB;
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], is_done) = (on_both(&cluster, "file"), AtomicBool::new(false));
+    // It begins at a page, so no short request tells where a call ends.
+    let (file, bytes) = (open(here), memmap2::MmapMut::map_anon(BYTES).unwrap());
+    let sizes = thread::scope(|threads| {
+        let looks = std::iter::repeat_with(|| there.metadata().unwrap().len() as usize);
+        let looks = looks.take_while(|_| !is_done.load(Relaxed));
+        let looker = threads.spawn(move || Vec::from_iter(looks));
+        let written =
+            Vec::from_iter((0..32).map(|it| ring.write(0, &file, &bytes, it * BYTES as u64)));
+        is_done.store(true, Relaxed);
+        assert_eq!(written, [BYTES as i32; 32]);
+        looker.join().unwrap()
+    });
+    assert_eq!(sizes.iter().filter(|size| *size % BYTES != 0).count(), 0);
+}
+
+/// Each write and `fsync` here waits for the other thread's write with the inode locked, so that no barrier
+/// can pass. If each such wait ran into its limit, the cluster's watchdog would end the test.
+#[test]
+fn two_large_writes_through_io_uring_to_the_same_bytes_neither_mix_nor_stall() {
+    const BYTES: usize = 4 * MIB;
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let (path, is_mixed) = (cluster.mount(0).join("file"), AtomicBool::new(false));
+    open(&path).set_len(2 * BYTES as u64).unwrap();
+    race(|side, letter, barrier| {
+        let (ring, file, mut shared) = (Ring::new().unwrap(), open(&path), vec![0; BYTES - MIB]);
+        let mut bytes = memmap2::MmapMut::map_anon(BYTES).unwrap();
+        bytes.fill(letter);
+        for _ in 0..40 {
+            barrier.wait();
+            write(&ring, &file, &bytes, side * MIB);
+            file.sync_all().unwrap();
+            barrier.wait();
+            file.read_exact_at(&mut shared, MIB as u64).unwrap();
+            is_mixed.fetch_or(shared.iter().any(|it| *it != shared[0]), Relaxed);
+        }
+    });
+    assert!(!is_mixed.into_inner());
+}
