@@ -33,6 +33,7 @@ pub struct Entry {
 /// Each stripe of a split directory has its own. They agree on all but `size`, `links` and the
 /// times; see [`Attr::merge_stripes`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Attr {
     pub file: FileId,
     pub kind: Kind,
@@ -57,7 +58,12 @@ pub struct Attr {
     pub stripes: Stripes,
     /// A directory's `..`, kept up to date on its home alone. The root is its own parent.
     pub parent: Option<FileId>,
+    /// A program has chosen this directory's `modified`, and no name in this stripe has changed since.
+    #[serde(skip)]
+    pub is_mtime_set: bool,
 }
+
+crate::optional_fields!(Attr { is_mtime_set });
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -87,6 +93,7 @@ impl Attr {
             layout: Layout::default(),
             stripes: Stripes::ONE,
             parent: is_directory.then_some(parent),
+            is_mtime_set: false,
         }
     }
 
@@ -113,16 +120,18 @@ impl Attr {
 
     /// Adds the other stripes' shares to the attributes from a directory's home.
     pub fn merge_stripes<'a>(&mut self, others: impl Iterator<Item = &'a Self>) {
-        let mut times = vec![(self.modified, self.changed)];
+        // Below level 4 no stripe has the flag, but a time that is ahead can only have been set.
+        let time = |it: &Self| (it.modified, it.is_mtime_set || it.modified > it.changed);
+        let mut times = vec![time(self)];
         for stripe in others {
             self.size += stripe.size;
             self.links += stripe.links.saturating_sub(2);
             self.changed = self.changed.max(stripe.changed);
-            times.push((stripe.modified, stripe.changed));
+            times.push(time(stripe));
         }
-        // A time that was set ahead went to every stripe, so any other is from a later change.
-        let ahead = times.iter().find(|(modified, changed)| modified > changed).map(|it| it.0);
-        let later = times.iter().map(|it| it.0).filter(|modified| Some(*modified) != ahead);
+        // A time that was set went to every stripe, so any other is from a later change.
+        let set = times.iter().find(|(_, is_set)| *is_set).map(|it| it.0);
+        let later = times.iter().map(|it| it.0).filter(|modified| Some(*modified) != set);
         self.modified = later.max().unwrap_or(self.modified);
     }
 }

@@ -155,6 +155,8 @@ pub const OPEN_REPORT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 3);
 /// How long unlinked or overwritten data outlives the last sign of a reader. Shards also reclaim
 /// nothing while an eviction may be overdue.
 pub const READER_GRACE: Duration = scale(EVICTION_TIMEOUT, 3, 2);
+/// How long the quota of deleted files waits for a client that may have them open.
+pub const CENSUS_DEADLINE: Duration = WRITER_DEADLINE;
 
 // A relay may vouch for a heartbeat and then fail to pass it on, so the managers may count from the
 // one before. What is left is for clocks, and for changes on their way.

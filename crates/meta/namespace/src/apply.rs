@@ -19,6 +19,7 @@ use shoal_state_machine::{Read, Store};
 use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
 use crate::ledger::{Charge, adds_bytes, xattr_charge};
+use crate::record::ALL_READERS;
 use crate::replies::Replies;
 use crate::step::{Author, Obstacle};
 use crate::tables::*;
@@ -26,9 +27,6 @@ use crate::{
     Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
     RequestId, Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
-
-/// No session's. Among the readers, it says that none is missing who opened a file below level 3.
-pub const ALL_READERS: SessionId = SessionId(u64::MAX);
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
 ///
@@ -44,6 +42,7 @@ pub struct Namespace {
     locks: FileLocks,
     ledger: Ledger,
     readers: BTreeSet<SessionId>,
+    knows_all_readers: bool,
 }
 
 impl Namespace {
@@ -52,8 +51,9 @@ impl Namespace {
         let replies = Replies::load(store, &fences);
         let locks = FileLocks::load(store, &fences);
         let (header, ledger) = (HEADER.get(store, &()), Ledger::load(store));
-        let readers = View(store).readers().into_iter().collect();
-        Self { shard, name_key, header, fences, replies, locks, ledger, readers }
+        let mut readers = BTreeSet::from_iter(View(store).readers());
+        let knows_all_readers = readers.remove(&ALL_READERS);
+        Self { shard, name_key, header, fences, replies, locks, ledger, readers, knows_all_readers }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -71,6 +71,11 @@ impl Namespace {
     /// The live sessions that may have files open.
     pub fn readers(&self) -> &BTreeSet<SessionId> {
         &self.readers
+    }
+
+    /// False for a while after the upgrade to level 3, before which no reader was logged.
+    pub fn knows_all_readers(&self) -> bool {
+        self.knows_all_readers
     }
 
     pub fn last_serial(&self) -> u64 {
@@ -179,9 +184,15 @@ impl Writer<'_> {
             Record::CountShards(shards) => self.shard.ledger.count_shards(self.store, shards),
             Record::Readers(sessions) => {
                 for session in sessions.into_iter().filter(|it| !self.shard.fences.has_ended(*it)) {
-                    self.shard.readers.insert(session);
+                    match session {
+                        ALL_READERS => self.shard.knows_all_readers = true,
+                        _ => _ = self.shard.readers.insert(session),
+                    }
                     READERS.put(self.store, &session, &session);
                 }
+            }
+            Record::Recount { files, are_charged } => {
+                files.into_iter().for_each(|file| self.recount(file, are_charged))
             }
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
@@ -310,6 +321,14 @@ impl Writer<'_> {
         }
     }
 
+    fn recount(&mut self, file: FileId, is_charged: bool) {
+        let Some(mut inode) = self.view().inode(file) else { return };
+        let before = self.charge_of(&inode);
+        self.recharge(&inode, before, before.ended());
+        inode.counts_unlinked = is_charged;
+        self.restate(before.ended(), &inode);
+    }
+
     fn recharge_remains(&mut self, dir: FileId, before: Charge, after: Charge) {
         if before != after {
             self.shard.ledger.recharge(before, after);
@@ -429,7 +448,7 @@ impl Writer<'_> {
             count_name(attr, from, -1);
             count_name(attr, to, 1);
             attr.version += 1;
-            attr.modified = writer.now;
+            (attr.modified, attr.is_mtime_set) = (writer.now, false);
         });
     }
 
@@ -473,7 +492,9 @@ impl Writer<'_> {
             let time = |set| if let SetTime::To(time) = set { time } else { writer.now };
             (attr.access, attr.layout) = (update.access, update.layout);
             attr.accessed = update.accessed.map_or(attr.accessed, time);
-            attr.modified = update.modified.map_or(attr.modified, time);
+            if let Some(set) = update.modified {
+                (attr.modified, attr.is_mtime_set) = (time(set), update.marks_mtime);
+            }
             // So a client that knows of a later write never shows it with the mode from before.
             attr.version += u64::from(attr.kind == Kind::File);
             if let Some(size) = update.size {

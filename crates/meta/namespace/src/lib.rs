@@ -19,7 +19,7 @@ mod tables;
 mod view;
 mod writers;
 
-pub use apply::{ALL_READERS, Namespace};
+pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
 pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
 pub use record::{

@@ -56,12 +56,26 @@ pub enum Record {
     Quotas(Round),
     /// Changes nothing, and is read only by the next leader.
     Handover(Handover),
-    /// From level 3 on, as are the next two. The quota master counts this shard, and these are its limits.
+    /// The quota master counts this shard, and these are its limits.
     Joined(Vec<(Account, Amount)>),
     /// On the quota master: every round from now on must count so many shards.
     CountShards(u16),
     /// These sessions may have files open.
     Readers(Vec<SessionId>),
+    /// Whether these unlinked files count against their quotas. From level 4.
+    Recount {
+        files: Vec<FileId>,
+        are_charged: bool,
+    },
+}
+
+/// How the log and the table store that no reader is missing who opened a file below level 3.
+pub(crate) const ALL_READERS: SessionId = SessionId(u64::MAX);
+
+impl Record {
+    pub fn all_readers_known() -> Self {
+        Self::Readers(vec![ALL_READERS])
+    }
 }
 
 /// The last record of a leader that gives way on purpose.

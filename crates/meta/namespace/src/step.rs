@@ -9,7 +9,7 @@ use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{FencingToken, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::quota::SetLimit;
-use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Stripes, Timestamp};
 
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
@@ -113,13 +113,19 @@ pub enum Step {
 
 /// Attributes to set, already judged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Update {
     pub access: Access,
     pub layout: Layout,
     pub size: Option<u64>,
     pub accessed: Option<SetTime>,
     pub modified: Option<SetTime>,
+    /// What [`Attr::is_mtime_set`] becomes along with `modified`.
+    #[serde(skip)]
+    pub marks_mtime: bool,
 }
+
+shoal_proto::optional_fields!(Update { marks_mtime });
 
 /// Why steps cannot be taken.
 #[derive(Debug, PartialEq)]
@@ -136,6 +142,11 @@ impl From<Errno> for Obstacle {
 }
 
 impl Inode {
+    /// Whether it is a regular file without a name that counts against no quota.
+    pub fn is_refunded(&self) -> bool {
+        self.attr.kind == Kind::File && self.attr.links == 0 && !self.counts_unlinked
+    }
+
     pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
         Self {
             attr,

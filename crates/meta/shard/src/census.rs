@@ -3,47 +3,61 @@
 //! Invariant: a session is in the log as a *reader* before it is given a capability or shown a regular file.
 //! In a census each reader reports all that it holds, or ends. A file that was unlinked before, and that
 //! nobody has reported or opened meanwhile, is reaped without waiting out its grace.
+//!
+//! If a reader stays silent, those files are kept, but count against no quota until somebody reports them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use shoal_namespace::{ALL_READERS, Namespace, Record};
+use shoal_namespace::{Namespace, Record};
+use shoal_proto::level::Level;
 use shoal_proto::lock::{CensusId, Recall};
 use shoal_proto::meta::FromShard;
-use shoal_proto::timeouts::{READER_GRACE, RESEND_PERIOD};
+use shoal_proto::timeouts::{CENSUS_DEADLINE, READER_GRACE, RESEND_PERIOD};
 use shoal_proto::{Attr, FileId, SessionId, Time};
 
 use crate::Output;
-use crate::leader::{Blocked, Turn};
+use crate::leader::{Blocked, Leader, Turn};
 use crate::waits::{Event, OpId};
 
+#[derive(Default)]
 pub struct Census {
     id: CensusId,
     /// The readers that have yet to report.
     awaited: BTreeSet<SessionId>,
+    deadline: Time,
+    /// The readers that have missed a deadline. They are asked until they report, but not waited for.
+    silent: BTreeSet<SessionId>,
     resend_at: Time,
-    /// For each reader that this leader has served, the last serial of an inode then. It has no later file
-    /// open, so its silence need not hold those up.
-    served: BTreeMap<SessionId, u64>,
-    /// The same for all other readers.
+    /// For each reader that this leader has served, the serials of the files that it may hold.
+    served: BTreeMap<SessionId, RangeInclusive<u64>>,
+    /// Earlier leaders have shown their readers no file after this one.
     first_serial: u64,
-    /// Those of `served` that are yet to be logged, which none is below level 3.
+    /// Those of `served` that are yet to be logged.
     unlogged: BTreeSet<SessionId>,
-    /// From when `served` has all whom earlier leaders served below level 3. `None` once that is logged.
+    /// Release 0.2 logged no readers. By this time all of those have reported. `None` once that is logged.
     knows_all_from: Option<Time>,
     /// The end of the log after the last [`Record::Reap`].
     reaped_at: u64,
+    /// The same for the last [`Record::Recount`].
+    recounted_at: u64,
 }
 
 impl Census {
     pub fn new(now: Time, namespace: &Namespace) -> Self {
-        let first_serial = namespace.last_serial();
-        let knows_all_from =
-            (!namespace.readers().contains(&ALL_READERS)).then_some(now + READER_GRACE);
-        let (id, awaited, resend_at, served, unlogged, reaped_at) = Default::default();
-        Self { id, awaited, resend_at, served, first_serial, unlogged, knows_all_from, reaped_at }
+        Self {
+            first_serial: namespace.last_serial(),
+            knows_all_from: (!namespace.knows_all_readers()).then_some(now + READER_GRACE),
+            ..Self::default()
+        }
+    }
+
+    fn may_hold(&self, reader: SessionId) -> RangeInclusive<u64> {
+        self.served.get(&reader).cloned().unwrap_or(0..=self.first_serial)
     }
 
     pub fn on_reported(&mut self, id: CensusId, session: SessionId) {
+        self.silent.remove(&session);
         if id == self.id {
             self.awaited.remove(&session);
         }
@@ -51,19 +65,25 @@ impl Census {
 }
 
 impl Turn<'_, '_> {
-    /// Returns whether the session is yet to be in the log, where it goes before any later record.
-    pub fn note_reader(&mut self, session: SessionId) -> bool {
+    /// The session is about to be shown `file`, or else any file. Returns whether the session is yet to be
+    /// in the log, where it goes before any later record.
+    pub fn note_reader(&mut self, session: SessionId, file: Option<FileId>) -> bool {
         if self.namespace.fences().has_ended(session) {
             return false;
         }
         let has_joined = self.namespace.ledger().standing().has_joined;
-        let leader = &mut *self.leader;
-        let is_first = leader.census.served.insert(session, leader.last_serial).is_none();
-        if self.namespace.readers().contains(&session) {
+        let is_logged = self.namespace.readers().contains(&session);
+        let (first, last) =
+            file.map_or((0, self.leader.last_serial), |it| (it.serial(), it.serial()));
+        let census = &mut self.leader.census;
+        let is_new = !is_logged && !census.served.contains_key(&session);
+        let known = if is_new { first..=last } else { census.may_hold(session) };
+        census.served.insert(session, first.min(*known.start())..=last.max(*known.end()));
+        if is_logged {
             return false;
         }
-        if is_first {
-            leader.census.unlogged.insert(session);
+        if is_new {
+            census.unlogged.insert(session);
         }
         self.log_readers();
         has_joined
@@ -74,8 +94,9 @@ impl Turn<'_, '_> {
         &mut self,
         id: OpId,
         sessions: impl Iterator<Item = SessionId>,
+        file: Option<FileId>,
     ) -> Result<(), Blocked> {
-        let unlogged = sessions.filter(|session| self.note_reader(*session)).count();
+        let unlogged = sessions.filter(|session| self.note_reader(*session, file)).count();
         if unlogged > 0 { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
     }
 
@@ -88,11 +109,37 @@ impl Turn<'_, '_> {
         if may_be_reaped { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
     }
 
+    /// A session has reported these files open. Waits until those that have no name count against their quotas.
+    pub fn await_recount(&mut self, id: OpId, open: &[FileId]) -> Result<(), Blocked> {
+        let unlinked = open.iter().copied().filter(|file| self.leader.collector.is_unlinked(*file));
+        let mut files = Vec::from_iter(unlinked);
+        if files.is_empty() || self.leader.log.has_applied(self.leader.census.recounted_at) {
+            files.retain(|file| self.view().inode(*file).is_some_and(|it| it.is_refunded()));
+            if files.is_empty() || self.config.level < Level::FOUR {
+                return Ok(());
+            }
+            files.iter().for_each(|file| self.ask_for_count(*file));
+            self.recount(files, true);
+        }
+        Err(self.block_on(id, Event::Applied))
+    }
+
+    fn recount(&mut self, files: Vec<FileId>, are_charged: bool) {
+        self.leader.log.note(Record::Recount { files, are_charged });
+        self.leader.census.recounted_at = self.leader.log.end();
+    }
+
     fn log_readers(&mut self) {
-        let leader = &mut *self.leader;
-        if !leader.census.unlogged.is_empty() && self.namespace.ledger().standing().has_joined {
-            let sessions = std::mem::take(&mut leader.census.unlogged);
-            leader.log.note(Record::Readers(sessions.into_iter().collect()));
+        let Leader { census, collector, log, .. } = &mut *self.leader;
+        if !self.namespace.ledger().standing().has_joined {
+            return;
+        }
+        if !census.unlogged.is_empty() {
+            log.note(Record::Readers(std::mem::take(&mut census.unlogged).into_iter().collect()));
+        }
+        let (is_due, is_new) = (collector.is_due(self.cx.now), census.first_serial == 0);
+        if census.knows_all_from.take_if(|from| is_new || is_due(*from)).is_some() {
+            log.note(Record::all_readers_known());
         }
     }
 
@@ -100,6 +147,7 @@ impl Turn<'_, '_> {
         let (fences, census) = (self.namespace.fences(), &mut self.leader.census);
         census.served.retain(|session, _| !fences.has_ended(*session));
         census.unlogged.retain(|session| !fences.has_ended(*session));
+        census.silent.retain(|session| !fences.has_ended(*session));
         census.awaited.retain(|session| !fences.has_ended(*session));
         self.leader.quotas.unlinked.forget_ended(fences);
     }
@@ -107,17 +155,20 @@ impl Turn<'_, '_> {
     pub fn may_begin_census(&self) -> bool {
         self.leader.collector.unreported.is_empty()
             && self.is_serving()
-            && self.namespace.readers().contains(&ALL_READERS)
+            && self.namespace.knows_all_readers()
     }
 
     /// A reader that is still on its way into the log has been given nothing yet.
     pub fn begin_census(&mut self, files: BTreeSet<FileId>) {
-        let Some(oldest) = files.first().map(|file| file.serial()) else { return };
-        let stamp = self.new_txn().stamp;
+        if files.is_empty() {
+            return;
+        }
+        let (stamp, serials) =
+            (self.new_txn().stamp, BTreeSet::from_iter(files.iter().map(|it| it.serial())));
         let census = &mut self.leader.census;
-        let may_hold = |it: &_| *census.served.get(it).unwrap_or(&census.first_serial) >= oldest;
-        census.awaited =
-            self.namespace.readers().range(..ALL_READERS).copied().filter(may_hold).collect();
+        let may_hold_one = |it: &_| serials.range(census.may_hold(*it)).next().is_some();
+        census.awaited = self.namespace.readers().iter().copied().filter(may_hold_one).collect();
+        census.deadline = self.cx.now + CENSUS_DEADLINE;
         census.id = CensusId(stamp.term.0.rotate_right(24) ^ stamp.serial);
         census.resend_at = self.cx.now + RESEND_PERIOD;
         for session in &census.awaited {
@@ -130,19 +181,16 @@ impl Turn<'_, '_> {
 
     /// Logs the reaping of some files whose grace or census is over.
     pub fn reap(&mut self) {
+        self.pass_over_silent_readers();
         let (now, leader) = (self.cx.now, &mut *self.leader);
         let census = &mut leader.census;
-        if census
-            .knows_all_from
-            .take_if(|from| leader.collector.is_due(now)(*from) || census.first_serial == 0)
-            .is_some()
-        {
-            census.unlogged.insert(ALL_READERS);
+        if leader.collector.unreported.is_empty() {
+            census.awaited.clear();
         }
-        if !leader.collector.unreported.is_empty() && census.resend_at <= now {
+        if census.resend_at <= now {
             census.resend_at = now + RESEND_PERIOD;
             let ask = |session: &_| Output::Broadcast(*session, Recall::Census(census.id));
-            self.cx.outputs.extend(census.awaited.iter().map(ask));
+            self.cx.outputs.extend(census.awaited.union(&census.silent).map(ask));
         }
         let files = leader.collector.reap(now, census.awaited.is_empty());
         if !files.is_empty() {
@@ -150,5 +198,20 @@ impl Turn<'_, '_> {
             census.reaped_at = leader.log.end();
         }
         self.log_readers();
+    }
+
+    /// Refunds some of a census's files if only silent readers have yet to report.
+    fn pass_over_silent_readers(&mut self) {
+        let Leader { census, collector, .. } = &mut *self.leader;
+        if collector.unreported.is_empty() || self.config.level < Level::FOUR {
+            return;
+        }
+        if census.deadline <= self.cx.now {
+            census.silent.extend(&census.awaited);
+        }
+        if !census.awaited.is_empty() && census.awaited.is_subset(&census.silent) {
+            let files = collector.take_unreported();
+            self.recount(files, false);
+        }
     }
 }

@@ -80,10 +80,14 @@ impl Collector {
         self.held_until = now + (READER_GRACE - EVICTION_TIMEOUT);
     }
 
+    /// Takes a page of the files that nobody has reported out of their census.
+    pub fn take_unreported(&mut self) -> Vec<FileId> {
+        std::iter::from_fn(|| self.unreported.pop_first()).take(PAGE_ITEMS).collect()
+    }
+
     /// Takes some of the unlinked inodes whose time is up, or that nobody has reported in a census.
     pub fn reap(&mut self, now: Time, has_heard_all: bool) -> Vec<FileId> {
-        let unreported = std::iter::from_fn(|| self.unreported.pop_first());
-        let mut files = Vec::from_iter(unreported.take(if has_heard_all { PAGE_ITEMS } else { 0 }));
+        let mut files = if has_heard_all { self.take_unreported() } else { Vec::new() };
         files.retain(|file| self.unschedule(*file));
         let is_due = self.is_due(now);
         while files.len() < PAGE_ITEMS

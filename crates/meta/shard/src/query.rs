@@ -199,7 +199,7 @@ impl Turn<'_, '_> {
             _ => false,
         };
         if shows_files {
-            self.admit_readers(id, [reader.asker.session].into_iter())?;
+            self.admit_readers(id, [reader.asker.session].into_iter(), None)?;
         }
         Ok(match *query {
             Query::Lookup { dir, ref name, intent, with_siblings, ref silent } => {
@@ -313,7 +313,6 @@ impl Turn<'_, '_> {
             }
             Query::Renew { .. } => return Err(Errno::Unsupported.into()),
             Query::Hold { ref open, ref closed } => {
-                self.note_reader(reader.asker.session);
                 Answer::Attrs(self.hold(id, reader, open, closed)?)
             }
             Query::Judge(ref objects) => self.judge(objects)?,
@@ -429,7 +428,7 @@ impl Turn<'_, '_> {
         }
         if attr.kind == Kind::File && intent != Intent::Audit {
             let riders = reader.riders.iter().map(|rider| rider.session);
-            self.admit_readers(id, riders.chain([session]))?;
+            self.admit_readers(id, riders.chain([session]), Some(file))?;
             self.await_reaping(id, &attr)?;
             if rights.is_some_and(|it| it != Rights::WRITE) && !reader.caller.leaves_atimes {
                 self.renew_old_atime(id, reader, &attr)?;
@@ -517,9 +516,13 @@ impl Turn<'_, '_> {
         if open.len() + closed.len() > PAGE_ITEMS {
             return Err(Errno::Invalid.into());
         }
-        open.iter().for_each(|file| self.note_open(*file));
+        for &file in open {
+            self.note_reader(reader.asker.session, Some(file));
+            self.note_open(file);
+        }
         open.iter()
             .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
+        self.await_recount(id, open)?;
         let (session, unlinked) = (reader.asker.session, &mut self.leader.quotas.unlinked);
         closed.iter().for_each(|file| _ = unlinked.set_holder(*file, session, false));
         let held = open.iter().filter(|file| unlinked.set_holder(**file, session, true));

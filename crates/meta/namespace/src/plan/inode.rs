@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
+use shoal_proto::level::Level;
 use shoal_proto::lock::{FencingToken, FileLock, HeldLock};
 use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
@@ -46,6 +47,9 @@ impl Planner<'_> {
             size: set.size,
             accessed: set.accessed,
             modified: set.modified.or(set.size.map(|_| SetTime::Now)),
+            marks_mtime: node.kind == Kind::Directory
+                && matches!(set.modified, Some(SetTime::To(_)))
+                && self.setting.level >= Level::FOUR,
         };
         // Every stripe checks permissions and keeps times.
         let stripes = node.stripes.shards(file);

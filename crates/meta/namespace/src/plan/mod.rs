@@ -10,6 +10,7 @@ mod inode;
 mod names;
 mod stripes;
 
+use shoal_proto::level::Level;
 use shoal_proto::meta::Change;
 use shoal_proto::quota::QUOTA_MASTER;
 use shoal_proto::{
@@ -43,6 +44,7 @@ pub struct Setting<'a> {
     pub shard: ShardId,
     /// How many shards there are.
     pub shards: u16,
+    pub level: Level,
     pub name_key: NameKey,
     pub capability_key: &'a CapabilityKey,
     pub view: View<'a>,

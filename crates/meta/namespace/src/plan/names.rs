@@ -241,6 +241,7 @@ mod tests {
             let setting = Setting {
                 shard,
                 shards: 1,
+                level: shoal_proto::level::Levels::OURS.newest,
                 name_key: NameKey(0),
                 capability_key: &CapabilityKey([0; 32]),
                 view: View(&store),

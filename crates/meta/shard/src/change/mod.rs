@@ -302,6 +302,7 @@ impl Turn<'_, '_> {
         let setting = Setting {
             shard: self.config.id,
             shards: self.config.shards.max(1),
+            level: self.config.level,
             name_key: self.config.name_key,
             capability_key: &self.config.capability_key,
             view: self.view(),
@@ -405,7 +406,10 @@ impl Turn<'_, '_> {
         if let Task::Request { asker, change, .. } = &op.task
             && change.name().is_some()
         {
-            self.note_reader(asker.session);
+            let created =
+                if let Outcome::Created { attr, .. } = &outcome { Some(attr) } else { None };
+            let own = created.map(|attr| attr.file).filter(|file| file.shard() == self.config.id);
+            self.note_reader(asker.session, own);
         }
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };

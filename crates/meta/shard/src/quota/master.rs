@@ -137,7 +137,9 @@ impl Master {
             // A recall also has the shards find out which unlinked files can go.
             let fall = self.falls[index];
             let is_short = !is_enough || demand.values().any(|want| !free.covers(want.need));
-            if !count.is_recall && (!is_enough && is_any_left || is_short && fall != Amount::ZERO) {
+            let must_give_up = !is_enough || !count.limit.covers(used);
+            if !count.is_recall && (must_give_up && is_any_left || is_short && fall != Amount::ZERO)
+            {
                 (count.is_recall, is_settled) = (true, false);
             }
             let most_free = (count.limit - used + fall).positive();

@@ -106,6 +106,15 @@ impl Turn<'_, '_> {
         Err(self.block_on(id, Event::Allotted))
     }
 
+    /// Has the master count the limited accounts of a file, which may be about to pass their limits.
+    pub fn ask_for_count(&mut self, file: FileId) {
+        let accounts = self.charge_of(file).into_iter().flat_map(|charge| charge.0);
+        for account in accounts.filter(|it| self.namespace.ledger().left(*it) != Amount::UNLIMITED)
+        {
+            self.leader.quotas.wants.entry(account).or_default();
+        }
+    }
+
     pub fn on_allotment(&mut self, allotment: Allotment) {
         let (stamp, leader) = (allotment.round.stamp, &mut *self.leader);
         if leader.quotas.logging.as_ref().is_none_or(|(logging, _)| logging.round.stamp < stamp) {

@@ -379,7 +379,10 @@ const READER: SessionId = SessionId(2);
 
 /// Alice has room for 1,000 bytes. Returns a file of 600 that [`READER`] has opened, and an empty one.
 fn opened_by_another_session(seed: u64) -> (World, FileId, FileId, Node) {
-    let (mut world, dir) = world_with_dir(4, seed);
+    with_opened_file(world_with_dir(4, seed))
+}
+
+fn with_opened_file((mut world, dir): (World, FileId)) -> (World, FileId, FileId, Node) {
     limit(&mut world, ALICE, 1000, 0);
     let [node, next] = ["read", "next"].map(|text| world.make(dir, text, Kind::File));
     let mut last = write(&node, 0, 600);
@@ -422,7 +425,7 @@ fn an_unlinked_file_counts_while_a_session_that_has_not_reported_it_has_it_open(
 #[test]
 fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is_asked() {
     for seed in 0..10 {
-        let (mut world, dir) = with_dir(World::at_level(level::Levels::OURS.newest, 1, seed));
+        let (mut world, dir) = world_with_dir(1, seed);
         let [held, next] = ["held", "next"].map(|text| world.make(dir, text, Kind::File));
         let mut last = write(&held, 0, 600);
         let Change::Commit { is_last, .. } = &mut last else { unreachable!() };
@@ -458,8 +461,8 @@ fn an_unlinked_file_that_is_opened_during_a_census_is_kept() {
 }
 
 #[test]
-fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_only_for_their_grace()
-{
+fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_only_until_the_deadline()
+ {
     let (mut world, dir, file, next) = opened_by_another_session(1);
     world.silent = Some(READER);
     let texts = Vec::from_iter((0..100).map(|rank| format!("{rank}")));
@@ -473,15 +476,73 @@ fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_on
     assert!(world.now - began < Duration::from_secs(1));
 
     world.change(unlink(dir, "read")).unwrap();
+    let began = world.now;
+    world.change(write(&next, 0, 1000)).unwrap();
+    let waited = world.now - began;
+    assert!(
+        (timeouts::CENSUS_DEADLINE..timeouts::STUCK_CLIENT_LIMIT).contains(&waited),
+        "{waited:?}"
+    );
+}
+
+#[test]
+fn at_level_3_the_room_of_a_silent_sessions_file_waits_for_its_grace_with_few_messages() {
+    let (mut world, dir, _, next) =
+        with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));
+    world.silent = Some(READER);
+    world.change(unlink(dir, "read")).unwrap();
+    let began = world.now;
     world.peer_messages = 0;
     world.change(write(&next, 0, 1000)).unwrap();
-    assert!(world.now - began >= timeouts::READER_GRACE);
+    assert!(world.now - began >= timeouts::EVICTION_TIMEOUT);
     assert!(world.peer_messages < 6000, "{} messages", world.peer_messages);
 }
 
 #[test]
-fn a_change_does_not_wait_for_the_room_of_a_file_that_a_periodic_report_holds() {
-    let (mut world, dir, file, next) = opened_by_another_session(1);
+fn a_silent_session_that_has_only_seen_later_files_holds_up_nothing() {
+    let (mut world, dir) = world_with_dir(1, 1);
+    limit(&mut world, ALICE, 0, 2);
+    world.make(dir, "old", Kind::File);
+    let seen = world.make(dir, "seen", Kind::File);
+    open_as(&mut world, READER, seen.attr.file).unwrap();
+    world.silent = Some(READER);
+    world.change(unlink(dir, "old")).unwrap();
+    let began = world.now;
+    world.make(dir, "new", Kind::File);
+    assert!(world.now - began < Duration::from_secs(1));
+}
+
+#[test]
+fn a_file_that_was_refunded_while_its_holder_was_silent_is_kept_and_counts_again_when_reported() {
+    for seed in 0..10 {
+        let (mut world, dir, file, next) = opened_by_another_session(seed);
+        world.open.push((READER, file));
+        world.silent = Some(READER);
+        world.change(unlink(dir, "read")).unwrap();
+        world.change(write(&next, 0, 600)).unwrap();
+        world.silent = None;
+        if seed % 2 == 0 {
+            world.fail_over(file.shard());
+            let writer = std::mem::replace(&mut world.session, READER);
+            world
+                .query(file.shard(), Query::Hold { open: vec![file], closed: Vec::new() })
+                .unwrap();
+            world.session = writer;
+        }
+        for _ in 0..2 {
+            world.pass(Duration::from_secs(1));
+            world.answer_recalls();
+        }
+        assert_eq!(reported(&mut world)[&ALICE].bytes, 1200, "seed {seed}");
+        assert_eq!(world.change(write(&next, 600, 1)), OVER, "seed {seed}");
+        open_as(&mut world, READER, file).unwrap();
+    }
+}
+
+#[test]
+fn at_level_3_a_change_stops_waiting_for_the_room_of_a_file_that_a_periodic_report_holds() {
+    let (mut world, dir, file, next) =
+        with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));
     world.silent = Some(READER);
     world.change(unlink(dir, "read")).unwrap();
     let call = world.begin(write(&next, 0, 600));

@@ -1,6 +1,7 @@
 //! What an operator does and sees: `docs/use/operating.md`, on real processes.
 
 mod install;
+mod levels;
 mod managers;
 mod monitoring;
 mod removal;

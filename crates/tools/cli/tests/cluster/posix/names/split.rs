@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use shoal_testkit::{chmod, cluster, known_bug};
+use shoal_testkit::{chmod, cluster};
 
 use super::beside_rivals;
 use crate::posix::on_both;
@@ -42,10 +42,7 @@ fn a_chmod_does_not_bring_back_a_split_directorys_time_that_was_set_ahead() {
     let (changed, ahead) = [1, 4, 16, 64].into_iter().find_map(change_in_time).unwrap();
     thread::sleep(ahead.duration_since(SystemTime::now()).unwrap_or_default());
     chmod(&dir, 0o750);
-    known_bug::always("split-directory-mtime", || match modified() {
-        time if time == changed => Ok(()),
-        time => Err(format!("a chmod took the time from {changed:?} to {time:?}")),
-    });
+    assert_eq!(modified(), changed);
 }
 
 #[test]

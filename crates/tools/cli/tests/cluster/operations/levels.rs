@@ -1,0 +1,119 @@
+//! Clusters and disks of earlier levels.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::SystemTime;
+
+use shoal_local::Cluster;
+use shoal_testkit::{Role, Shape, TestCluster, chmod, cluster, run};
+
+const SERVERS: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
+
+/// Stops a server, and leaves its disk with the version marker of release 0.2.
+fn mark_as_level_2(cluster: &TestCluster, name: &str) -> PathBuf {
+    cluster.kill(name);
+    let disk = cluster.node(name).place.path();
+    run(Command::new("sh")
+        .args(["-c", "rm shoal.level-* && touch shoal.level-2"])
+        .current_dir(disk));
+    disk.into()
+}
+
+#[test]
+fn a_cluster_below_level_3_is_told_what_to_run_and_its_disks_are_left_untouched() {
+    let cluster = cluster!();
+    let names = SERVERS.into_iter().flat_map(|role| cluster.names(role));
+    let disks = Vec::from_iter(names.map(|name| mark_as_level_2(&cluster, name)));
+    let describe = || run(Command::new("find").args(&disks).args(["-printf", "%p %s %C@\n"]));
+    let before = describe();
+
+    let said = cluster.local().up().unwrap_err().to_string();
+
+    assert!(said.contains("run `shoal upgrade --level 3` under release 0.3"), "{said}");
+    assert_eq!(describe(), before);
+}
+
+#[test]
+fn a_disk_of_level_2_catches_up_in_a_cluster_that_has_gone_on() {
+    let cluster = cluster!(meta: 3, object: 3);
+    for role in SERVERS {
+        let disk = mark_as_level_2(&cluster, cluster.names(role)[0]);
+        cluster.up();
+        shoal_testkit::eventually("its marker is raised", super::TIMEOUT, || {
+            disk.join("shoal.level-4").exists()
+        });
+    }
+}
+
+/// Inline, packed, coded and sparse files in a split directory, with links, modes, times and labels.
+fn fill(root: &Path, random: &mut fastrand::Rng) {
+    fs::create_dir(root).and_then(|()| xattr::set(root, "shoal.stripes", b"0")).unwrap();
+    for number in 0..125 {
+        let path = root.join(format!("restart.{number}"));
+        let file = File::create_new(&path).unwrap();
+        for offset in [0, random.u64(..1 << (number % 27))] {
+            let mut bytes = vec![0; random.usize(..1 << (number % 25))];
+            random.fill(&mut bytes);
+            file.write_all_at(&bytes, offset).unwrap();
+        }
+        file.sync_all().unwrap();
+        match number % 6 {
+            0 => fs::hard_link(&path, path.with_added_extension("link")).unwrap(),
+            1 => symlink(path.file_name().unwrap(), path.with_added_extension("sym")).unwrap(),
+            2 => xattr::set(&path, "user.step", &[number; 300]).unwrap(),
+            3 => chmod(&path, 0o440),
+            4 => file.set_modified(SystemTime::UNIX_EPOCH).unwrap(),
+            _ => file.set_len(random.u64(..1 << 20)).unwrap(),
+        }
+    }
+}
+
+/// Those of each name in `dir`.
+fn attributes(dir: &Path) -> BTreeMap<PathBuf, String> {
+    let describe = |entry: std::io::Result<fs::DirEntry>| {
+        let path = entry.unwrap().path();
+        let it = fs::symlink_metadata(&path).unwrap();
+        let attributes = (it.ino(), it.mode(), it.nlink(), it.len(), it.modified().unwrap());
+        let label = xattr::get(&path, "user.step").ok();
+        (path.file_name().unwrap().into(), format!("{attributes:?} {label:?}"))
+    };
+    fs::read_dir(dir).unwrap().map(describe).collect()
+}
+
+#[test]
+fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_under_its_mounts() {
+    let previous = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug/shoal");
+    assert!(previous.exists(), "run `make previous`, which builds {previous:?}");
+    let cluster = TestCluster::start(&previous, Shape { meta: 4, object: 6, mounts: 2 });
+    let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
+    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
+    let upgrade = |name: &str| {
+        upgraded.kill(name).and_then(|()| upgraded.start(name)).unwrap();
+        upgraded.wait_until_healthy().unwrap();
+    };
+    let mut stored = Vec::new();
+    let mut add_and_compare = |name: &'static str, mount: usize| {
+        let (copy, seed) = (cluster.scratch(name), stored.len() as u64);
+        for root in [&copy, &cluster.mount(mount).join(name)] {
+            fill(root, &mut fastrand::Rng::with_seed(seed));
+        }
+        stored.push((name, attributes(&cluster.mount(mount).join(name))));
+        for ((name, expected), mount) in stored.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let dir = cluster.mount(mount).join(name);
+            run(Command::new("diff").arg("-r").args([&cluster.scratch(name), &dir]));
+            assert_eq!(attributes(&dir), *expected, "{dir:?}");
+        }
+    };
+
+    add_and_compare("old", 0);
+    upgrade("mount1");
+    SERVERS.into_iter().flat_map(|role| cluster.names(role)).for_each(upgrade);
+    add_and_compare("before-the-switch", 1);
+    run(Command::new(program).args(["upgrade", "--level", "4", "--config"]).arg(cluster.config()));
+    add_and_compare("by-an-old-mount", 0);
+    run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
+    upgraded.down().unwrap();
+}
