@@ -10,7 +10,7 @@ use std::ops::{Range, RangeInclusive};
 use parking_lot::Mutex;
 use shoal_proto::data::{MAX_FILE_BYTES, Segment};
 use shoal_proto::meta::{Commit, CommitMode, Committed};
-use shoal_proto::{Attr, Capability, Errno, FileId};
+use shoal_proto::{Attr, Capability, Errno, FileId, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::Data;
@@ -57,6 +57,8 @@ pub struct FileData {
 struct State {
     committed: Segments,
     unflushed: Unflushed,
+    /// When the latest write was made, by both of our clocks. It is set only with the turn.
+    last_write: (Time, Timestamp),
     streams: Streams,
 }
 
@@ -98,8 +100,9 @@ impl State {
 impl FileData {
     /// `head` is segment 0, if it came with `attr`.
     pub fn new(data: &Data, attr: &Attr, head: Option<Segment>) -> Self {
-        let (committed, streams) = (Segments::new(attr), Streams::default());
-        let state = Mutex::new(State { committed, unflushed: Unflushed::None, streams });
+        let (committed, (last_write, streams)) = (Segments::new(attr), Default::default());
+        let state =
+            Mutex::new(State { committed, unflushed: Unflushed::None, last_write, streams });
         let file = Self { data: data.clone(), file: attr.file, turn: RwLock::new(()), state };
         file.refresh(attr, head);
         file
@@ -171,6 +174,12 @@ impl FileData {
         !matches!(self.state.lock().unflushed, Unflushed::None)
     }
 
+    /// When the latest unflushed write was made, by our wall clock.
+    pub fn unflushed_at(&self) -> Option<Timestamp> {
+        let state = self.state.lock();
+        (!matches!(state.unflushed, Unflushed::None)).then_some(state.last_write.1)
+    }
+
     /// Whether there are so many unflushed ranges that some more would force a commit.
     pub fn is_scattered(&self) -> bool {
         self.state.lock().visible().is_some_and(|batch| batch.ranges() >= SCATTERED)
@@ -236,12 +245,18 @@ impl FileData {
         Batch::new(&self.data, link.capability(), state.committed.attr.layout, CommitMode::Write)
     }
 
-    /// The open batch, with a share of the turn.
+    fn note_write(&self, state: &mut State) {
+        let env = self.data.0.objects.env();
+        state.last_write = (env.now(), env.wall());
+    }
+
+    /// The open batch for a write that is made now, with a share of the turn.
     async fn batch(&self, link: &impl Link) -> Result<(RwLockReadGuard<'_, ()>, Batch), Errno> {
         loop {
             let turn = self.turn.read().await;
             let batch = {
                 let mut state = self.state.lock();
+                self.note_write(&mut state);
                 state.batch()?.unwrap_or_else(|| {
                     let batch = self.new_batch(link, &state);
                     state.unflushed = Unflushed::Open(batch.clone());

@@ -64,8 +64,6 @@ struct Writing {
     held: HeldBytes,
     /// That of any handle that is open to write, but not root's while another user's write is unflushed.
     permit: Option<Permit>,
-    /// When the latest write began, by our wall clock.
-    written_at: Timestamp,
     /// How many writes have begun.
     writes: u64,
     /// When the first write since the last commit began.
@@ -144,7 +142,6 @@ impl OpenInode {
         let writing = Writing {
             held,
             permit: None,
-            written_at: Timestamp::default(),
             writes: 0,
             dirty_since: None,
             requests: 0..0,
@@ -501,7 +498,6 @@ impl OpenInode {
     fn note_write(&self, by: &Permit, gate: &SemaphorePermit<'_>) {
         let mut writing = self.writing.lock();
         writing.writes += 1;
-        writing.written_at = by.session_state.session.env().wall();
         writing.dirty_since.get_or_insert(by.session_state.now());
         let is_first = || {
             self.gate.available_permits() + gate.num_permits() == ALONE as usize
@@ -713,8 +709,8 @@ impl OpenInode {
 
     /// The time of the latest write, if the shard does not know of it yet.
     pub(super) fn unflushed_write(&self) -> Option<(Timestamp, Option<Caller>)> {
-        let writing = self.data.is_dirty().then(|| self.writing.lock())?;
-        Some((writing.written_at, writing.permit.as_ref().map(|it| it.caller.clone())))
+        let written = self.data.unflushed_at()?;
+        Some((written, self.writing.lock().permit.as_ref().map(|it| it.caller.clone())))
     }
 
     /// For how long there have been writes that no commit has taken up.

@@ -114,7 +114,8 @@ impl OpenFiles {
                     attr.access.mode =
                         Access::after_write(attr.access.mode, author.is_in(attr.access.gid));
                 }
-                attr.modified = attr.modified.max(written);
+                let was_set_ahead = attr.modified > attr.changed;
+                attr.modified = if was_set_ahead { written } else { attr.modified.max(written) };
                 attr.changed = attr.changed.max(written);
             }
         }

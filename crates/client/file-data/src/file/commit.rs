@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::data::Extent;
-use shoal_proto::meta::{Commit, Committed, Scattered};
+use shoal_proto::level::Level;
+use shoal_proto::meta::{Commit, Committed, LastWrite, Scattered};
 use shoal_proto::{Attr, Errno};
 
 use super::{FileData, Link, Unflushed, end_of};
@@ -55,6 +56,7 @@ impl FileData {
             let mut state = self.state.lock();
             assert!(state.batch()?.is_none(), "a write came beside one that is written through");
             state.unflushed = Unflushed::Sent { size: 0 };
+            self.note_write(&mut state);
             self.new_batch(link, &state)
         };
         let _kept_by_the_batch = batch.write(offset, bytes).await;
@@ -141,7 +143,15 @@ impl FileData {
             0 => None,
             bytes => self.data.0.objects.await_credit(bytes).await,
         };
-        link.commit(commit.clone()).await
+        // Only now, so that the waits for objects, a pack and credit count toward the age.
+        let last_write = self.last_write().filter(|_| commit.writes());
+        link.commit(Commit { last_write, ..commit.clone() }).await
+    }
+
+    fn last_write(&self) -> Option<LastWrite> {
+        let objects = &self.data.0.objects;
+        let age = objects.env().now() - self.state.lock().last_write.0;
+        objects.map().has_level(Level::FOUR).then_some(LastWrite::Ago(age))
     }
 
     /// Moves a commit's inline bytes into an object.
