@@ -44,13 +44,24 @@ rpm:
 	PATH=$(TARGET)/zig/bin:$$PATH cargo zigbuild --release --locked --target $(PORTABLE).2.28
 	packaging/build-rpm $(TARGET)/$(PORTABLE)/release $(TARGET)/shoal.rpm
 
+# A writable mount takes root. Where none can be made, as in an unprivileged container, `local up` says why.
 demo: build
-	$(SHOAL) local up --dir $(DEMO_DIR) --meta 4 --object 6 --mounts 1
-	$(SHOAL) bench checkpoint --config $(DEMO_DIR)/client.toml \
-		--clients $$((25 * $(CORES))) --ranks $$((2500 * $(CORES))) --bytes 4096
-	@echo
-	@echo "The file system is mounted at $(DEMO_DIR)/mnt/0."
-	@echo "Stop it with: $(SHOAL) local down --dir $(DEMO_DIR)"
+	@set -e; \
+	sudo=$$([ $$(id -u) = 0 ] || ! sudo true || echo 'sudo '); \
+	shoal() { echo "$$sudo$(SHOAL) $$*"; $$sudo $(SHOAL) "$$@"; }; \
+	up() { shoal local up --dir $(DEMO_DIR) --meta 4 --object 6 --mounts $$1; }; \
+	if up 1; then \
+		$$sudo chown $$(id -u):$$(id -g) $(DEMO_DIR)/mnt/0; \
+		outcome="The file system is mounted at $(DEMO_DIR)/mnt/0."; \
+	else \
+		outcome="No mount can be made here, for the reason above. The checkpoint needs none."; \
+		up 0; \
+	fi; \
+	shoal bench checkpoint --config $(DEMO_DIR)/client.toml \
+		--clients $$((25 * $(CORES))) --ranks $$((2500 * $(CORES))) --bytes 4096; \
+	echo; \
+	echo "$$outcome"; \
+	echo "Stop it with: $$sudo$(SHOAL) local down --dir $(DEMO_DIR)"
 
 # The tests mount file systems and act as other users, so they need root.
 test: lint test-tools previous
@@ -74,7 +85,7 @@ KERNEL ?= linux-image-amd64
 # The longest come first.
 KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
-	posix::stopping
+	posix::stopping posix::powers held_by_its empty_chown outside_the_daemons
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \
