@@ -1,10 +1,11 @@
 //! Has the daemon open a file, and then fetches it through the kernel.
 
 use std::ffi::{CStr, c_int};
-use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 
 use rustix::fs::{CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 
 use crate::Outcome;
 use crate::hidden::Hidden;
@@ -19,6 +20,9 @@ const MOST_HELD: usize = 4;
 /// How often a new file is asked for by its private name. The kernel may refuse it for a moment, as
 /// when another thread has just been told of a `chmod`.
 const PRIVATE_TRIES: usize = 16;
+/// Other threads may take descriptors between a create and its fetch. The kernel takes its own first, so a
+/// process with no more than these to spare leaves its creates to the kernel.
+const SPARE_DESCRIPTORS: u64 = 64;
 
 /// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
 pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
@@ -138,10 +142,14 @@ impl Directories {
 
 /// `umask(2)` can only read the mask by setting it, which another thread's create would notice.
 ///
-/// This fails without the two descriptors to spare that a fetch takes, before any file is made.
+/// This fails without [`SPARE_DESCRIPTORS`], before any file is made.
 fn umask() -> Option<u16> {
     let flags = OFlags::RDONLY | OFlags::CLOEXEC;
     let status = rustix::fs::open(c"/proc/thread-self/status", flags, Mode::empty()).ok()?;
+    let lowest_free = status.as_raw_fd() as u64;
+    if getrlimit(Resource::Nofile).current.is_some_and(|it| lowest_free + SPARE_DESCRIPTORS >= it) {
+        return None;
+    }
     let mut start = [0; 128];
     rustix::io::read(Hidden::new(status)?, &mut start).ok()?;
     let mask =
