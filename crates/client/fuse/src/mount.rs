@@ -26,6 +26,9 @@ use crate::{backlog, bypass, threads, watchdog};
 /// Room for some eight million names.
 const LISTING_BYTES: usize = 256 << 20;
 
+/// The kernel rounds it up to one tick.
+const BRIEFEST_CACHE: Duration = Duration::from_millis(1);
+
 /// How a [`Mount`] is made.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,6 +62,28 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    /// Only a mount with `kernel_cache` needs no test. If the test fails, a read-only mount becomes such a one,
+    /// which no remount can make writable.
+    fn pass_self_test(&mut self) -> io::Result<Option<self_test::Passed>> {
+        match self.kernel_cache.is_zero().then(self_test::run).transpose() {
+            Err(lack) if self.flags.contains(&MountOption::RO) => {
+                tracing::warn!(
+                    "{lack}, so `ro` implies kernel_cache={}",
+                    BRIEFEST_CACHE.as_secs_f32()
+                );
+                self.kernel_cache = BRIEFEST_CACHE;
+                Ok(None)
+            }
+            Err(lack) => Err(io::Error::other(format!(
+                "{lack}. A writable mount takes root, on the host or in a privileged container; \
+                 `-o ro` does not"
+            ))),
+            passed => passed,
+        }
+    }
+}
+
 /// Where requests that must wait for a server go on.
 #[derive(Clone)]
 pub struct Runtimes {
@@ -78,8 +103,9 @@ pub struct Mount {
 }
 
 impl Mount {
-    pub fn new(runtimes: Runtimes, mountpoint: &Path, options: Options) -> io::Result<Self> {
+    pub fn new(runtimes: Runtimes, mountpoint: &Path, mut options: Options) -> io::Result<Self> {
         let mountpoint = mountpoint.canonicalize()?;
+        let needs_block_device = options.pass_self_test()?.is_some_and(|it| it.needs_block_device);
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
@@ -90,7 +116,6 @@ impl Mount {
                 tracing::warn!(%error, "no file for writes to wait in: too many at once will fail")
             }
         }
-        threads::warn_if_blind();
         config.mount_options = options.flags;
         if volume.check_writable().is_err() {
             config.mount_options.retain(|it| ![MountOption::RW, MountOption::RO].contains(it));
@@ -111,8 +136,7 @@ impl Mount {
         }
         let names = runtimes.names.clone();
         let kernel = Kernel::new(volume.clone(), runtimes);
-        let misses_syncs = || self_test::passes_syncs().is_ok_and(|passes| !passes);
-        let (block, session) = if volume.check_writable().is_ok() && misses_syncs() {
+        let (block, session) = if needs_block_device {
             let (block, session) = BlockMount::new(kernel, &source, &mountpoint, config)?;
             (Some(block), session)
         } else {

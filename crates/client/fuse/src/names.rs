@@ -16,7 +16,7 @@ use crate::dispatch::Inode;
 use crate::inodes::Place;
 use crate::permissions::guarded;
 use crate::removed::{Walker, unless_gone};
-use crate::threads::Purpose;
+use crate::threads::{Activity, Purpose};
 use crate::volume::Volume;
 use crate::walks::{Found, Retry, Trail};
 
@@ -85,8 +85,11 @@ impl Volume {
         // moved the file. So unless both names are there, the kernel is shown two inodes, and the shard decides.
         let are_links = |twin| self.client().are_links(caller, entry.file, [twin, (dir, name)]);
         let is_twin = match trail.twin(dir, name, entry.file) {
-            // An `open` or a `stat` is no rename, and what it holds must be the file's own inode.
-            Some(twin) => !Box::pin(are_links(twin)).await && !self.has_path(thread).await,
+            // What any other call holds must be the file's own inode. Thread 0 has no stack to show.
+            Some(twin) => {
+                !Box::pin(are_links(twin)).await
+                    && (thread == 0 || self.waits_in(thread, Activity::Rename).await)
+            }
             None => false,
         };
         let needs_alias = is_twin || (entry.kind == Kind::Directory && trail.is_displacing(name));
@@ -218,7 +221,7 @@ impl Volume {
         {
             let is_confined = || is_confined_root(caller, thread, CapabilitySet::FOWNER);
             let is_stranger = caller.uid != access.uid && (!caller.is_root() || is_confined());
-            if is_stranger && self.is_in_chown(caller.uid, thread).await {
+            if is_stranger && self.waits_in(thread, Activity::Chown).await {
                 return Err(Errno::NotPermitted);
             }
             set.uid = caller.owns(&access).then_some(access.uid);

@@ -68,12 +68,14 @@ pub enum Purpose {
 }
 
 /// What a thread may be seen to do in the kernel.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Activity {
     /// Any part of a `rename`, from the walk of its paths on.
     Rename,
     /// The part of an `unlink` or a `rename` that asks us, and then counts the file's links down.
     Removal,
+    /// Any of the calls that set an owner.
+    Chown,
 }
 
 /// A system call that takes a path. Its program may say anything here, so this is good only for hints.
@@ -146,7 +148,7 @@ pub trait Threads: Send + Sync {
 impl Volume {
     /// `thread` must be waiting for us.
     pub async fn purpose(&self, thread: u32) -> Purpose {
-        // One of ours, whose id may mean another thread in our `/proc`.
+        // One of ours.
         if self.moves.caller(thread).is_some() {
             return Purpose::Stat;
         }
@@ -158,13 +160,14 @@ impl Volume {
         once_off_processor(|| self.threads.is_in(thread, activity)).await.unwrap_or(false)
     }
 
-    /// `thread` must be waiting for us.
-    pub async fn is_in_chown(&self, uid: u32, thread: u32) -> bool {
-        match self.users.get(uid).run_blocking(move || blocked_call(thread)).await {
-            Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
-            #[cfg(target_arch = "x86_64")]
-            Some((libc::SYS_chown | libc::SYS_lchown, _)) => true,
-            _ => false,
+    /// As [`Self::is_in`], but sure on a busy machine too. `thread` must be waiting for us.
+    pub async fn waits_in(&self, thread: u32, activity: Activity) -> bool {
+        loop {
+            // A stack is cut short if its thread gets a processor while we read.
+            match [(); 2].map(|()| self.threads.is_in(thread, activity)) {
+                [Some(first), Some(second)] => return first || second,
+                _ => tokio::time::sleep(SLOW_PERIOD).await,
+            }
         }
     }
 
@@ -268,6 +271,7 @@ impl Threads for Procfs {
         let functions: &[_] = match activity {
             Activity::Rename => &["_sys_rename", " io_renameat"],
             Activity::Removal => &[" fuse_unlink", " fuse_rename"],
+            Activity::Chown => &["chown"],
         };
         (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
     }
@@ -299,19 +303,9 @@ impl Threads for Procfs {
     }
 }
 
-/// Reading stacks takes `CAP_SYS_ADMIN`, which a daemon in a container may lack.
-pub fn warn_if_blind() {
-    if let Err(error) = kernel_stack(std::process::id()) {
-        tracing::warn!(
-            %error,
-            "cannot read kernel stacks: each check of a permission will cost as much as a `stat`"
-        );
-    }
-}
-
 /// One line for each frame, innermost first. Nothing in it is of a program's choosing.
 fn kernel_stack(thread: u32) -> io::Result<String> {
-    let mut frames = [0; 1024];
+    let mut frames = [0; 2048];
     let length = File::open(format!("/proc/{thread}/stack"))?.read(&mut frames)?;
     Ok(String::from_utf8_lossy(&frames[..length]).into())
 }
@@ -332,16 +326,6 @@ pub fn registers(process: &Process) -> ProcResult<Option<Registers>> {
 pub fn first_argument(thread: u32) -> Option<u64> {
     let (_, [first, ..]) = registers(&Process::new(thread as i32).ok()?).ok()??;
     Some(first)
-}
-
-/// True unless `thread` is seen to wait in another call.
-pub fn may_be_chdir(thread: u32) -> bool {
-    match Process::new(thread as i32).and_then(|it| it.syscall()) {
-        Ok(Syscall::Blocked { syscall_number, .. }) => {
-            matches!(syscall_number, libc::SYS_chdir | libc::SYS_fchdir)
-        }
-        _ => true,
-    }
 }
 
 /// Whether `thread` is already seen to wait in a `write` or `pwrite`. It is asked at nearly every such call.

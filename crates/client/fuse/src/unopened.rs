@@ -5,18 +5,22 @@
 //! and ask the shards about those that it still does not forget. So it goes with directories too, open or not,
 //! whose remains we fetch while the shards have them.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
 use futures_util::future::{join_all, try_join_all};
+use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
 use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cached::Freshness;
 use crate::inodes::Idle;
+use crate::moved::own_mounts;
 use crate::volume::Volume;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
@@ -31,8 +35,18 @@ const PAGES_LIFETIME: Duration = Duration::from_secs(600);
 const _: () =
     assert!(fit(&[SWEEP_PERIOD, SWEEP_PERIOD, FORGETTING, OPEN_REPORT_PERIOD], READER_GRACE));
 
+/// Has the kernel drop every name of the mount that nothing holds, by a remount that changes nothing else.
+pub async fn drop_unused_names(device: (u32, u32)) -> io::Result<()> {
+    let remount = move || {
+        let (top, _) = own_mounts(device).next().ok_or(io::ErrorKind::NotFound)?;
+        let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
+        Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
+    };
+    spawn_blocking(remount).await?
+}
+
 impl Volume {
-    /// It keeps no file while we cannot have the kernel drop names, as before Linux 6.18 without `CAP_SYS_ADMIN`.
+    /// It keeps no file while we cannot have the kernel drop names, as before Linux 6.18 after `umount -l`.
     pub async fn keep_unopened_files(self: Arc<Self>) {
         let volume = Arc::downgrade(&self);
         self.client().search_in_each_census(Box::new(move |shard, open| {

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::removed::Walker;
-use crate::threads::may_be_chdir;
+use crate::unopened::drop_unused_names;
 use crate::volume::Volume;
 
 /// How soon a file is watched after its open. Most are closed by then.
@@ -33,6 +33,8 @@ const OPEN_PERIOD: Duration = Duration::from_secs(1);
 const LIFETIME: Duration = scale(LOOK_PERIOD, 5, 2);
 /// Beyond so many watches open files get none, and a thread adds no more than as many again.
 const MOST_WATCHES: usize = 2048;
+/// So many watches for outsiders cost less than the drop of names and pages that would end the idle ones.
+const MOST_UNSWEPT: usize = 64;
 const CROWDED_PAUSE: Duration = scale(LIFETIME, 1, MOST_WATCHES as u64);
 
 #[derive(Default)]
@@ -48,6 +50,8 @@ struct Watch {
     named: Option<INodeNo>,
     /// Its last look found it in no directory of the kernel's, and so has not had its parent watched.
     is_adrift: bool,
+    /// A thread outside our namespace of process ids may work in it, and `/proc` shows no such thread.
+    has_outsiders: bool,
     wanted: Instant,
     has_looked: watch::Receiver<bool>,
     _task: AbortOnDropHandle<()>,
@@ -79,10 +83,25 @@ impl Volume {
                     let dir = self.file(inode);
                     self.watch(&Caller::root(), dir, usize::MAX);
                 }
-                sleep(LOOK_PERIOD).await;
+                tokio::join!(sleep(LOOK_PERIOD), self.keep_watches_of_outsiders());
             }
         };
         tokio::join!(open_files, working_directories);
+    }
+
+    /// An outsider may work in a directory for as long as the kernel holds it. Any cached name in it would
+    /// hold it for ever, so the kernel is made to drop all that are unused.
+    async fn keep_watches_of_outsiders(&self) {
+        let of_outsiders = |(dir, watch): (&FileId, &Watch)| watch.has_outsiders.then_some(*dir);
+        let mut dirs = Vec::from_iter(self.watches.all.lock().iter().filter_map(of_outsiders));
+        dirs.retain(|dir| !self.inodes.lock().numbers_of(*dir).is_empty());
+        for dir in &dirs {
+            self.watch(&Caller::root(), *dir, usize::MAX);
+        }
+        if dirs.len() > MOST_UNSWEPT {
+            let _tried_again =
+                timeout(LOOK_PERIOD, drop_unused_names(self.page_cache().device)).await;
+        }
     }
 
     /// Before `inode` becomes a working directory.
@@ -102,8 +121,14 @@ impl Volume {
     /// For a check whose purpose is unknown. Its thread may hold the kernel's locks.
     pub async fn watch_if_chdir(&self, walker: &Walker, inode: INodeNo) {
         let is_directory = self.inodes.lock().is_directory(inode);
-        if is_directory && self.watches.volume.get().is_some() && may_be_chdir(walker.thread) {
-            self.watch_in_turn(&walker.caller, self.file(inode)).await;
+        if is_directory && self.watches.volume.get().is_some() {
+            let dir = self.file(inode);
+            self.watch_in_turn(&walker.caller, dir).await;
+            self.watches
+                .all
+                .lock()
+                .entry(dir)
+                .and_modify(|it| it.has_outsiders |= walker.thread == 0);
         }
     }
 
@@ -143,7 +168,17 @@ impl Volume {
             let _task =
                 AbortOnDropHandle::new(tokio::spawn(volume.keep_watch(caller.clone(), file, tell)));
             let wanted = Instant::now();
-            all.insert(file, Watch { named: None, is_adrift: false, wanted, has_looked, _task });
+            all.insert(
+                file,
+                Watch {
+                    named: None,
+                    is_adrift: false,
+                    has_outsiders: false,
+                    wanted,
+                    has_looked,
+                    _task,
+                },
+            );
         }
         let watch = all.get_mut(&file)?;
         watch.wanted = Instant::now();

@@ -1,29 +1,218 @@
-//! Finds out what this kernel does for this daemon, on a small private mount, before any program depends on it.
+//! Tries all that a writable mount needs of its daemon's rights and of the kernel, before any program
+//! depends on it.
+//!
+//! The daemon goes by the names of kernel functions, and by effects that no kernel promises. Were one
+//! missing, calls would get wrong answers without a word. So it makes such calls on a small private mount.
 
+use std::ffi::OsStr;
+use std::fs::{self, File};
 use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, SystemTime};
 
-use fuser::{Config, Filesystem, InitFlags, KernelConfig, Request};
+use fuser::{
+    BsdFileFlags, Config, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags,
+    KernelConfig, ReplyAttr, ReplyEmpty, ReplyEntry, Request, TimeOrNow,
+};
+use parking_lot::Mutex;
+use rustix::fs::{
+    Access, AtFlags, Mode, OFlags, Statx, StatxFlags, accessat, chownat, openat, renameat, statx,
+    unlinkat,
+};
+use rustix::process::fchdir;
+use rustix::thread::{CapabilitySet, capabilities};
+use shoal_proto::{Caller, FileId, Kind};
 
-use super::connection;
+use super::block::with_own_directories;
+use super::{connection, loop_device};
+use crate::moved::by_number;
+use crate::threads::{Activity, Procfs, Purpose, Threads, blocked_call};
+use crate::{convert, watchdog};
 
 /// fuser has no name for it.
 pub const FUSE_HAS_SYNCFS: InitFlags = InitFlags::from_bits_retain(1 << 44);
 
-/// Whether the kernel passes `sync` and `syncfs` on to a mount of the type `fuse`.
-pub fn passes_syncs() -> io::Result<bool> {
-    let offered = Arc::new(OnceLock::new());
-    connection::private(Specimen { offered: offered.clone() }, &[], Config::default())?;
-    Ok(offered.get().is_some_and(|it| it.contains(FUSE_HAS_SYNCFS)))
+/// Mounting and kernel stacks take the first. The next three are for other users' threads and for inodes
+/// by number, two more for the loop device, and the last for this test.
+const NEEDED: CapabilitySet = CapabilitySet::SYS_ADMIN
+    .union(CapabilitySet::SYS_PTRACE)
+    .union(CapabilitySet::DAC_OVERRIDE)
+    .union(CapabilitySet::DAC_READ_SEARCH)
+    .union(CapabilitySet::MKNOD)
+    .union(CapabilitySet::SYS_CHROOT)
+    .union(CapabilitySet::SETUID);
+
+/// Every name in the [`Specimen`] leads to this file.
+const FILE: INodeNo = INodeNo(2);
+
+/// What a kernel that has passed may still differ in.
+pub struct Passed {
+    /// Whether it passes `sync` and `syncfs` on only to a mount of the type `fuseblk`.
+    pub needs_block_device: bool,
 }
 
-struct Specimen {
-    offered: Arc<OnceLock<InitFlags>>,
+/// The error names what is lacking.
+pub fn run() -> io::Result<Passed> {
+    let lacking = NEEDED - capabilities(None)?.effective;
+    let names = Vec::from_iter(lacking.iter_names().map(|(name, _)| format!("CAP_{name}")));
+    require(lacking.is_empty(), &format!("this daemon lacks {}", names.join(", ")))?;
+    try_procfs()?;
+    let needs_block_device = !try_mount()?.contains(FUSE_HAS_SYNCFS);
+    if needs_block_device {
+        loop_device::Control::open()
+            .map_err(|error| io::Error::other(format!("`sync` takes a loop device: {error}")))?;
+    }
+    Ok(Passed { needs_block_device })
+}
+
+fn require(holds: bool, or_else: &str) -> io::Result<()> {
+    holds.then_some(()).ok_or_else(|| io::Error::other(or_else))
+}
+
+fn try_procfs() -> io::Result<()> {
+    // It has one id for each namespace from that of `/proc` down to ours.
+    let ids = procfs::process::Process::myself().and_then(|it| it.status()).map(|it| it.nspid);
+    require(
+        ids.is_ok_and(|ids| ids.is_none_or(|ids| ids.len() == 1)),
+        "/proc is not of this daemon's namespace of process ids",
+    )?;
+    fs::read("/proc/self/stack").map_err(|error| {
+        io::Error::other(format!("this daemon cannot read kernel stacks in /proc: {error}"))
+    })?;
+
+    let mut shell = Command::new("/bin/sh");
+    shell.args(["-c", "read _"]).current_dir("/").uid(Caller::NOBODY).stdin(Stdio::piped());
+    let mut stranger = shell.env_clear().stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let is_seen = blocked_call(stranger.id()).is_some()
+        && File::open(format!("/proc/{}/mem", stranger.id())).is_ok();
+    stranger.wait()?;
+    require(is_seen, "this daemon cannot read the system calls of other users in /proc")
+}
+
+/// Returns all that the kernel has offered the mount.
+fn try_mount() -> io::Result<InitFlags> {
+    let record = Arc::<Record>::default();
+    let (session, root) =
+        connection::private(Specimen(record.clone()), &["default_permissions"], Config::default())?;
+    let top = held(&root)?;
+    let mut watchdog = watchdog::start((top.stx_dev_major, top.stx_dev_minor))?;
+    thread::Builder::new().name("self-test".into()).spawn(|| session.run())?;
+    let tried =
+        with_own_directories(|| try_stacks(&root, &record).and_then(|()| try_inodes(&root)));
+    watchdog.wait().and(tried)?;
+    Ok(record.offered.get().copied().unwrap_or(InitFlags::empty()))
+}
+
+fn try_stacks(root: &OwnedFd, record: &Record) -> io::Result<()> {
+    let shows = |name: &str, sign: Sign, call: &dyn Fn() -> rustix::io::Result<()>| {
+        record.signs.lock().clear();
+        call()?;
+        let or_else =
+            format!("this kernel's stacks do not show {name} by the names that Shoal knows");
+        require(record.signs.lock().contains(&sign), &or_else)
+    };
+    let (plain, mode) = (AtFlags::empty(), Mode::empty());
+    shows("a path's walk", Sign::For(Purpose::Walk), &|| {
+        openat(root, "..", OFlags::PATH | OFlags::CLOEXEC, mode).map(drop)
+    })?;
+    shows("`stat`", Sign::For(Purpose::Stat), &|| rustix::fs::fstat(root).map(drop))?;
+    let access = || accessat(root, "a", Access::EXISTS, plain);
+    shows("the walk of `access`", Sign::For(Purpose::Walk), &access)?;
+    shows("`access`", Sign::For(Purpose::Access), &access)?;
+    shows("`chdir`", Sign::For(Purpose::Chdir), &|| fchdir(root))?;
+    shows("`rename`", Sign::In(Activity::Rename), &|| renameat(root, "a", root, "b"))?;
+    shows("`unlink`", Sign::In(Activity::Removal), &|| unlinkat(root, "b", plain))?;
+    shows("`chown`", Sign::In(Activity::Chown), &|| {
+        chownat(root, "", None, None, AtFlags::EMPTY_PATH)
+    })
+}
+
+fn try_inodes(root: &OwnedFd) -> io::Result<()> {
+    let _held = openat(root, "a", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    require(by_number(root, FILE).is_some(), "this daemon cannot use `open_by_handle_at`")
+}
+
+/// What the kernel holds, without a request.
+fn held(inode: &OwnedFd) -> io::Result<Statx> {
+    Ok(statx(inode, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?)
+}
+
+/// What the daemon would conclude from a thread's stack.
+#[derive(PartialEq)]
+enum Sign {
+    For(Purpose),
+    In(Activity),
+}
+
+#[derive(Default)]
+struct Record {
+    offered: OnceLock<InitFlags>,
+    signs: Mutex<Vec<Sign>>,
+}
+
+/// A file system of one empty file, which looks at the thread behind each request.
+struct Specimen(Arc<Record>);
+
+impl Specimen {
+    fn examine(&self, request: &Request, inode: INodeNo) -> FileAttr {
+        let (threads, thread) = (Procfs::default(), request.pid());
+        let _asleep_by_now = blocked_call(thread);
+        let is_in = |it: &Activity| threads.is_in(thread, *it) == Some(true);
+        let mut signs = self.0.signs.lock();
+        signs.extend(threads.purpose(thread).map(Sign::For));
+        signs.extend(
+            [Activity::Rename, Activity::Removal, Activity::Chown]
+                .into_iter()
+                .filter(is_in)
+                .map(Sign::In),
+        );
+        let kind = if inode == FILE { Kind::File } else { Kind::Directory };
+        FileAttr { perm: 0o777, ..convert::bare_attributes(FileId(inode.0), kind) }
+    }
 }
 
 impl Filesystem for Specimen {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        self.offered.get_or_init(|| config.capabilities());
+        self.0.offered.get_or_init(|| config.capabilities());
         Ok(())
+    }
+
+    fn lookup(&self, request: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.entry(&Duration::ZERO, &self.examine(request, FILE), Generation(0));
+    }
+
+    fn unlink(&self, request: &Request, _: INodeNo, _: &OsStr, reply: ReplyEmpty) {
+        self.examine(request, FILE);
+        reply.ok();
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&Duration::ZERO, &self.examine(request, inode));
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        _: Option<u32>,
+        _: Option<u32>,
+        _: Option<u32>,
+        _: Option<u64>,
+        _: Option<TimeOrNow>,
+        _: Option<TimeOrNow>,
+        _: Option<SystemTime>,
+        _: Option<FileHandle>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<BsdFileFlags>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        self.getattr(request, inode, None, reply);
     }
 }

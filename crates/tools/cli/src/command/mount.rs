@@ -1,4 +1,5 @@
 use std::fs::{self, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -14,6 +15,8 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Mount the file system, and serve it until it is unmounted or this process is told to stop.
+///
+/// A writable mount takes root. Any user may mount with ro or kernel_cache, by fusermount3.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -115,12 +118,9 @@ impl Args {
     fn mount(&self, runtimes: &Runtimes, mountpoint: &Path) -> anyhow::Result<Mount> {
         let mount = Mount::new(runtimes.clone(), mountpoint, self.mount_options());
         let mountpoint = mountpoint.display();
-        let mount = mount.with_context(|| {
-            format!(
-                "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
-                 `umount -l` clears a dead mount)"
-            )
-        })?;
+        let is_dead = mount.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotConnected);
+        let hint = if is_dead { " (`umount -l` clears a dead mount)" } else { "" };
+        let mount = mount.with_context(|| format!("cannot mount on {mountpoint}{hint}"))?;
         tracing::info!(%mountpoint, "mounted");
         Ok(mount)
     }

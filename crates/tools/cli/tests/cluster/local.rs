@@ -199,17 +199,22 @@ fn an_open_folder_with_nothing_of_a_strangers_in_it_is_closed_and_used() {
 }
 
 #[test]
-fn root_mounts_without_a_helper_and_a_user_mounts_with_one() {
+fn root_mounts_without_a_helper_and_a_user_mounts_with_one_only_to_read() {
     let cluster = cluster!();
     // In a mount namespace of its own, where /dev/fuse is open to all, as udev would leave it.
     let script = r#"
         cd "$1" && cp "$0" shoal && install -d -o nobody users
         mknod -m 666 fuse c 10 229 && mount --bind fuse /dev/fuse
-        try='trap "./shoal local down --dir $0" EXIT
-            ./shoal local up --dir $0 --mounts 2 && echo works > $0/mnt/0/it && cat $0/mnt/1/it'
-        setpriv --reuid nobody --regid nogroup --clear-groups sh -ec "$try" users
-        FUSERMOUNT_PATH=/nonexistent sh -ec "$try" roots"#;
+        users='trap "./shoal local down --dir users" EXIT
+            ./shoal local up --dir users --mounts 1 2>&1 | grep -q "lacks.*CAP_SYS_ADMIN" && echo works
+            ./shoal mount --config users/client.toml -o ro users/mnt/0 &
+            timeout 60 sh -c "until mountpoint -q users/mnt/0; do sleep 0.1; done"
+            ls users/mnt/0 && kill $! && wait $! && echo works'
+        roots='trap "./shoal local down --dir roots" EXIT
+            ./shoal local up --dir roots --mounts 2 && echo works > roots/mnt/0/it && cat roots/mnt/1/it'
+        setpriv --reuid nobody --regid nogroup --clear-groups sh -ec "$users"
+        FUSERMOUNT_PATH=/nonexistent sh -ec "$roots""#;
     let mut both = Command::new("unshare");
     both.args(["-m", "sh", "-ec", script]).args([cluster.local().program(), cluster.local().dir()]);
-    assert_eq!(run(&mut both).lines().filter(|line| *line == "works").count(), 2);
+    assert_eq!(run(&mut both).lines().filter(|line| *line == "works").count(), 3);
 }

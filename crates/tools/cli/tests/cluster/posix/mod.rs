@@ -9,6 +9,7 @@ mod locks;
 mod mappings;
 pub mod names;
 pub mod page_cache;
+mod powers;
 pub mod programs;
 mod queue;
 mod quotas;
@@ -21,13 +22,15 @@ mod whole_writes;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use procfs::KernelVersion;
-use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+use rustix::fs::CWD;
+use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use shoal_testkit::{TestCluster, eventually, run, signal};
 
 const PAGE: usize = 4096;
@@ -89,15 +92,30 @@ fn remount(cluster: &TestCluster, options: &str) -> Daemon {
     remount_by(cluster, options, Command::spawn)
 }
 
-/// The same, by a daemon that may open no inode by its number.
-fn remount_without_handles(cluster: &TestCluster) -> Daemon {
-    remount_by(cluster, "rw", |mount| {
-        let start = || {
-            remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH)?;
-            mount.spawn()
-        };
-        std::thread::scope(|threads| threads.spawn(start).join().unwrap())
-    })
+/// The same, by a daemon in a privileged container, whose mount is then passed out to us. The kernel does
+/// not even tell that daemon which of our threads asks.
+fn remount_from_a_container(cluster: &TestCluster) -> Daemon {
+    let inside = || {
+        let daemon = remount_by(cluster, "rw", |mount| {
+            // SAFETY: it bears only on this thread and its children.
+            let unshare = |what| assert_eq!(unsafe { libc::unshare(what) }, 0);
+            unshare(libc::CLONE_NEWNS);
+            // Our copies of other tests' mounts would keep their daemons alive.
+            run(Command::new("mount").args(["--make-rprivate", "/"]));
+            let table = std::fs::read("/proc/thread-self/mountinfo")?;
+            shoal_mounts::mounts_in(&table).for_each(|it| _ = shoal_mounts::detach(&it.mountpoint));
+            unshare(libc::CLONE_NEWPID);
+            let own_procfs =
+                || Ok(rustix::mount::mount(c"proc", c"/proc", c"proc", MountFlags::empty(), None)?);
+            // SAFETY: the closure makes one system call.
+            unsafe { mount.pre_exec(own_procfs) }.spawn()
+        });
+        let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        (daemon, open_tree(CWD, cluster.mount(0), how).unwrap())
+    };
+    let (daemon, mount) = std::thread::scope(|threads| threads.spawn(inside).join().unwrap());
+    move_mount(mount, "", CWD, cluster.mount(0), MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH).unwrap();
+    daemon
 }
 
 fn remount_by(

@@ -87,19 +87,9 @@ fn a_stat_finds_the_end_that_another_mount_has_made_while_a_neighbour_extends_th
 
 #[test]
 fn a_stat_finds_that_end_also_if_no_living_thread_has_opened_the_file() {
-    stat_without_an_opener(&cluster!(mounts: 2)).unwrap();
-}
-
-#[test]
-fn a_stat_finds_that_end_though_the_daemon_may_open_no_inode_by_its_number() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = super::remount_without_handles(&cluster);
-    shoal_testkit::known_bug::sometimes("stat-misses-growth", || stat_without_an_opener(&cluster));
-}
-
-fn stat_without_an_opener(cluster: &TestCluster) -> Result<(), String> {
     const STEP: u64 = 1000;
-    let [here, there] = on_both(cluster, "file");
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
     let writer = open(&there);
     let (ask, asked) = mpsc::channel();
     let (tell, told) = mpsc::channel();
@@ -118,12 +108,9 @@ fn stat_without_an_opener(cluster: &TestCluster) -> Result<(), String> {
             thread::sleep(Duration::from_micros(2 * round));
             let size = here.metadata().unwrap().len();
             told.recv().unwrap().unwrap();
-            if ![written, longer].contains(&size) {
-                return Err(format!("round {round} found {size} bytes"));
-            }
+            assert!([written, longer].contains(&size), "round {round} found {size} bytes");
         }
-        Ok(())
-    })
+    });
 }
 
 /// On some kernels that waits for the thread's `execve`, which may be closing a file of this mount.

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, path_of, run};
 
 use super::users::as_user;
 use super::{errno, on_both, tells_what_it_holds, with_own_descriptors};
@@ -240,11 +240,6 @@ fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
     fs::remove_file(there.join("held")).unwrap();
     let next = write("next");
     let read = fs::read(path_of(&held)).map(|bytes| bytes.len());
-    if !tells_what_it_holds() {
-        return known_bug::sometimes("unlinked-fifo", || {
-            read.map(drop).map_err(|error| format!("at a quota: {error}"))
-        });
-    }
     assert_eq!((errno(next), read.unwrap()), (libc::EDQUOT, 12 * MIB));
 }
 

@@ -63,18 +63,6 @@ fn without_capabilities<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     })
 }
 
-/// Starts the first mount's daemon again, without these.
-pub fn restart_without(cluster: &TestCluster, capabilities: CapabilitySet) {
-    on_a_thread(|| {
-        let remove = rustix::thread::remove_capability_from_bounding_set;
-        capabilities.iter().try_for_each(remove).unwrap();
-        let (none, sets) = (CapabilitySet::empty(), rustix::thread::capabilities(None).unwrap());
-        rustix::thread::set_capabilities(None, CapabilitySets { inheritable: none, ..sets })
-            .unwrap();
-        cluster.restart("mount0");
-    });
-}
-
 fn give(path: &Path, owner: u32, group: u32, mode: u32) {
     chown(path, Some(owner), Some(group)).unwrap();
     chmod(path, mode);
@@ -701,18 +689,27 @@ fn a_stranger_may_link_a_descriptors_file_whose_setgid_bit_its_write_has_cleared
     known_bug::sometimes("stale-owner-and-acl", || linked.map_err(|it| format!("link: {it}")));
 }
 
+#[cfg(target_arch = "x86_64")]
 #[test]
-fn a_strangers_empty_chown_is_refused_though_the_daemon_may_not_trace_it() {
+fn a_strangers_empty_chown_is_refused_in_a_32_bit_program_too() {
+    const FCHOWN32: i32 = 207;
+    if !Path::new("/proc/sys/abi/vsyscall32").exists() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
-    restart_without(&cluster, CapabilitySet::SYS_PTRACE);
     let tool = cluster.mount(0).join("tool");
     let file = File::create(&tool).unwrap();
     give(&tool, 0, 0, 0o4755);
-    let changed = as_user(USER, || std::os::unix::fs::fchown(&file, None, None));
-    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o4755);
-    known_bug::always("empty-chown-is-not-refused", || {
-        changed.err().map(drop).ok_or("it has succeeded".into())
+    let mut returned = FCHOWN32;
+    // SAFETY: the call takes no pointer, and `rbx` is put back.
+    as_user(USER, || unsafe {
+        std::arch::asm!(
+            "xchg rbx, rsi", "int 0x80", "xchg rbx, rsi",
+            inout("eax") returned, in("rsi") i64::from(file.as_raw_fd()), in("ecx") -1, in("edx") -1,
+            clobber_abi("C"),
+        )
     });
+    assert_eq!((-returned, file.metadata().unwrap().mode() & 0o7777), (libc::EPERM, 0o4755));
 }
 
 #[test]

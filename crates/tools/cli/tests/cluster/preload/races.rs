@@ -3,18 +3,17 @@
 use std::ffi::CString;
 use std::fs::{self};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::{chown, symlink};
+use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use rustix::thread::CapabilitySet;
 use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, known_bug, run, signal};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
-use crate::posix::users::{as_user, restart_without};
+use crate::posix::users::as_user;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -62,23 +61,7 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
 
 #[test]
 fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut() {
-    assert_eq!(create_while_the_mount_is_shut(&cluster!(mounts: 2)), 0);
-}
-
-#[test]
-fn a_create_succeeds_though_the_whole_mount_is_then_shut_to_its_daemon_too() {
-    let cluster = cluster!(mounts: 2);
-    restart_without(&cluster, CapabilitySet::DAC_READ_SEARCH | CapabilitySet::DAC_OVERRIDE);
-    chown(cluster.mount(1), Some(1000), None).unwrap();
-    let errno = create_while_the_mount_is_shut(&cluster);
-    known_bug::always("preloaded-create-in-a-shut-mount", || match errno {
-        0 => Ok(()),
-        errno => Err(format!("the file is made, and the call gave error {errno}")),
-    });
-}
-
-/// Returns the call's error.
-fn create_while_the_mount_is_shut(cluster: &TestCluster) -> i32 {
+    let cluster = &cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it));
     chmod(&here, 0o777);
     let mut rank = Rank::start(&preloaded(), &compile(cluster, "cc -DUSER=65534", "rank.c"));
@@ -87,7 +70,7 @@ fn create_while_the_mount_is_shut(cluster: &TestCluster) -> i32 {
     eventually("the file is made", PATIENCE, || there.join("file").exists());
     chmod(&here, 0o700);
     signal(&rank.0, Signal::SIGCONT);
-    rank.errno()
+    assert_eq!(rank.errno(), 0);
 }
 
 #[test]
@@ -107,25 +90,49 @@ fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
     assert!([libc::ECONNABORTED, libc::ENOTCONN].contains(&errno), "{errno}");
 }
 
-/// A lower limit stands in for another thread that takes all the descriptors that are left.
-#[test]
-fn a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out() {
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
-    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc", "rank.c"));
+/// A rank that has made files in the first mount's root, by way of the daemon's socket.
+fn linked_rank(cluster: &TestCluster) -> Rank {
+    let mut rank = Rank::start(&preloaded(), &compile(cluster, "cc", "rank.c"));
     // A daemon that is slow to greet it leaves its creates to the kernel.
-    let mut earlier = (0..).map(|it: u32| here.with_file_name(it.to_string()));
+    let mut earlier = (0..).map(|it: u32| cluster.mount(0).join(it.to_string()));
     eventually("the rank has its link to the daemon", PATIENCE, || {
         assert_eq!(rank.create(&earlier.next().unwrap()), 0);
         let held = fs::read_dir(format!("/proc/{}/fd", rank.0.id())).unwrap();
         let mut targets = held.filter_map(|it| fs::read_link(it.unwrap().path()).ok());
         targets.any(|it| it.to_string_lossy().starts_with("socket:"))
     });
-    rank.in_mid_create(&cluster, &here, |rank| {
-        run(std::process::Command::new("prlimit").args(["-n3", "-p", &rank.id().to_string()]));
+    rank
+}
+
+/// A lower limit stands in for another thread that takes descriptors.
+fn limit_descriptors(rank: &Child, limit: u32) {
+    run(Command::new("prlimit").args([format!("-n{limit}"), format!("-p{}", rank.id())]));
+}
+
+#[test]
+fn a_create_with_few_descriptors_to_spare_succeeds_though_those_are_then_taken() {
+    let cluster = cluster!(mounts: 1);
+    let mut rank = linked_rank(&cluster);
+    limit_descriptors(&rank.0, 64);
+    cluster.pause("mount0");
+    rank.begin(&cluster.mount(0).join("file"));
+    eventually("the rank waits for the daemon", PATIENCE, || {
+        let stack = fs::read_to_string(format!("/proc/{}/stack", rank.0.id())).unwrap();
+        stack.contains(" fuse_") || stack.contains("_sys_recv")
     });
+    limit_descriptors(&rank.0, 3);
+    cluster.resume("mount0");
+    assert_eq!(rank.errno(), 0);
+}
+
+#[test]
+fn a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
+    let mut rank = linked_rank(&cluster);
+    rank.in_mid_create(&cluster, &here, |rank| limit_descriptors(rank, 3));
     let errno = rank.errno();
-    shoal_testkit::known_bug::always("preloaded-create-fails-after-effect", || {
+    known_bug::always("preloaded-create-fails-after-effect", || {
         match errno != 0 && there.exists() {
             true => Err(format!("the file is made, and the call gave error {errno}")),
             false => Ok(()),

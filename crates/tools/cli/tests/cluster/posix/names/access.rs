@@ -6,16 +6,15 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of, run, signal};
+use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of, run};
 use xattr::FileExt as _;
 
 use super::assert_at_once;
+use crate::posix::on_both;
 use crate::posix::page_cache::beside;
 use crate::posix::users::as_user;
-use crate::posix::{on_both, remount_without_handles};
 
 /// The kernel discards the attributes in a reply if anything else has touched the inode since the
 /// request. Here that is the answer to another thread's `fgetxattr`.
@@ -24,24 +23,7 @@ fn a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has
     check_by_the_latest_mode(&cluster!(mounts: 2), 0);
 }
 
-#[test]
-fn a_check_goes_by_the_latest_mode_though_the_daemon_may_open_no_inode_by_its_number() {
-    let cluster = cluster!(mounts: 2);
-    let daemon = remount_without_handles(&cluster);
-    let pause = |is_on| signal(&daemon.0, if is_on { Signal::SIGSTOP } else { Signal::SIGCONT });
-    known_bug::sometimes("stale-mode-race", || open_by_the_latest_mode(&cluster, 0, pause));
-}
-
 pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
-    let pause = |is_on| if is_on { cluster.pause("mount0") } else { cluster.resume("mount0") };
-    open_by_the_latest_mode(cluster, owner, pause).unwrap();
-}
-
-fn open_by_the_latest_mode(
-    cluster: &TestCluster,
-    owner: u32,
-    pause: impl Fn(bool),
-) -> Result<(), String> {
     let [here, there] = on_both(cluster, "fifo");
     as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
     let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
@@ -49,20 +31,17 @@ fn open_by_the_latest_mode(
     let open = || File::options().read(true).write(true).open(&path).is_ok();
     for mode in [0o777, 0o700].repeat(5) {
         as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();
-        pause(true);
+        cluster.pause("mount0");
         let is_open = thread::scope(|threads| {
             threads.spawn(|| held.get_xattr("system.posix_acl_default"));
             thread::sleep(Duration::from_millis(50));
             let opener = threads.spawn(|| as_user(1000, open));
             thread::sleep(Duration::from_millis(50));
-            pause(false);
+            cluster.resume("mount0");
             opener.join().unwrap()
         });
-        if is_open != (mode == 0o777) {
-            return Err(format!("an open went by the mode from before {mode:o}"));
-        }
+        assert_eq!(is_open, mode == 0o777, "an open went by the mode from before {mode:o}");
     }
-    Ok(())
 }
 
 #[test]

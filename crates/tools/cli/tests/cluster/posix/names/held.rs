@@ -12,14 +12,12 @@ use std::time::Duration;
 use nix::fcntl::{OFlag, openat};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use rustix::mount::{OpenTreeFlags, open_tree};
-use rustix::thread::CapabilitySet;
+use rustix::mount::{OpenTreeFlags, mount_bind, open_tree};
 use shoal_proto::FileId;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, known_bug, path_of, run};
 
 use crate::library::ROOT;
-use crate::posix::users::restart_without;
 use crate::posix::whole_writes::Ring;
 use crate::posix::{errno, on_both, remount, tells_what_it_holds};
 
@@ -84,11 +82,17 @@ fn a_file_that_is_held_by_its_new_name_through_io_uring_can_be_opened() {
 }
 
 #[test]
-fn a_file_that_is_held_by_its_new_name_can_be_opened_though_the_daemon_may_not_trace_its_holder() {
+fn a_file_that_is_held_by_its_new_name_through_a_bind_mount_can_be_opened() {
     let cluster = cluster!(mounts: 2);
-    restart_without(&cluster, CapabilitySet::SYS_PTRACE);
-    let opened = reopen_renamed(&cluster, hold_at);
-    known_bug::always("hard-link-mappings", || opened.map_err(|error| error.to_string()));
+    let bind = |_: &File, name: &str| {
+        let place = cluster.scratch(name);
+        fs::write(&place, "").unwrap();
+        mount_bind(cluster.mount(0).join(name), &place).unwrap();
+        let held = hold(&place);
+        shoal_mounts::detach(&place).unwrap();
+        held.into()
+    };
+    reopen_renamed(&cluster, bind).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -139,7 +143,7 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     assert_eq!(by_path.unwrap().unwrap(), b"kept");
 }
 
-/// After `umount -l` a daemon can no more remount than one that is not root's.
+/// After `umount -l` a daemon has no mount left to remount.
 #[test]
 fn a_held_file_outlives_its_unlink_though_the_kernel_may_cache_or_the_daemon_cannot_remount() {
     let cluster = cluster!(mounts: 3);
@@ -157,7 +161,7 @@ fn a_held_file_outlives_its_unlink_though_the_kernel_may_cache_or_the_daemon_can
     assert_eq!(cached.unwrap(), "text");
     match tells_what_it_holds() {
         true => assert_eq!(detached.unwrap(), "text"),
-        false => known_bug::sometimes("unlinked-fifo", || {
+        false => known_bug::always("unlinked-fifo", || {
             detached.map(drop).map_err(|error| error.to_string())
         }),
     }

@@ -16,7 +16,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, hold, known_bug, path_of, 
 
 use super::{assert_at_once, exchange};
 use crate::library::ROOT;
-use crate::posix::{Daemon, errno, on_both, remount, remount_by};
+use crate::posix::{Daemon, errno, on_both, remount, remount_from_a_container};
 
 /// What a shell says that works in `old/job`, once the second mount has made `moves`.
 fn after_moves(cluster: &TestCluster, moves: &str, script: &str) -> String {
@@ -185,7 +185,7 @@ fn getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed()
 #[test]
 fn getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks() {
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_blind(&cluster);
+    let _daemon = remount_from_a_container(&cluster);
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
@@ -302,28 +302,20 @@ fn getcwd_tells_no_old_place_to_an_idle_thread_with_a_working_directory_of_its_o
     thread::scope(|threads| threads.spawn(story).join().unwrap());
 }
 
-/// Without `CAP_SYS_PTRACE` a daemon may not see where root's programs work.
+/// The daemon's `/proc` does not show where such a program works.
 #[test]
-fn getcwd_tells_no_old_place_to_an_idle_program_that_is_hidden_from_the_daemon() {
-    const CAP_SYS_PTRACE: libc::c_ulong = 19;
+fn getcwd_tells_no_old_place_to_an_idle_program_outside_the_daemons_container() {
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_by(&cluster, "rw", |mount| {
-        let start = || {
-            // SAFETY: it bears only on this thread's children.
-            assert_eq!(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_SYS_PTRACE) }, 0);
-            mount.spawn()
-        };
-        thread::scope(|threads| threads.spawn(start).join().unwrap())
-    });
+    let _daemon = remount_from_a_container(&cluster);
+    // So many that the daemon looks for those in which nobody works.
+    (0..100).for_each(|it| fs::create_dir_all(cluster.mount(0).join(format!("{it}/in"))).unwrap());
     let old = cluster.mount(0).join("old");
     fs::create_dir(&old).unwrap();
     let (_idle, link) = idle_in(&old);
     thread::sleep(Duration::from_secs(15));
     rename_through_the_second_mount(&cluster, "old");
-    let told = fs::read_link(link).unwrap();
-    known_bug::sometimes("getcwd-hidden-from-proc", || {
-        (told != old).then_some(()).ok_or("the working directory has its old name".into())
-    });
+    let is_told = || fs::read_link(&link).unwrap() == cluster.mount(0).join("old moved");
+    eventually("the kernel is told", Duration::from_secs(60), is_told);
 }
 
 #[test]
@@ -353,22 +345,10 @@ fn the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options() 
     }
 }
 
-/// In a namespace of process ids of its own, a daemon is not even told which thread asks.
-fn remount_blind(cluster: &TestCluster) -> Daemon {
-    remount_by(cluster, "rw", |mount| {
-        let start = || {
-            // SAFETY: it bears only on this thread's children.
-            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWPID) }, 0);
-            mount.spawn()
-        };
-        thread::scope(|threads| threads.spawn(start).join().unwrap())
-    })
-}
-
 #[test]
 fn the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks() {
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_blind(&cluster);
+    let _daemon = remount_from_a_container(&cluster);
     assert_eq!(beside_a_moved_directory(&cluster), "new\n");
 }
 

@@ -1,0 +1,62 @@
+//! A daemon that could give wrong answers for lack of root's powers makes no writable mount.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+use std::time::Duration;
+
+use shoal_testkit::{TestCluster, cluster, eventually};
+
+use super::{Daemon, errno};
+
+/// Runs `shoal mount` under the command `confinement`.
+fn mount_under(cluster: &TestCluster, confinement: &[&str], options: &str) -> Command {
+    let (shoal, place) = (cluster.shoal(&format!("mount -o {options}")), cluster.scratch("place"));
+    fs::create_dir_all(&place).unwrap();
+    let mut mount = Command::new("timeout");
+    mount.arg("60").args(confinement).arg(shoal.get_program()).args(shoal.get_args()).arg(place);
+    mount
+}
+
+#[track_caller]
+fn assert_refusal(cluster: &TestCluster, confinement: &[&str], words: &str) {
+    let ended = mount_under(cluster, confinement, "rw").output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(1) && said.contains(words), "{confinement:?}: {said}");
+}
+
+#[test]
+fn a_daemon_that_lacks_a_capability_refuses_a_writable_mount_and_names_it() {
+    let cluster = cluster!();
+    for name in ["SYS_ADMIN", "SYS_PTRACE", "DAC_READ_SEARCH", "DAC_OVERRIDE", "MKNOD"] {
+        let without = format!("--bounding-set=-{}", name.to_lowercase());
+        let words = format!("lacks CAP_{name}.");
+        assert_refusal(&cluster, &["setpriv", "--inh-caps=-all", &without], &words);
+    }
+}
+
+#[test]
+fn a_daemon_whose_proc_shows_other_threads_under_its_callers_ids_refuses_a_writable_mount() {
+    let confinement = ["unshare", "--pid", "--kill-child=TERM"];
+    assert_refusal(&cluster!(), &confinement, "namespace of process ids");
+}
+
+#[test]
+fn a_daemon_that_is_root_only_in_a_user_namespace_refuses_a_writable_mount() {
+    assert_refusal(&cluster!(), &["unshare", "--map-root-user"], "cannot read kernel stacks");
+}
+
+#[test]
+fn a_daemon_that_lacks_a_capability_still_makes_a_read_only_mount() {
+    let (cluster, patience) = (cluster!(mounts: 1), Duration::from_secs(60));
+    let confinement = ["setpriv", "--inh-caps=-all", "--bounding-set=-sys_ptrace,-dac_read_search"];
+    let _daemon = Daemon(mount_under(&cluster, &confinement, "ro").spawn().unwrap());
+    let place = cluster.scratch("place");
+    eventually("it is mounted", patience, || place.metadata().is_ok_and(|it| it.ino() == 1));
+    for text in ["first", "other", "the third"] {
+        fs::write(cluster.mount(0).join("file"), text).unwrap();
+        let is_seen = || fs::read_to_string(place.join("file")).is_ok_and(|it| it == text);
+        eventually("the change is seen", patience, is_seen);
+    }
+    assert_eq!(errno(fs::write(place.join("file"), "")), libc::EROFS);
+}
