@@ -8,7 +8,7 @@ CORES := $(shell nproc)
 BUILD_PACKAGES := g++ libclang-dev fuse3
 TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr acl gfortran pkg-config \
 	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev libpnetcdf-dev \
-	prometheus curl systemd
+	prometheus curl systemd e2fsprogs
 EMULATOR_PACKAGES := qemu-system-x86 busybox-static cpio kmod
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 
