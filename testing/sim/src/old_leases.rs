@@ -2,7 +2,7 @@
 //! that client's locks, so it must change nothing until the lease has run out.
 //!
 //! That takes under a second from the election, in which a random call is rarely made, and more rarely
-//! followed by a look. So here a change begins every few milliseconds, and the holder looks as each ends.
+//! followed by a look. So here changes begin throughout, and the holder looks as each ends.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::NewNode;
 use shoal_proto::timeouts::{LEASE, LONGEST_ELECTION_TIMEOUT};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -22,7 +22,9 @@ use crate::{Failure, STALL_LIMIT, job};
 
 /// The changes are spread over the election and the last lease.
 const SPAN: Millis = (LONGEST_ELECTION_TIMEOUT.as_millis() + LEASE.as_millis()) as Millis;
-const CHANGES: u64 = 40;
+const CHANGES: u64 = 20;
+/// Only a pair whose holder is routed to the old leader, and whose changer past it, meets the lease.
+const PAIRS: usize = 6;
 /// Long enough for a server to get its shards back.
 const RECOVERY: Millis = 6000;
 
@@ -44,78 +46,120 @@ struct Round {
     victim: Host,
 }
 
-/// Cuts each metadata server off in turn, and returns when all are back.
-pub fn strike(cluster: &mut Cluster) -> Result<(), Failure> {
-    let all = [Cached::AbsentNames, Cached::Listing, Cached::DirectorySize];
-    let cached = all[cluster.world.rng.usize(..all.len())];
-    cut_off_each_server(cluster, cached)
+/// Two clients with a directory of their own.
+struct Pair {
+    holder: User,
+    changer: User,
+    cached: Cached,
+    dir: FileId,
 }
 
-fn cut_off_each_server(cluster: &mut Cluster, cached: Cached) -> Result<(), Failure> {
-    let users = ["holder", "changer"].map(|name| {
-        let host = cluster.world.add_host(name.into());
-        User::start(cluster, host)
-    });
-    // The workload passes over what is named like the job's.
-    let name = Name::new(format!("{}leases", job::PREFIX)).expect("it is a name");
-    let dir = users[1]
-        .run(cluster, async move |client| make(client, FileId::ROOT, &name, Kind::Directory).await);
+/// Cuts each metadata server off in turn, and returns when all are back.
+pub fn strike(cluster: &mut Cluster) -> Result<(), Failure> {
+    cut_off_each_server(cluster, &[Cached::AbsentNames, Cached::Listing, Cached::DirectorySize])
+}
+
+fn cut_off_each_server(cluster: &mut Cluster, cached: &[Cached]) -> Result<(), Failure> {
+    let pairs =
+        Vec::from_iter((0..PAIRS).map(|it| Pair::start(cluster, it, cached[it % cached.len()])));
     for victim in cluster.hosts_of(Some(Role::Meta)) {
         cluster.world.run_for(RECOVERY);
-        Round { cached, dir, victim }.play(cluster, &users)?;
+        cut_off(cluster, victim, &pairs)?;
     }
-    users.iter().for_each(|user| user.run(cluster, async |client| _ = client.close().await));
+    for user in pairs.iter().flat_map(|pair| [&pair.holder, &pair.changer]) {
+        user.run(cluster, async |client| _ = client.close().await);
+    }
     Ok(())
 }
 
-impl Round {
-    fn play(self, cluster: &mut Cluster, [holder, changer]: &[User; 2]) -> Result<(), Failure> {
+fn cut_off(cluster: &mut Cluster, victim: Host, pairs: &[Pair]) -> Result<(), Failure> {
+    let (acknowledgers, mut missed): (Vec<_>, Vec<_>) =
+        pairs.iter().map(|pair| pair.begin_looks(cluster, victim)).unzip();
+    let phase = cluster.world.rng.u64(1000..2000);
+    cluster.world.run_for(phase);
+
+    // Either all clients still reach the old leader, or the holders alone do.
+    let mut others = match cluster.world.rng.bool() {
+        true => cluster.hosts_of(None),
+        false => cluster.world.hosts().collect(),
+    };
+    others.retain(|&host| host != victim && pairs.iter().all(|pair| pair.holder.host != host));
+    cluster.part(&[victim], &others);
+    let changed = Vec::from_iter(
+        pairs.iter().zip(acknowledgers).map(|(pair, it)| pair.begin_changes(victim, it)),
+    );
+    cluster.world.run_for(SPAN);
+    cluster.reunite(&[victim], &others);
+
+    let is_over =
+        || changed.iter().all(|it| !it.is_empty()) && missed.iter().all(|it| !it.is_empty());
+    if !cluster.world.run_until(STALL_LIMIT, is_over) {
+        return Err(Failure::Stalled("the changes beside a leader that was cut off".into()));
+    }
+    pairs.iter().zip(&mut missed).try_for_each(|(Pair { cached, .. }, missed)| {
+        match missed.try_recv().expect("the holder has ended") {
+            Some(number) => Err(Failure::StaleCache(format!("{cached:?}, at change {number}"))),
+            None => Ok(()),
+        }
+    })
+}
+
+impl Pair {
+    fn start(cluster: &mut Cluster, number: usize, cached: Cached) -> Self {
+        let [holder, changer] = ["holder", "changer"].map(|name| {
+            let host = cluster.world.add_host(format!("{name}{number}"));
+            User::start(cluster, host)
+        });
+        // The workload passes over what is named like the job's.
+        let name = Name::new(format!("{}leases{number}", job::PREFIX)).expect("it is a name");
+        let dir = changer.run(cluster, async move |client| {
+            make(client, FileId::ROOT, &name, Kind::Directory).await
+        });
+        Self { holder, changer, cached, dir }
+    }
+
+    /// Returns where the holder hears of each change's acknowledgment, and the first that it then misses.
+    fn begin_looks(
+        &self,
+        cluster: &mut Cluster,
+        victim: Host,
+    ) -> (mpsc::Sender<u64>, oneshot::Receiver<Option<u64>>) {
+        let round = self.round(victim);
         if self.cached == Cached::Listing {
-            changer.run(cluster, async move |client| {
-                join_all((0..CHANGES).map(|number| self.create(client, number))).await;
+            self.changer.run(cluster, async move |client| {
+                join_all((0..CHANGES).map(|number| round.create(client, number))).await;
             });
         }
         let (acknowledge, acknowledged) = mpsc::channel(CHANGES as usize);
-        let size = holder.run(cluster, async move |client| self.size(client).await);
-        let mut missed = holder.begin(async move |client| {
+        let size = self.holder.run(cluster, async move |client| round.size(client).await);
+        let missed = self.holder.begin(async move |client| {
             tokio::select! {
                 biased;
-                missed = self.first_missed(client, size, acknowledged) => missed,
-                never = self.keep_cached(client) => never,
+                missed = round.first_missed(client, size, acknowledged) => missed,
+                never = round.keep_cached(client) => never,
             }
         });
-        let phase = cluster.world.rng.u64(1000..2000);
-        cluster.world.run_for(phase);
+        (acknowledge, missed)
+    }
 
-        // Either all clients still reach the old leader, or the holder alone does.
-        let mut others = match cluster.world.rng.bool() {
-            true => cluster.hosts_of(None),
-            false => cluster.world.hosts().collect(),
-        };
-        others.retain(|host| ![self.victim, holder.host].contains(host));
-        cluster.part(&[self.victim], &others);
-        let changed = changer.begin(async move |client| {
+    fn begin_changes(&self, victim: Host, acknowledge: mpsc::Sender<u64>) -> oneshot::Receiver<()> {
+        let round = self.round(victim);
+        self.changer.begin(async move |client| {
             let change = async |number| {
                 sleep(Duration::from_millis(SPAN * number / CHANGES)).await;
-                self.change(client, number).await;
+                round.change(client, number).await;
                 let _unless_one_was_missed = acknowledge.send(number).await;
             };
             join_all((0..CHANGES).map(change)).await;
-        });
-        cluster.world.run_for(SPAN);
-        cluster.reunite(&[self.victim], &others);
-
-        if !cluster.world.run_until(STALL_LIMIT, || !changed.is_empty() && !missed.is_empty()) {
-            return Err(Failure::Stalled("the changes beside a leader that was cut off".into()));
-        }
-        match missed.try_recv().expect("the holder has ended") {
-            Some(number) => {
-                Err(Failure::StaleCache(format!("{:?}, at change {number}", self.cached)))
-            }
-            None => Ok(()),
-        }
+        })
     }
 
+    fn round(&self, victim: Host) -> Round {
+        Round { cached: self.cached, dir: self.dir, victim }
+    }
+}
+
+impl Round {
     /// Fills the cache, and then has its lease renewed by asking what is not in it.
     async fn keep_cached(self, client: &Client) -> ! {
         match self.cached {
@@ -190,9 +234,8 @@ mod stories {
     use super::*;
     use crate::user::tell_of;
 
-    /// The seeds differ in the routes of the two clients, of which only some meet the old lease.
     fn tell(cached: Cached) {
-        tell_of(0..12, |cluster| cut_off_each_server(cluster, cached).unwrap());
+        tell_of(0..8, |cluster| cut_off_each_server(cluster, &[cached]).unwrap());
     }
 
     #[test]
