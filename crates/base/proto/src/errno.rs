@@ -54,4 +54,5 @@ errnos! {
     TooManyOpen = ENFILE, "the user has too many files open";
     OverQuota = EDQUOT, "the quota is used up";
     OtherProject = EXDEV, "the directory is of another project";
+    Deadlock = EDEADLK, "the lock's holder waits for a lock of the caller's";
 }

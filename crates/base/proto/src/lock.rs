@@ -207,3 +207,29 @@ pub struct HeldLock {
     pub session: SessionId,
     pub lock: FileLock,
 }
+
+/// The shard whose leader is told of long waits for `fcntl` locks, on whichever shard their files are.
+pub const DEADLOCK_DETECTOR: ShardId = ShardId(0);
+
+/// A process of the asking session still waits for another's `fcntl` lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockWait {
+    /// As in [`FileLock`].
+    pub owner: u64,
+    /// Tells the owner's waits apart.
+    pub id: u64,
+    /// Counts this wait's reports. Each finds its `holder` only after the answer to the last.
+    pub round: u64,
+    /// The session and the owner of a lock that stands in the way.
+    pub holder: (SessionId, u64),
+}
+
+/// What a [`LockWait`] is to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitVerdict {
+    Wait,
+    /// It may be part of a cycle, which its next reports will prove or not.
+    ReportSoon,
+    /// It is the latest wait of a cycle, and fails with `EDEADLK`.
+    Deadlock,
+}

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
-    Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, Recall, Release,
-    Releases, Stamp, WriteLock,
+    Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait, Recall,
+    Release, Releases, Stamp, WaitVerdict, WriteLock,
 };
 use crate::quota::{Account, SetLimit, Usage};
 use crate::{
@@ -249,6 +249,8 @@ pub enum Query {
     /// As `List`, or `Page` of this cut, without attributes. The caller must own the directory, and
     /// needs no right to read it, which a `chmod` would give.
     OwnNames { dir: FileId, cut: Option<CutId>, after: Option<Name> },
+    /// From level 4 on, to the [`DEADLOCK_DETECTOR`](crate::lock::DEADLOCK_DETECTOR). Answer: `Waiting`.
+    Waiting(LockWait),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -495,6 +497,7 @@ pub enum Answer {
     Ranges(Vec<Range<u64>>),
     /// As in [`Committed`], after that commit.
     Room(Option<u64>),
+    Waiting(WaitVerdict),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -679,7 +682,7 @@ impl Body {
                 | Query::Page { .. }
                 | Query::Glance { .. }
                 | Query::OwnNames { .. } => "list",
-                Query::TestLock { .. } => "testlock",
+                Query::TestLock { .. } | Query::Waiting(_) => "testlock",
                 Query::Watch(_) | Query::Alert(_) => "watch",
                 Query::Renew { .. }
                 | Query::Hold { .. }

@@ -61,6 +61,10 @@ pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
 pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 /// How long a client that only reads waits for a writer that says nothing.
 pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
+/// The longest pause between two reports of a wait for an `fcntl` lock.
+pub const LOCK_WAIT_PERIOD: Duration = LEASE;
+/// The silence after which the deadlock detector forgets such a wait.
+pub const LOCK_WAIT_LIFETIME: Duration = scale(LOCK_WAIT_PERIOD, 5, 1);
 
 // Clocks drift by up to 5% each.
 const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));

@@ -25,6 +25,7 @@ use crate::census::Census;
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
+use crate::deadlocks::WaitGraph;
 use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
@@ -86,6 +87,7 @@ pub struct Leader {
     pub deliveries: Deliveries,
     pub listings: Listings,
 
+    pub wait_graph: WaitGraph,
     pub heat: Heat,
     pub openers: Openers,
     pub mappers: Mappers,
@@ -142,6 +144,7 @@ impl Leader {
             listings: Listings::default(),
             openers: Openers::default(),
             mappers: Mappers::new(if namespace.is_formatted() { now + LEASE } else { now }),
+            wait_graph: WaitGraph::default(),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),

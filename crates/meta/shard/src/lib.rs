@@ -13,6 +13,7 @@
 //! | `unfenced` | takes no evicted holder's change while it does not hear the managers |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `quota` | gets allowances, and on one shard shares the limits out |
+//! | `deadlocks` | on one shard, finds cycles among the waits for `fcntl` locks |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
@@ -22,6 +23,7 @@ mod census;
 mod change;
 mod claims;
 mod collector;
+mod deadlocks;
 mod footprint;
 mod handover;
 mod heat;

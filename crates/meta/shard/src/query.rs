@@ -307,6 +307,10 @@ impl Turn<'_, '_> {
             Query::TestLock { file, lock, wait } => {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }
+            Query::Waiting(wait) => {
+                let session = reader.asker.session;
+                Answer::Waiting(self.leader.wait_graph.report(self.cx.now, session, wait))
+            }
             Query::Reported(census) => {
                 self.leader.census.on_reported(census, reader.asker.session);
                 Answer::Done

@@ -73,6 +73,10 @@ impl HeldLocks {
         !self.0.lock().holdings.is_empty()
     }
 
+    pub fn has(&self, owner: Owner) -> bool {
+        self.0.lock().holdings.get(&owner).is_some_and(|it| !it.bytes.is_empty())
+    }
+
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
         let table = self.0.lock();

@@ -1,5 +1,7 @@
 //! `flock` and `fcntl` locks. The file's shard decides; here they are tied to the file's bytes.
 
+mod deadlock;
+
 use std::ops::RangeInclusive;
 use std::pin::pin;
 
@@ -48,7 +50,7 @@ impl File {
     }
 
     /// As [`Self::try_lock`], but waits. Fails with `EINTR`, and without the lock, if `cancelled`
-    /// finishes first.
+    /// finishes first. Of processes that wait for each other's `fcntl` locks, one fails with `EDEADLK`.
     pub async fn lock(
         &self,
         lock: FileLock,
@@ -64,6 +66,7 @@ impl File {
                 biased;
                 () = &mut cancelled => return Err(Errno::Interrupted),
                 freed = self.await_unlock(lock) => freed?,
+                () = Box::pin(self.await_deadlock(lock)) => return Err(Errno::Deadlock),
             }
         }
     }

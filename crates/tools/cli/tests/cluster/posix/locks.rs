@@ -1,20 +1,20 @@
 //! `flock` and `fcntl` locks between clients.
 
+mod deadlocks;
+
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Command, Stdio};
-use std::sync::Barrier;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use nix::errno::Errno;
-use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK, F_SETLKW};
+use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
 use nix::fcntl::fcntl;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
-use shoal_testkit::{Role, TestCluster, cluster, eventually, known_bug, open};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, open};
 
 use super::{errno, on_both, with_own_descriptors};
 
@@ -44,34 +44,6 @@ fn byte_ranges_conflict_only_where_they_overlap_and_end_with_any_close() {
 
     drop(File::open(cluster.mount(0).join("file")));
     assert_eq!(set(&theirs, F_WRLCK, 0, 0), Ok(()));
-}
-
-#[test]
-fn one_of_two_that_wait_for_each_others_range_is_told_of_the_deadlock() {
-    let cluster = cluster!(mounts: 2);
-    let (paths, both) = (on_both(&cluster, "file"), Barrier::new(2));
-    let is_told = AtomicBool::new(false);
-    let lock_both = |ours: usize| {
-        let file = open(&paths[ours]);
-        let wait = |kind, byte: usize| fcntl(&file, F_SETLKW(&range(kind, byte as i64, 1)));
-        wait(F_WRLCK, ours).unwrap();
-        both.wait();
-        thread::scope(|threads| {
-            threads.spawn(|| match wait(F_WRLCK, 1 - ours) {
-                Err(Errno::EDEADLK) => is_told.store(true, Relaxed),
-                answer => _ = answer.unwrap(),
-            });
-            thread::sleep(Duration::from_secs(2));
-            wait(F_UNLCK, ours).unwrap();
-        });
-    };
-    thread::scope(|threads| {
-        threads.spawn(|| with_own_descriptors(|| lock_both(0)));
-        with_own_descriptors(|| lock_both(1));
-    });
-    known_bug::always("deadlocks-go-unnoticed", || {
-        is_told.into_inner().then_some(()).ok_or("both waited until an unlock".into())
-    });
 }
 
 #[test]
