@@ -29,8 +29,12 @@ mod linearize;
 mod losses;
 mod model;
 #[cfg(test)]
+mod mtimes;
+#[cfg(test)]
 mod neighbours;
 mod old_leases;
+#[cfg(test)]
+mod opener;
 #[cfg(test)]
 mod outages;
 #[cfg(test)]

@@ -1,9 +1,7 @@
 //! What a handle that only reads sees of other clients' commits, and what that costs.
 
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::timeouts::{LEASE, WRITER_DEADLINE};
@@ -11,47 +9,11 @@ use shoal_proto::{Caller, ShardId};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::user::{User, tell_of, users};
+use crate::opener::Opener;
+use crate::user::{tell_of, users};
 
 const OLD: &str = "old";
 const NEW: &str = "new and longer";
-
-/// A client, and its handle on the one file.
-struct Opener {
-    user: User,
-    file: Rc<File>,
-}
-
-impl Opener {
-    fn open(cluster: &mut Cluster, user: User, flags: OpenFlags) -> Self {
-        let file = user.run(cluster, async move |client| {
-            client.paths(&Caller::root()).open("/file", flags).await.unwrap()
-        });
-        Self { user, file: Rc::new(file) }
-    }
-
-    fn run<T: 'static>(
-        &self,
-        cluster: &mut Cluster,
-        call: impl AsyncFnOnce(&Client, &File) -> T + 'static,
-    ) -> T {
-        let file = self.file.clone();
-        self.user.run(cluster, async move |client| call(client, &file).await)
-    }
-
-    fn read(&self, cluster: &mut Cluster) -> Bytes {
-        self.run(cluster, async |_, file| file.read(0, 100).await.unwrap())
-    }
-
-    fn write(&self, cluster: &mut Cluster, text: &'static str) {
-        self.run(cluster, async |_, file| file.write(0, text.as_bytes()).await.unwrap());
-    }
-
-    fn save(&self, cluster: &mut Cluster, text: &'static str) {
-        self.write(cluster, text);
-        self.run(cluster, async |_, file| file.flush().await.unwrap());
-    }
-}
 
 /// Tells `story` of a writer, and of a reader that has read what the writer has saved.
 fn tell(story: impl Fn(&mut Cluster, &Opener, &Opener)) {
@@ -63,9 +25,6 @@ fn tell(story: impl Fn(&mut Cluster, &Opener, &Opener)) {
         let reader = Opener::open(cluster, reader, OpenFlags::READ);
         assert_eq!(reader.read(cluster), OLD);
         story(cluster, &writer, &reader);
-        for Opener { user, file } in [writer, reader] {
-            user.run(cluster, async |_| drop(file));
-        }
     });
 }
 

@@ -19,6 +19,7 @@ use shoal_state_machine::{Read, Store};
 use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
 use crate::ledger::{Charge, adds_bytes, xattr_charge};
+use crate::modified;
 use crate::record::ALL_READERS;
 use crate::replies::Replies;
 use crate::step::{Author, Obstacle};
@@ -522,7 +523,7 @@ impl Writer<'_> {
         let alters = commit.writes() || !commit.extents.is_empty() || !commit.holes.is_empty();
         if commit.writes() {
             attr.size = old_size.max(end);
-            (attr.modified, attr.changed) = (self.now, self.now);
+            modified::stamp(attr, commit.last_write, self.now);
             attr.access.mode = author.leaves(attr.access.mode);
         }
         attr.version += u64::from(alters);

@@ -10,6 +10,7 @@ mod content;
 mod fact;
 mod file_locks;
 mod ledger;
+mod modified;
 pub mod plan;
 mod record;
 mod replies;

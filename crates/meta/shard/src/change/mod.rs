@@ -23,7 +23,8 @@ pub use coordinator::Deliveries;
 pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId};
-use shoal_proto::meta::{Change, Refusal};
+use shoal_proto::level::Level;
+use shoal_proto::meta::{Change, LastWrite, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
@@ -135,6 +136,14 @@ impl Turn<'_, '_> {
     ) -> ChangeOp {
         if let Change::Swept(objects) = &mut change {
             self.leader.collector.sweep(objects);
+        }
+        if let Change::Commit { commit, .. } = &mut change {
+            let told = commit.last_write.filter(|_| self.config.level >= Level::FOUR);
+            commit.last_write = match told {
+                Some(LastWrite::Ago(age)) => Some(LastWrite::At(self.cx.wall - age)),
+                // Only a file's owner may name its time.
+                Some(LastWrite::At(_)) | None => None,
+            };
         }
         self.note_arrival(asker.session, &change);
         self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now)

@@ -8,6 +8,7 @@ mod locks;
 mod names;
 mod purge;
 mod quotas;
+mod times;
 mod unfenced;
 mod world;
 mod writers;

@@ -1,0 +1,138 @@
+//! A file's modification time is that of its last write, however late the commit comes.
+
+use std::time::Duration;
+
+use shoal_client::OpenFlags;
+use shoal_proto::map::Role;
+use shoal_proto::meta::{SetAttr, SetTime};
+use shoal_proto::{FileId, Timestamp};
+
+use crate::cluster::Cluster;
+use crate::opener::Opener;
+use crate::user::{tell_of, users};
+use crate::world::Millis;
+
+/// More than a request's way to its shard, and the drift of two clocks in a few pauses.
+const TOLERANCE: Duration = Duration::from_millis(500);
+const PAUSE: Millis = 3000;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Tells `story` of two clients that have the file open to write.
+fn tell(story: impl Fn(&mut Cluster, &Opener, &Opener)) {
+    tell_of(0..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let flags = OpenFlags::READ_WRITE.create(0o644);
+        let [one, other] = users(cluster).map(|user| Opener::open(cluster, user, flags));
+        cluster.world.run_for(PAUSE);
+        story(cluster, &one, &other);
+    });
+}
+
+/// Returns the time just afterwards by the shard's clock, which the file shares with its directory.
+fn write(cluster: &mut Cluster, writer: &Opener, offset: u64, len: usize) -> Timestamp {
+    writer.run(cluster, async move |client, file| {
+        file.write(offset, &vec![7; len]).await.unwrap();
+        let touch = SetAttr { modified: Some(SetTime::Now), ..SetAttr::default() };
+        client.set_attr(&file.caller(), FileId::ROOT, touch).await.unwrap().modified
+    })
+}
+
+fn save(cluster: &mut Cluster, writer: &Opener) {
+    writer.run(cluster, async |_, file| file.save().await.unwrap());
+}
+
+fn set_time(cluster: &mut Cluster, owner: &Opener, time: Timestamp) {
+    let set = SetAttr { modified: Some(SetTime::To(time)), ..SetAttr::default() };
+    owner.run(cluster, async |_, file| file.set_attr(set).await.unwrap());
+}
+
+fn modified(cluster: &mut Cluster, looker: &Opener) -> Timestamp {
+    looker.run(cluster, async |_, file| file.stat().await.unwrap().modified)
+}
+
+#[track_caller]
+fn assert_modified_at(cluster: &mut Cluster, looker: &Opener, written: Timestamp) {
+    let found = modified(cluster, looker);
+    assert!(
+        (written - TOLERANCE..written + TOLERANCE).contains(&found),
+        "{found:?} for a write at {written:?}"
+    );
+}
+
+#[test]
+fn neither_a_close_nor_another_clients_stat_moves_the_time() {
+    tell(|cluster, writer, other| {
+        for is_saved in [true, false] {
+            let (written, shown) = (write(cluster, writer, 0, 1), modified(cluster, writer));
+            cluster.world.run_for(PAUSE);
+            assert_eq!(modified(cluster, writer), shown);
+            if is_saved {
+                save(cluster, writer);
+            }
+            assert_modified_at(cluster, other, written);
+            assert_eq!(modified(cluster, writer), modified(cluster, other));
+        }
+    });
+}
+
+#[test]
+fn a_commits_wait_for_its_objects_does_not_move_the_time() {
+    for len in [100 << 10, 2 << 20] {
+        tell(|cluster, writer, other| {
+            let (host, objects) = ([writer.user.host], cluster.hosts_of(Some(Role::Object)));
+            cluster.part(&host, &objects);
+            let (written, file) = (write(cluster, writer, 0, len), writer.file.clone());
+            let saved = writer.user.begin(async move |_| file.save().await.unwrap());
+            assert!(!cluster.world.run_until(PAUSE, || !saved.is_empty()));
+            cluster.reunite(&host, &objects);
+            assert_modified_at(cluster, other, written);
+        });
+    }
+}
+
+#[test]
+fn no_clients_clock_is_stored() {
+    for days in [-1, 1] {
+        tell(|cluster, writer, other| {
+            cluster.world.step_wall_clock(writer.user.host, days * DAY.as_secs() as i64);
+            let written = write(cluster, writer, 0, 1);
+            cluster.world.run_for(PAUSE);
+            assert_modified_at(cluster, other, written);
+        });
+    }
+}
+
+#[test]
+fn a_late_commit_of_an_earlier_write_changes_the_time_and_does_not_turn_it_back() {
+    tell(|cluster, first, second| {
+        write(cluster, first, 0, 1);
+        cluster.world.run_for(PAUSE);
+        let written = write(cluster, second, 100, 1);
+        let before = second.run(cluster, async |client, file| {
+            file.save().await.unwrap();
+            client.committed(&file.caller(), file.id()).await.unwrap().modified
+        });
+        cluster.world.run_for(PAUSE);
+        save(cluster, first);
+        assert!(modified(cluster, second) > before);
+        assert_modified_at(cluster, second, written);
+    });
+}
+
+#[test]
+fn a_time_that_is_set_outlasts_the_writes_before_it_and_no_write_after_it() {
+    tell(|cluster, writer, other| {
+        let now = write(cluster, writer, 0, 1);
+        for (setter, time) in [(writer, now - DAY), (other, now - DAY), (writer, now + DAY)] {
+            write(cluster, writer, 0, 1);
+            set_time(cluster, setter, time);
+            save(cluster, writer);
+            assert_eq!([modified(cluster, writer), modified(cluster, other)], [time; 2]);
+
+            let written = write(cluster, writer, 0, 1);
+            cluster.world.run_for(PAUSE);
+            assert_ne!(modified(cluster, writer), time);
+            assert_modified_at(cluster, other, written);
+        }
+    });
+}
