@@ -49,6 +49,8 @@ mod past;
 mod patience;
 mod perform;
 #[cfg(test)]
+mod programs;
+#[cfg(test)]
 mod quotas;
 #[cfg(test)]
 mod readers;

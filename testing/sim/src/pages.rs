@@ -20,50 +20,58 @@ const MOST_BYTES: usize = 20_000;
 
 #[derive(Default)]
 struct Play {
-    /// What the mapper's kernel shows, and what the writer's calls have made of the file.
-    pages: RefCell<Vec<u8>>,
+    /// What the mapper's kernel shows while it maps the file, and what the writer's calls have made of the file.
+    pages: RefCell<Option<Vec<u8>>>,
     file: RefCell<Vec<u8>>,
-    /// No fault is under way or just past, so the pages must be right whenever a call has returned.
-    is_calm: Cell<bool>,
     is_over: Cell<bool>,
     /// How often the shard has told of changed bytes.
     answers: Cell<u32>,
 }
 
 impl Play {
-    /// Takes in only what the shard says has changed.
-    async fn map(&self, client: &Client) {
-        let (file, mut seen) = (open(client, "/file").await, 0);
+    /// Maps the file again and again, each time just after it has unmapped it.
+    async fn map(&self, client: &Client, mut rng: Rng) {
+        let file = open(client, "/file").await;
         loop {
-            client.caught_up(file.id(), Some(seen)).await.await;
-            let version = client.committed(&Caller::root(), file.id()).await.unwrap().version;
-            let changes = client.changes(file.id(), seen, version).await;
-            let is_told = changes.as_ref().is_some_and(|it| !it.is_empty());
-            self.answers.update(|it| it + u32::from(is_told));
-            let now = file.read_beside_writers(0, MOST_BYTES).await.unwrap();
-            let is_changed =
-                |at| changes.as_ref().is_none_or(|it| it.iter().any(|it| it.contains(&at)));
-            let pages = &mut *self.pages.borrow_mut();
-            // The kernel drops what lies beyond a new size, and has nothing beyond the old one.
-            pages.truncate(now.len());
-            pages.extend(&now[pages.len()..]);
-            (0..now.len()).filter(|at| is_changed(*at as u64)).for_each(|at| pages[at] = now[at]);
-            seen = version;
+            let (hold, mut seen) = (client.hold_mapping(file.id(), 0).await.unwrap(), 0);
+            for _ in 0..rng.usize(1..40) {
+                seen = self.catch_up(client, &file, seen).await;
+                hold.acknowledge(seen).await;
+            }
+            self.pages.take();
         }
+    }
+
+    /// Takes in only what the shard says has changed since version `seen`. Returns the new version.
+    async fn catch_up(&self, client: &Client, file: &File, seen: u64) -> u64 {
+        let version = client.committed(&Caller::root(), file.id()).await.unwrap().version;
+        let changes = client.changes(file.id(), seen, version).await;
+        let is_told = changes.as_ref().is_some_and(|it| !it.is_empty());
+        self.answers.update(|it| it + u32::from(is_told));
+        let now = file.read_beside_writers(0, MOST_BYTES).await.unwrap();
+        let is_changed =
+            |at| changes.as_ref().is_none_or(|it| it.iter().any(|it| it.contains(&at)));
+        let mut pages = self.pages.borrow_mut();
+        let pages = pages.get_or_insert_default();
+        // The kernel drops what lies beyond a new size, and has nothing beyond the old one.
+        pages.truncate(now.len());
+        pages.extend(&now[pages.len()..]);
+        (0..now.len()).filter(|at| is_changed(*at as u64)).for_each(|at| pages[at] = now[at]);
+        version
     }
 
     async fn write(&self, client: &Client, mut rng: Rng) {
         let file = open(client, "/file").await;
         while !self.is_over.get() {
             sleep(Duration::from_millis(rng.u64(..300))).await;
-            let (was_calm, called) = (self.is_calm.get(), Instant::now());
+            let called = Instant::now();
             self.change(client, &file, &mut rng).await;
             if file.is_beside_pages() {
                 file.save().await.unwrap();
                 file.announce(called).await;
             }
-            let is_right = *self.pages.borrow() == *self.file.borrow();
-            assert!(is_right || !was_calm || !self.is_calm.get(), "the pages are old");
+            let is_right = self.pages.borrow().as_ref().is_none_or(|it| *it == *self.file.borrow());
+            assert!(is_right, "the pages are old");
         }
     }
 
@@ -97,13 +105,13 @@ fn play(seed: u64) {
     cluster.world.run_for(15_000);
     let [mapper, writer] = users(&mut cluster);
     let (first, second, mut rng) = (play.clone(), play.clone(), Rng::with_seed(seed));
-    let _maps = mapper.begin(async move |client| first.map(client).await);
+    let choices = rng.fork();
+    let _maps = mapper.begin(async move |client| first.map(client, choices).await);
     cluster.world.run_for(2000);
     let choices = rng.fork();
     let mut written = writer.begin(async move |client| second.write(client, choices).await);
     let metas = cluster.hosts_of(Some(Role::Meta));
     for round in 0..6 {
-        play.is_calm.set(false);
         // Last of all, a new leader takes changes before it has heard of the mapper.
         let (first, is_last) = (rng.usize(..metas.len()), round == 5);
         let killed = if is_last { &metas[..] } else { &metas[first..first + rng.usize(..2)] };
@@ -113,9 +121,7 @@ fn play(seed: u64) {
         killed.iter().for_each(|it| cluster.start(*it));
         cluster.world.run_for(if is_last { 15_000 } else { 0 });
         cluster.world.set_paused(mapper.host, false);
-        cluster.world.run_for(15_000);
-        play.is_calm.set(true);
-        cluster.world.run_for(3000);
+        cluster.world.run_for(18_000);
     }
     play.is_over.set(true);
     assert!(cluster.world.run_until(60_000, || written.try_recv().is_ok()));
@@ -124,7 +130,7 @@ fn play(seed: u64) {
 
 #[test]
 fn pages_that_take_in_only_what_has_changed_are_right_when_a_write_returns_also_after_faults() {
-    for seed in [1, 2] {
+    for seed in 1..=4 {
         assert_eq!(panics::catch(|| play(seed)), Ok(()));
     }
 }

@@ -55,4 +55,5 @@ errnos! {
     OverQuota = EDQUOT, "the quota is used up";
     OtherProject = EXDEV, "the directory is of another project";
     Deadlock = EDEADLK, "the lock's holder waits for a lock of the caller's";
+    TextBusy = ETXTBSY, "a program's file cannot be both run and written";
 }

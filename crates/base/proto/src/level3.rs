@@ -6,15 +6,59 @@
 
 use bytes::Bytes;
 
-use crate::lock::{CensusId, Challenge, LockKey, Recall, Release, Releases, Stamp};
-use crate::meta::Reply;
-use crate::{FileId, Term, codec, optional};
+use crate::lock::{Ahead, CensusId, Challenge, LockKey, Recall, Release, Releases, Stamp, UseMode};
+use crate::meta::{Answer, Query, Reply};
+use crate::{Errno, FileId, Term, codec, optional};
 
 const BEFORE_EVERY_TERM: Term = Term(0);
+/// How the grant of a write lock tells of mappers.
+const BESIDE_MAPPERS: Ahead = Ahead { stride: u64::MAX, count: 0 };
 
 /// An encoded [`Reply`] as level 3 has it. `None` if it is none.
 pub fn lower_reply(reply: &[u8]) -> Option<Bytes> {
-    Some(optional::encode_without(&codec::decode::<Reply>(reply).ok()?).into())
+    let mut reply = codec::decode::<Reply>(reply).ok()?;
+    reply.result = reply.result.and_then(|answer| Ok(lower_answer(answer)?));
+    if reply.result == Err(Errno::TextBusy.into()) {
+        reply.result = Err(Errno::Busy.into());
+    }
+    Some(optional::encode_without(&reply).into())
+}
+
+fn lower_answer(answer: Answer) -> Result<Answer, Errno> {
+    match answer {
+        Answer::Locked { attr, token, lock, ahead, has_mappers } => {
+            let ahead = if has_mappers { BESIDE_MAPPERS } else { ahead };
+            Ok(Answer::LockedAtLevel3 { attr, token, lock, ahead })
+        }
+        Answer::HasMappers(has_mappers) => {
+            has_mappers.then_some(Answer::Done).ok_or(Errno::NotFound)
+        }
+        other => Ok(other),
+    }
+}
+
+/// What the answer to a `Query::Write` means at either level.
+pub fn lift_locked(answer: Answer) -> Answer {
+    let Answer::LockedAtLevel3 { attr, token, lock, ahead } = answer else { return answer };
+    Answer::Locked { attr, token, lock, ahead, has_mappers: ahead == BESIDE_MAPPERS }
+}
+
+/// What the outcome of a `Query::Announce` means at either level.
+pub fn lift_announced(outcome: Result<Answer, Errno>) -> Result<Answer, Errno> {
+    match outcome {
+        Ok(Answer::Done) | Err(Errno::NotFound) => Ok(Answer::HasMappers(outcome.is_ok())),
+        other => other,
+    }
+}
+
+/// Stands for `Query::Acknowledge`, and for the `Query::BeginUse` of a mapping.
+pub fn acknowledgement(file: FileId, version: u64) -> Query {
+    Query::CaughtUp { file, seen: Some(version) }
+}
+
+/// Stands for `Query::EndUse`. At level 3 no shard hears of a running program.
+pub fn end_of_use(file: FileId, mode: UseMode) -> Option<Query> {
+    (mode == UseMode::Map).then_some(Query::CaughtUp { file, seen: None })
 }
 
 /// An encoded [`Recall`] as level 3 has it. `None` if it is none.

@@ -111,10 +111,6 @@ pub struct Ahead {
 }
 
 impl Ahead {
-    /// In a grant: none, as another session's kernel has pages of the file. Each write is then to be
-    /// committed and announced.
-    pub const BESIDE_PAGES: Self = Self { stride: u64::MAX, count: 0 };
-
     /// Those that follow `first`, as far as a file can have them.
     pub fn records(self, first: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         let next = move |last: &Range<u64>| {
@@ -146,16 +142,27 @@ impl FencingToken {
     pub const CREATOR: Self = Self(0);
 }
 
+/// How a session uses a file, as far as the file's writers must know. Its shard logs that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum UseMode {
+    /// Its kernel has pages that programs can store into. Other sessions' writes wait for it.
+    Map,
+    /// It runs the file as a program. Every session's writes are refused.
+    Run,
+}
+
 /// What a shard wants back. It is repeated until it comes, or its holder can use it no more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recall {
     CacheLocks(Vec<Release>),
     WriteLocks(Vec<WriteLock>),
-    /// To a session that has sent `Query::CaughtUp`, and should send the next. It is not repeated.
+    /// The session is to drop its old pages of the file, and send `Query::Acknowledge`.
     Pages(FileId),
     /// The session is to report its open files now, and then send `Query::Reported`.
     Census(CensusId),
     Challenge(Challenge),
+    /// A writer wants this file. The session sends `Query::EndUse`, or else `Releases::StillRunning`.
+    Program(FileId, Stamp),
 }
 
 /// What a session gives back, asked or not. It has no reply.
@@ -170,6 +177,8 @@ pub enum Releases {
     Pending,
     /// Nothing: the shards of its file locks have just promised to keep them.
     ChallengeMet(Challenge),
+    /// Nothing: it was running the file when the `Recall::Program` with this stamp came.
+    StillRunning(FileId, Stamp),
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.

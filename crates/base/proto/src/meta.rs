@@ -13,7 +13,7 @@ use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
     Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait, Recall,
-    Release, Releases, Stamp, WaitVerdict, WriteLock,
+    Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
 use crate::quota::{Account, SetLimit, Usage};
 use crate::{
@@ -88,8 +88,13 @@ pub struct Share {
 impl Request {
     /// Whether it may be a [`Rider`], or take some along.
     pub fn may_share(&self) -> bool {
-        self.released.is_empty()
-            && matches!(self.body, Body::Query(Query::Lookup { .. } | Query::Inode { .. }))
+        let Body::Query(query) = &self.body else { return false };
+        let is_alike_for_all = match query {
+            Query::Lookup { .. } | Query::Inode { .. } => true,
+            Query::BeginUse { mode, .. } | Query::EndUse { mode, .. } => *mode == UseMode::Run,
+            _ => false,
+        };
+        is_alike_for_all && self.released.is_empty()
     }
 }
 
@@ -160,7 +165,7 @@ impl Intent {
     }
 }
 
-/// A request that changes nothing, and so is neither logged nor remembered.
+/// A request that changes no file. It may be repeated freely, so its reply is not remembered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     /// To the name's stripe. `with_siblings` asks for [`Found::siblings`]. Answer: `Found`.
@@ -220,12 +225,11 @@ pub enum Query {
     /// Turned away until the shard has logged the end of this session, after which none
     /// of its changes applies. Answer: `Done`.
     AwaitEnd(SessionId),
-    /// The session's kernel has pages of this file, and has caught up with version `seen`.
-    /// Without one it has none. Answer: `Done`.
+    /// Level 3's `BeginUse` and `Acknowledge` of a mapping, and without `seen` its `EndUse`. It is not
+    /// logged. Answer: `Done`.
     CaughtUp { file: FileId, seen: Option<u64> },
-    /// Waits until the other sessions with pages of the file have seen this version, for one
-    /// lease at most. Answer: `Done`, or `ENOENT` if there are none.
-    /// The writer's call has taken `waited_ms` so far, perhaps for a silent one's locks.
+    /// Waits until the other sessions that map the file have acknowledged this version, or have been fenced.
+    /// Those of level 3 get one lease, less the `waited_ms` of the writer's call so far. Answer: `HasMappers`.
     Announce { file: FileId, version: u64, waited_ms: u16 },
     /// To the inode's shard. Answer: `Done`, with a `Watch` lock.
     Watch(FileId),
@@ -234,7 +238,7 @@ pub enum Query {
     Alert(FileId),
     /// Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
     Reported(CensusId),
-    /// From level 3 on, for a session that has sent `CaughtUp`. Where the others have changed the file's bytes
+    /// From level 3 on, for a session that maps the file. Where the others have changed the file's bytes
     /// from version `since` to `until`. Answer: `Ranges`, or `ENOENT` if that is not known.
     Changes { file: FileId, since: u64, until: u64 },
     /// Unless the session has ended here, nobody gets its file locks for a
@@ -251,6 +255,13 @@ pub enum Query {
     OwnNames { dir: FileId, cut: Option<CutId>, after: Option<Name> },
     /// From level 4 on, to the [`DEADLOCK_DETECTOR`](crate::lock::DEADLOCK_DETECTOR). Answer: `Waiting`.
     Waiting(LockWait),
+    /// Is logged, and lasts until a later `EndUse` or the session's fence. `Map` waits until all earlier write
+    /// locks are back. Answer: `Done`, or for `Run` `ETXTBSY` if a registered writer has the file open.
+    BeginUse { file: FileId, mode: UseMode },
+    /// Is logged. It ends no use that a later request of the session has begun. Answer: `Done`.
+    EndUse { file: FileId, mode: UseMode },
+    /// The session maps the file, and has no page that is older than this version. Answer: `Done`.
+    Acknowledge { file: FileId, version: u64 },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -457,12 +468,11 @@ pub enum Answer {
         scattered: Vec<Scattered>,
         capability: Capability,
     },
-    /// `attr` has every commit that others made under a lock on these bytes.
-    Locked {
+    /// `Locked` as [level 3](crate::level3) has it.
+    LockedAtLevel3 {
         attr: Attr,
         token: FencingToken,
         lock: WriteLock,
-        /// The records after its bytes that are locked too.
         ahead: Ahead,
     },
     IsSilent(bool),
@@ -498,6 +508,18 @@ pub enum Answer {
     /// As in [`Committed`], after that commit.
     Room(Option<u64>),
     Waiting(WaitVerdict),
+    /// `attr` has every commit that others made under a lock on these bytes.
+    Locked {
+        attr: Attr,
+        token: FencingToken,
+        lock: WriteLock,
+        /// The records after its bytes that are locked too.
+        ahead: Ahead,
+        /// Another session maps the file, so each write is to be committed and announced.
+        has_mappers: bool,
+    },
+    /// Whether another session maps the file.
+    HasMappers(bool),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -676,7 +698,11 @@ impl Body {
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } | Query::Room { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",
-                Query::CaughtUp { .. } | Query::Announce { .. } | Query::Changes { .. } => "pages",
+                Query::BeginUse { .. } | Query::EndUse { .. } => "use",
+                Query::CaughtUp { .. }
+                | Query::Acknowledge { .. }
+                | Query::Announce { .. }
+                | Query::Changes { .. } => "pages",
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. }
                 | Query::Page { .. }

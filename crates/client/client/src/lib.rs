@@ -21,6 +21,7 @@ mod repeats;
 mod request;
 mod session_state;
 mod silent;
+mod uses;
 mod watch;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -56,6 +57,8 @@ use lookup::StripeAttrs;
 pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
+use uses::Uses;
+pub use uses::{MappingHold, RunHold};
 pub use watch::LOOK_PERIOD;
 
 /// How long `statfs` waits for the managers.
@@ -94,6 +97,7 @@ struct Shared {
     is_closed: tokio::sync::Mutex<bool>,
     refuses_writes: AtomicBool,
     reports: Reports,
+    uses: Uses,
     losses: Arc<Losses>,
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
@@ -135,6 +139,7 @@ impl Client {
             is_closed: tokio::sync::Mutex::new(false),
             refuses_writes: AtomicBool::new(false),
             reports: Reports::default(),
+            uses: Uses::default(),
             losses,
             space: Mutex::default(),
             questions: SingleFlight::default(),

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{Challenge, Recall, Releases, Renewed};
+use shoal_proto::lock::{Challenge, Recall, Releases, Renewed, UseMode};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
@@ -34,7 +34,7 @@ pub struct SessionState {
     /// The files whose mappers are called.
     pub announced: broadcast::Sender<FileId>,
     pub watchers: Watchers,
-    /// Who answers a census.
+    /// Who answers a census, and the recall of a use.
     pub(crate) client: OnceLock<Weak<Shared>>,
     /// How many changes each shard has been sent whose callers have not seen them through.
     pub unsettled: Mutex<BTreeMap<ShardId, usize>>,
@@ -172,11 +172,15 @@ impl SessionState {
         }
     }
 
+    fn owner(&self) -> Option<Client> {
+        self.client.get()?.upgrade().map(Client)
+    }
+
     fn heed(self: &Arc<Self>, notice: Notice) {
         match notice {
             Notice::Recall(shard, Recall::Census(census)) => {
-                if let Some(client) = self.client.get().and_then(Weak::upgrade) {
-                    self.runtime.spawn(Client(client).answer_census(shard, census));
+                if let Some(client) = self.owner() {
+                    self.runtime.spawn(client.answer_census(shard, census));
                 }
             }
             Notice::Recall(shard, Recall::Challenge(challenge)) => {
@@ -194,7 +198,13 @@ impl SessionState {
             Notice::Recall(shard, Recall::WriteLocks(locks)) => {
                 self.files.answer(self, shard, locks)
             }
-            Notice::Recall(_, Recall::Pages(file)) => drop(self.announced.send(file)),
+            Notice::Recall(_, Recall::Pages(file)) => {
+                let _unless_busy = self.announced.send(file);
+                self.owner().inspect(|client| client.disown_if_unused((file, UseMode::Map)));
+            }
+            Notice::Recall(_, Recall::Program(file, stamp)) => {
+                self.owner().inspect(|client| client.answer_program_recall(file, stamp));
+            }
             Notice::Renewed(renewed) => self.with_cache(|cache, _| {
                 for Renewed { renewal, shard, grant } in renewed {
                     cache.renew(shard, &grant, Time(renewal.sent));

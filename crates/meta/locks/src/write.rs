@@ -198,8 +198,7 @@ impl WriteLocks {
         bytes: Range<u64>,
         ahead: Ahead,
     ) -> (WriteLock, Ahead) {
-        self.last_stamp.serial += 1;
-        let stamp = self.last_stamp;
+        let stamp = self.new_stamp();
         let (bytes, ahead) =
             self.change(file, |locks| locks.grant(session, bytes, ahead, stamp.serial));
         // Back-pressure: who adds to a full table commits, which frees all that it had.
@@ -208,6 +207,12 @@ impl WriteLocks {
             self.recall(now, file, session, &WHOLE_FILE);
         }
         (WriteLock { file, bytes, stamp }, ahead)
+    }
+
+    /// Later than that of every grant so far.
+    pub fn new_stamp(&mut self) -> Stamp {
+        self.last_stamp.serial += 1;
+        self.last_stamp
     }
 
     /// Stops grants on a file that has just been cleared, until [`Self::lower_barrier`].

@@ -26,7 +26,7 @@ use crate::step::{Author, Obstacle};
 use crate::tables::*;
 use crate::{
     Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
-    RequestId, Step, Ticket, TxnId, Update, View, WriterChange, writers,
+    RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange, writers,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -44,6 +44,7 @@ pub struct Namespace {
     ledger: Ledger,
     readers: BTreeSet<SessionId>,
     knows_all_readers: bool,
+    uses: Uses,
 }
 
 impl Namespace {
@@ -54,7 +55,19 @@ impl Namespace {
         let (header, ledger) = (HEADER.get(store, &()), Ledger::load(store));
         let mut readers = BTreeSet::from_iter(View(store).readers());
         let knows_all_readers = readers.remove(&ALL_READERS);
-        Self { shard, name_key, header, fences, replies, locks, ledger, readers, knows_all_readers }
+        let uses = Uses::load(store, &fences);
+        Self {
+            shard,
+            name_key,
+            header,
+            fences,
+            replies,
+            locks,
+            ledger,
+            readers,
+            knows_all_readers,
+            uses,
+        }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -77,6 +90,10 @@ impl Namespace {
     /// False for a while after the upgrade to level 3, before which no reader was logged.
     pub fn knows_all_readers(&self) -> bool {
         self.knows_all_readers
+    }
+
+    pub fn uses(&self) -> &Uses {
+        &self.uses
     }
 
     pub fn last_serial(&self) -> u64 {
@@ -137,6 +154,7 @@ impl Namespace {
         let applied = records.into_iter().map(|record| writer.apply(record)).collect();
         let Writer { header, discards, .. } = writer;
         self.replies.delete_forgotten(store);
+        self.uses.delete_fenced(store);
         self.ledger.save(store);
         if self.header.replace(header) != Some(header) {
             HEADER.put(store, &(), &header);
@@ -194,6 +212,10 @@ impl Writer<'_> {
             }
             Record::Recount { files, are_charged } => {
                 files.into_iter().for_each(|file| self.recount(file, are_charged))
+            }
+            Record::BeginUses(new) => self.shard.uses.begin(self.store, &self.shard.fences, new),
+            Record::EndUses(old) => {
+                self.discards.ended_uses.extend(self.shard.uses.end(self.store, old))
             }
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
@@ -357,6 +379,7 @@ impl Writer<'_> {
         for session in self.shard.readers.extract_if(.., |it| merged.has_ended(*it)) {
             READERS.delete(self.store, &session);
         }
+        self.discards.ended_uses.extend(self.shard.uses.fence(&merged));
         FENCES.put(self.store, &(), &merged);
         self.shard.fences = Arc::new(merged);
     }

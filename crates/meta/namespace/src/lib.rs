@@ -17,6 +17,7 @@ mod replies;
 mod segment;
 mod step;
 mod tables;
+mod uses;
 mod view;
 mod writers;
 
@@ -28,5 +29,6 @@ pub use record::{
     RequestId, Ticket, TxnId,
 };
 pub use step::{Author, Inode, Step, Update};
+pub use uses::{FileUse, UseRequests, Uses};
 pub use view::{Leftovers, View};
 pub use writers::{Registration, WriterChange, Writers};

@@ -11,7 +11,7 @@ use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
-use crate::{Charge, Registration, Round, Step, WriterChange};
+use crate::{Charge, FileUse, Registration, Round, Step, UseRequests, WriterChange};
 
 /// One entry of the log: all that the leader proposed in one turn.
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,6 +67,9 @@ pub enum Record {
         files: Vec<FileId>,
         are_charged: bool,
     },
+    /// From level 4 on, as is the next.
+    BeginUses(UseRequests),
+    EndUses(UseRequests),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
@@ -198,6 +201,8 @@ pub struct Discards {
     pub writers: Vec<WriterChange>,
     /// Sessions may have ended, and left their write locks.
     pub has_new_fences: bool,
+    /// By a request or by a fence.
+    pub ended_uses: Vec<FileUse>,
     pub unlinked: Vec<FileId>,
     /// What inodes without a name have come to count for, in order.
     pub recharged: Vec<(FileId, Charge)>,

@@ -11,14 +11,14 @@ use shoal_proto::data::{Extent, Object, ObjectId};
 use shoal_proto::lock::{FencingToken, Generation, HeldLock, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::quota::{Account, Amount};
-use shoal_proto::{Attr, Entry, FileId, Name, SessionId, Slot, codec};
+use shoal_proto::{Attr, Entry, FileId, Name, RequestSeq, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
 use crate::file_locks::Owner;
 use crate::ledger::{Allowance, Standing};
 use crate::segment::Root;
-use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
+use crate::{Decision, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
 pub const FENCES: Table<(), Fences> = Table::new(b'f');
@@ -35,6 +35,8 @@ pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l')
 pub const REPLACING: Table<FileId, (FileId, HeldLock)> = Table::new(b'L');
 /// Each file's registered writers, but for its creator.
 pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Table::new(b'W');
+/// From level 4 on, who maps or runs each file, and the generation of that use.
+pub const USES: Table<FileUse, (FileUse, RequestSeq)> = Table::new(b'H');
 /// How many deadlines in a row each silent writer has let pass.
 pub const STRIKES: Table<SessionId, (SessionId, u32)> = Table::new(b'q');
 /// Inodes with no name left, kept for those who have them open.
@@ -122,6 +124,7 @@ keys! {
     Slot => |slot| [slot.0];
     ObjectId => |id| [id.file.0, id.session.0, id.serial];
     Owner => |owner| [owner.session.0, owner.file.0, owner.family as u8, owner.id];
+    FileUse => |it| [it.file.0, it.mode as u8, it.session.0];
     TxnId => |txn| [txn.coordinator.0, txn.stamp.term.0, txn.stamp.serial];
 }
 
@@ -258,6 +261,7 @@ fn it_is_encoded_as_listed() {
     check(FILE_LOCKS);
     check(REPLACING);
     check(WRITERS);
+    check(USES);
     check(STRIKES);
     check(UNLINKED);
     check(REMAINS);

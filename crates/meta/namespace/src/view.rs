@@ -161,6 +161,7 @@ impl View<'_> {
     /// The next page of what earlier leaders had yet to clear away.
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
+            ended_uses: Vec::new(),
             writers: Vec::new(),
             has_new_fences: false,
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),

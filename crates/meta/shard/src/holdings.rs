@@ -17,6 +17,8 @@ pub struct Holdings {
     pub demand: Option<(FileId, DemandId)>,
     /// The file on which it keeps write locks from being granted.
     pub barrier: Option<FileId>,
+    /// Its check that a file is not both run and written.
+    pub rival_check: Option<(FileId, OpId)>,
     pub claimed: Option<(Age, ClaimSet)>,
 }
 
@@ -66,6 +68,7 @@ impl Turn<'_, '_> {
     pub fn let_go(&mut self, holdings: &mut Holdings) {
         self.unclaim(holdings);
         self.withdraw(holdings);
+        self.leader.programs.end_check(holdings);
         holdings
             .barrier
             .take()

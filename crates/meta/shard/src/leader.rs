@@ -30,10 +30,11 @@ use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
 use crate::log::Log;
-use crate::mappers::Mappers;
+use crate::mappers::{ChangedRanges, Mappers, UnloggedMappers};
 use crate::openers::Openers;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
+use crate::programs::Programs;
 use crate::query::QueryOp;
 use crate::quota::Quotas;
 use crate::room::{Charge, is_for_commit};
@@ -91,6 +92,9 @@ pub struct Leader {
     pub heat: Heat,
     pub openers: Openers,
     pub mappers: Mappers,
+    pub unlogged_mappers: UnloggedMappers,
+    pub changed_ranges: ChangedRanges,
+    pub programs: Programs,
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
@@ -143,8 +147,15 @@ impl Leader {
             deliveries: Deliveries::default(),
             listings: Listings::default(),
             openers: Openers::default(),
-            mappers: Mappers::new(if namespace.is_formatted() { now + LEASE } else { now }),
             wait_graph: WaitGraph::default(),
+            mappers: Mappers::default(),
+            changed_ranges: ChangedRanges::default(),
+            programs: Programs::default(),
+            unlogged_mappers: UnloggedMappers::new(if namespace.is_formatted() {
+                now + LEASE
+            } else {
+                now
+            }),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
@@ -278,7 +289,11 @@ impl Turn<'_, '_> {
             Releases::CacheLocks(locks) => {
                 locks.into_iter().for_each(|lock| self.leader.cache_locks.release(session, lock));
             }
-            Releases::WriteLock(lock) => self.leader.write_locks.release(session, lock),
+            Releases::WriteLock(lock) => {
+                self.on_still_used(session, lock.file, lock.stamp);
+                self.leader.write_locks.release(session, lock);
+            }
+            Releases::StillRunning(file, stamp) => self.on_still_used(session, file, stamp),
             Releases::Files(files) => {
                 let files = files.into_iter().take(PAGE_ITEMS);
                 self.deregister(files.map(|(file, generation)| (file, session, generation)));
@@ -328,6 +343,7 @@ impl Turn<'_, '_> {
     pub fn on_applied(&mut self, applied: Vec<Applied>, mut discards: Discards) {
         let has_new_fences = discards.has_new_fences;
         self.on_writers_changed(std::mem::take(&mut discards.writers), has_new_fences);
+        self.on_uses_ended(std::mem::take(&mut discards.ended_uses));
         for applied in applied {
             let Some(id) = self.leader.log.pop() else { continue };
             let mut op = self.leader.ops.remove(&id).expect("an operation outlives its record");
@@ -341,6 +357,7 @@ impl Turn<'_, '_> {
             }
         }
         self.discard(discards);
+        self.leader.programs.on_applied(&self.leader.log);
         self.leader.waits.signal(Event::Applied);
         self.cx.outputs.push(Output::Inodes(self.namespace.inodes()));
         if has_new_fences {
@@ -364,7 +381,8 @@ impl Turn<'_, '_> {
         }
         self.leader.heat.pass_time(now);
         self.leader.openers.pass_time(now);
-        self.leader.mappers.pass_time(now);
+        self.leader.unlogged_mappers.pass_time(now);
+        self.repeat_invalidations();
         self.leader.listings.pass_time(now);
         self.leader.watches.pass_time(now);
         self.leader.unfenced.pass_time(now, &mut self.leader.waits);

@@ -10,6 +10,7 @@
 //! | `query`, `listing` | answer from the store, with locks |
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `writers` | grants write locks, and gets others past unflushed writes |
+//! | `uses`, `mappers`, `programs` | log who maps or runs a file, and make its writers wait or fail |
 //! | `unfenced` | takes no evicted holder's change while it does not hear the managers |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `quota` | gets allowances, and on one shard shares the limits out |
@@ -36,12 +37,14 @@ mod mappers;
 mod openers;
 mod participant;
 mod peer;
+mod programs;
 mod query;
 mod quota;
 mod room;
 mod tally;
 mod thresholds;
 mod unfenced;
+mod uses;
 mod waits;
 mod writers;
 

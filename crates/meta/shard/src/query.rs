@@ -14,7 +14,7 @@ use shoal_proto::meta::{
     Share,
 };
 use shoal_proto::{
-    Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time, mark,
+    Attr, Caller, Capability, Errno, FileId, Kind, Name, RequestSeq, Rights, SessionId, Time, mark,
 };
 use shoal_state_machine::LEADER_TURN;
 use smallvec::SmallVec;
@@ -53,7 +53,7 @@ pub struct Reader {
     /// The last ticket when it arrived.
     pub horizon: Ticket,
     pub holdings: Holdings,
-    /// The end of the log after the record that registers its session as a writer.
+    /// The end of the log after the record that registers its session as a writer, or logs its use.
     pub registered_at: Option<u64>,
     /// The same for the record that renews its file's access time.
     pub renewed_at: Option<u64>,
@@ -91,6 +91,14 @@ impl From<Blocked> for Unanswered {
 impl From<Errno> for Unanswered {
     fn from(errno: Errno) -> Self {
         Self::Refused(errno.into())
+    }
+}
+
+impl Reader {
+    /// Its own request, and those of its riders.
+    pub fn requests(&self) -> Vec<(SessionId, RequestSeq)> {
+        let riders = self.riders.iter().map(|rider| (rider.session, rider.seq));
+        riders.chain([(self.asker.session, self.asker.seq)]).collect()
     }
 }
 
@@ -208,12 +216,13 @@ impl Turn<'_, '_> {
                     entry.file.shard() == self.config.id
                         && !(intent.is_walk() && entry.kind == Kind::Directory)
                 });
-                found.node =
-                    wanted.map(|it| self.node(id, reader, it.file, intent, silent)).transpose()?;
+                found.node = wanted
+                    .map(|it| self.node_unless_running(id, reader, it.file, intent, silent))
+                    .transpose()?;
                 Answer::Found(found)
             }
             Query::Inode { file, intent, ref silent } => {
-                Answer::Node(self.node(id, reader, file, intent, silent)?)
+                Answer::Node(self.node_unless_running(id, reader, file, intent, silent)?)
             }
             Query::Reopen { ref capability, of } => {
                 self.config.capability_key.check(of, capability, Rights(0))?;
@@ -237,17 +246,26 @@ impl Turn<'_, '_> {
             }
             Query::AwaitEnd(session) if self.namespace.fences().has_ended(session) => Answer::Done,
             Query::AwaitEnd(_) => return Err(Unanswered::Refused(Refusal::Overloaded)),
-            Query::CaughtUp { file, seen: Some(seen) } => {
-                self.note_mapper(id, reader, file, seen)?
+            Query::BeginUse { file, mode } => self.begin_use(id, reader, file, mode)?,
+            Query::EndUse { file, mode } => self.end_use(id, reader, file, mode)?,
+            Query::Acknowledge { file, version } => {
+                self.on_acknowledgement(reader.asker.session, file, version)
             }
-            Query::CaughtUp { file, seen: None } => self.forget_mapper(file, reader.asker.session),
+            Query::CaughtUp { file, seen: Some(seen) } => {
+                self.note_unlogged_mapper(id, reader, file, seen)?
+            }
+            Query::CaughtUp { file, seen: None } => {
+                self.forget_unlogged_mapper(file, reader.asker.session)
+            }
             Query::Announce { file, version, waited_ms } => {
                 let attr = self.view().attr(file).ok_or(Errno::Stale)?;
-                let writer = (reader.asker.session, reader.arrived);
-                self.announce(id, writer, attr.file, version.min(attr.version), waited_ms)?
+                let (writer, change) = (reader.asker.session, (file, version.min(attr.version)));
+                self.announce_to_unlogged(id, (writer, reader.arrived), change, waited_ms)?;
+                self.announce(id, blocker, writer, change)?
             }
             Query::Changes { file, since, until } => {
-                let changes = self.leader.mappers.changes(reader.asker.session, file, since..until);
+                let changes =
+                    self.leader.changed_ranges.between(reader.asker.session, file, since..until);
                 Answer::Ranges(changes.ok_or(Errno::NotFound)?)
             }
             Query::KeepLocks => Answer::Done,
@@ -398,6 +416,22 @@ impl Turn<'_, '_> {
             reader.riders.iter().for_each(|rider| self.leader.heat.note_visit(dir, rider.session));
         }
         Ok(attr)
+    }
+
+    /// A running program cannot be opened to write. A descriptor from before its start can be reopened.
+    fn node_unless_running(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        file: FileId,
+        intent: Intent,
+        silent: &[SessionId],
+    ) -> Answering<Node> {
+        let node = self.node(id, reader, file, intent, silent)?;
+        if matches!(intent, Intent::Open(rights) if rights.contains(Rights::WRITE)) {
+            self.refuse_if_running(id, &mut reader.holdings, file)??;
+        }
+        Ok(node)
     }
 
     fn node(

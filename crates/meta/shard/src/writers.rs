@@ -107,11 +107,12 @@ impl Turn<'_, '_> {
         ahead: Ahead,
     ) -> Answering {
         let (file, session) = (inode.attr.file, reader.asker.session);
-        // The last leader's cache locks cannot be recalled, and a grant must tell of its mappers.
-        let grants_from = self.leader.changes_from.max(self.leader.mappers.known_from);
+        // The last leader's cache locks cannot be recalled, and a grant must tell of its unlogged mappers.
+        let grants_from = self.leader.changes_from.max(self.leader.unlogged_mappers.known_from);
         if self.cx.now < grants_from {
             return Err(self.block_until(id, grants_from).into());
         }
+        self.refuse_if_running(id, &mut reader.holdings, file)??;
         let (registered, token) = self.view().registration(inode, session).unzip();
         if registered < Some(generation) && reader.registered_at.is_none() {
             self.leader.log.note(Record::Register(Registration { file, session, generation }));
@@ -129,11 +130,10 @@ impl Turn<'_, '_> {
         let Some(token) = token.filter(|_| !is_registering) else {
             return Err(self.block_on(id, Event::Applied).into());
         };
-        let beside = self.leader.mappers.has_other(file, session).then_some(Ahead::BESIDE_PAGES);
-        let ahead = beside.unwrap_or(ahead);
+        let has_mappers = self.has_mappers(file, Some(session));
+        let ahead = if has_mappers { Ahead::default() } else { ahead };
         let (lock, ahead) = self.leader.write_locks.grant(self.cx.now, file, session, bytes, ahead);
-        let ahead = beside.unwrap_or(ahead);
-        Ok(Answer::Locked { attr: inode.attr.clone(), token, lock, ahead })
+        Ok(Answer::Locked { attr: inode.attr.clone(), token, lock, ahead, has_mappers })
     }
 
     fn clear(

@@ -1,24 +1,16 @@
-//! How a client whose kernel has pages of a file hears of the others' syncs, before those return.
+//! How a writer has the clients that map its file catch up, before its call returns.
 
-use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
-use shoal_proto::{Caller, Errno, FileId};
+use shoal_proto::{Caller, Errno, FileId, level3};
 use tokio::time::{Instant, timeout};
 
 use crate::request::unpack;
 use crate::{Client, File};
 
 impl Client {
-    /// The bytes that others have changed between two versions, if the shard knows.
-    pub async fn changes(&self, file: FileId, since: u64, until: u64) -> Option<Vec<Range<u64>>> {
-        let query = Query::Changes { file, since, until };
-        let answer = self.query(file.shard(), &Caller::root(), query).await.ok()?;
-        unpack!(answer, Ranges(ranges) => ranges).ok()
-    }
-
     /// Tells the shard which version of a file we have caught up with, or that our pages are gone.
     /// The result ends when a later one is announced, or it is time to tell again.
     pub async fn caught_up(
@@ -35,8 +27,8 @@ impl Client {
         }
     }
 
-    /// Returns once those who have pages of the file have [caught up](Self::caught_up) with this version, or
-    /// have had a lease's time for it. Tells whether any are left. It ends a call that began when `called`.
+    /// Returns once the other clients that [map](crate::MappingHold) the file have acknowledged this version,
+    /// or have been evicted. Tells whether any are left. It ends a call that began when `called`.
     pub async fn announce(
         &self,
         file: FileId,
@@ -45,10 +37,8 @@ impl Client {
     ) -> Result<bool, Errno> {
         let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
         let query = Query::Announce { file, version, waited_ms };
-        match self.query(file.shard(), &Caller::root(), query).await {
-            Err(Errno::NotFound) => Ok(false),
-            answer => answer.and(Ok(true)),
-        }
+        let outcome = self.query(file.shard(), &Caller::root(), query).await;
+        unpack!(level3::lift_announced(outcome)?, HasMappers(has_mappers) => has_mappers)
     }
 }
 

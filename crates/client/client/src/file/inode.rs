@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_file_data::FileData;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
-use shoal_proto::meta::Query;
+use shoal_proto::meta::{Answer, Query};
 use shoal_proto::timeouts::RESEND_PERIOD;
-use shoal_proto::{Attr, Caller, Errno, FileId, Time, Timestamp};
+use shoal_proto::{Attr, Caller, Errno, FileId, Time, Timestamp, level3};
 use shoal_session::Session;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -465,8 +465,12 @@ impl OpenInode {
         let answer = by.query(query).await;
         let gate = self.enter(shares).await;
         if answer != Err(Errno::WouldBlock) {
-            let (attr, token, lock, ahead) = unpack!(answer?, Locked { attr, token, lock, ahead } => (attr, token, lock, ahead))?;
-            self.beside_pages.lock().end += u64::from(ahead == Ahead::BESIDE_PAGES);
+            let Answer::Locked { attr, token, lock, ahead, has_mappers } =
+                level3::lift_locked(answer?)
+            else {
+                return Err(Errno::Io);
+            };
+            self.beside_pages.lock().end += u64::from(has_mappers);
             self.data.follow(&attr).await;
             let held = &mut self.writing.lock().held;
             for bytes in ahead.records(&lock.bytes).chain([lock.bytes.clone()]) {

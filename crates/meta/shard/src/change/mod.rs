@@ -22,7 +22,9 @@ use coordinator::Ballot;
 pub use coordinator::Deliveries;
 pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
-use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId};
+use shoal_namespace::{
+    Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId, Update,
+};
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Change, LastWrite, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
@@ -124,6 +126,11 @@ impl Task {
         let Self::Request { change: Change::Commit { commit, .. }, .. } = self else { return 0 };
         commit.inline_bytes()
     }
+}
+
+fn truncated_by(step: &Step) -> Option<FileId> {
+    let Step::Update(file, Update { size: Some(_), .. }) = step else { return None };
+    Some(*file)
 }
 
 impl Turn<'_, '_> {
@@ -257,6 +264,13 @@ impl Turn<'_, '_> {
                 .push(step);
         }
 
+        if let Some(file) = here.iter().find_map(truncated_by)
+            && let Err(errno) = self
+                .refuse_if_running(id, &mut op.holdings, file)
+                .inspect_err(|_| self.unclaim(&mut op.holdings))?
+        {
+            return Err(self.log_change(id, op, Vec::new(), Outcome::Refused(errno), None));
+        }
         (op.moved, op.watched) = (self.moved_by(&here), Vec::new());
 
         let ledger = self.namespace.ledger();

@@ -50,7 +50,8 @@ impl Turn<'_, '_> {
                 if let Outcome::Committed(Committed { attr, .. }) | Outcome::Updated(attr, _) =
                     &outcome
                 {
-                    self.leader.mappers.note_change(asker.session, change, attr);
+                    let is_mapped = self.has_mappers(attr.file, None);
+                    self.leader.changed_ranges.note(asker.session, change, attr, is_mapped);
                 }
             }
         }

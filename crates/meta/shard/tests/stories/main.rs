@@ -10,5 +10,6 @@ mod purge;
 mod quotas;
 mod times;
 mod unfenced;
+mod uses;
 mod world;
 mod writers;

@@ -100,6 +100,7 @@ pub struct World {
     pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
     pub write_recalls: Vec<(SessionId, WriteLock)>,
     pub page_recalls: Vec<SessionId>,
+    pub program_recalls: Vec<(SessionId, lock::Stamp)>,
     pub peer_messages: usize,
     /// What sessions report in a census.
     pub open: Vec<(SessionId, FileId)>,
@@ -175,6 +176,7 @@ impl World {
             recalls: Vec::new(),
             write_recalls: Vec::new(),
             page_recalls: Vec::new(),
+            program_recalls: Vec::new(),
             peer_messages: 0,
             open: Vec::new(),
             silent: None,
@@ -321,6 +323,7 @@ impl World {
                     Recall::Census(census) => self.censuses.push((id, session, census)),
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
                     Recall::Challenge(challenge) => self.challenges.push((id, session, challenge)),
+                    Recall::Program(_, stamp) => self.program_recalls.push((session, stamp)),
                     Recall::Pages(_) => self.page_recalls.push(session),
                     Recall::WriteLocks(locks) => {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))

@@ -11,15 +11,15 @@ use shoal_proto::*;
 
 use crate::world::*;
 
-const SHARD: ShardId = ShardId(0);
-const CREATOR: SessionId = SessionId(1);
-const OTHER: SessionId = SessionId(2);
-const READER: SessionId = SessionId(3);
-const FIRST: Generation = Generation(1);
+pub const SHARD: ShardId = ShardId(0);
+pub const CREATOR: SessionId = SessionId(1);
+pub const OTHER: SessionId = SessionId(2);
+pub const READER: SessionId = SessionId(3);
+pub const FIRST: Generation = Generation(1);
 
 /// `CREATOR` has made a file and keeps it open. `OTHER` has opened it for writing too.
 /// `READER` is in the log, for which its first look waits.
-fn shared_file() -> (World, Capability, Capability) {
+pub fn shared_file() -> (World, Capability, Capability) {
     let mut world = World::new(1, 1);
     let created = world.make(ROOT, "log", Kind::File).opened.unwrap().capability;
     world.session = READER;
@@ -33,27 +33,27 @@ fn shared_file() -> (World, Capability, Capability) {
     (world, created, node.opened.unwrap().capability)
 }
 
-fn inode(Capability { file, .. }: Capability, intent: Intent) -> Query {
+pub fn inode(Capability { file, .. }: Capability, intent: Intent) -> Query {
     Query::Inode { file, intent, silent: Vec::new() }
 }
 
-fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Query {
+pub fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Query {
     Query::Write { capability, generation, bytes, ahead: Default::default() }
 }
 
-fn commit(capability: Capability, token: FencingToken, is_last: bool) -> Change {
+pub fn commit(capability: Capability, token: FencingToken, is_last: bool) -> Change {
     let extents = vec![Extent { offset: 0, source: Source::Inline(Bytes::from("bytes")) }];
     let commit = Commit { extents, ..Commit::default() };
     Change::Commit { capability, commit, token, is_last }
 }
 
 impl World {
-    fn ask_as(&mut self, session: SessionId, query: Query) -> Call {
+    pub fn ask_as(&mut self, session: SessionId, query: Query) -> Call {
         self.session = session;
         self.send(SHARD, Body::Query(query))
     }
 
-    fn fence(&mut self, session: SessionId) {
+    pub fn fence(&mut self, session: SessionId) {
         let ended = std::iter::once(session.0..session.0 + 1).collect();
         let fences = map::Fences { version: 1, ended, ..Default::default() };
         self.input(SHARD, shoal_shard::Input::Fences(fences.into()));
@@ -177,9 +177,9 @@ fn a_new_leader_answers_no_writer_before_the_mappers_have_had_time_to_speak() {
         world.pass(LEASE);
         assert!(world.poll(&sync).is_none() && world.page_recalls.contains(&READER));
         world.ask_as(READER, caught_up(u64::MAX));
-        assert_eq!(world.finish(&sync).0, Ok(Answer::Done));
-        let Ok(Answer::Locked { ahead, .. }) = world.finish(&grant).0 else { panic!() };
-        assert_eq!(ahead, lock::Ahead::BESIDE_PAGES);
+        assert_eq!(world.finish(&sync).0, Ok(Answer::HasMappers(true)));
+        let Ok(Answer::Locked { has_mappers, .. }) = world.finish(&grant).0 else { panic!() };
+        assert!(has_mappers);
     }
 }
 
@@ -247,8 +247,8 @@ fn no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_
     world.finish(&pages).0.unwrap();
     let is_told = |world: &mut World, bytes| {
         let lock = world.ask_as(OTHER, write(other, FIRST, bytes));
-        let Ok(Answer::Locked { ahead, .. }) = world.finish(&lock).0 else { panic!() };
-        ahead == lock::Ahead::BESIDE_PAGES
+        let Ok(Answer::Locked { has_mappers, .. }) = world.finish(&lock).0 else { panic!() };
+        has_mappers
     };
     assert!(is_told(&mut world, 0..1));
     world.ask_as(READER, Query::CaughtUp { file: file.file, seen: None });

@@ -1,0 +1,64 @@
+//! How a client whose kernel has pages to store into hears of the others' writes, before those return.
+
+use std::ops::Range;
+
+use shoal_proto::lock::UseMode;
+use shoal_proto::meta::Query;
+use shoal_proto::timeouts::RENEWAL_PERIOD;
+use shoal_proto::{Caller, Errno, FileId, level3};
+use tokio::time::timeout;
+
+use super::{Hold, Use};
+use crate::Client;
+use crate::request::unpack;
+
+/// While this lives, each write to the file by another client waits until it is acknowledged, or this client
+/// is evicted.
+pub struct MappingHold(Hold);
+
+impl Client {
+    /// To be awaited before the first page is fetched. No page will be older than version `seen`.
+    pub async fn hold_mapping(&self, file: FileId, seen: u64) -> Result<MappingHold, Errno> {
+        let hold = MappingHold(Hold::new(self, (file, UseMode::Map), seen, Use::default));
+        if !self.log_use(hold.0.key).await? {
+            let _repeated = hold.report(seen).await;
+        }
+        Ok(hold)
+    }
+
+    /// The bytes that others have changed between two versions, if the shard knows.
+    pub async fn changes(&self, file: FileId, since: u64, until: u64) -> Option<Vec<Range<u64>>> {
+        let query = Query::Changes { file, since, until };
+        let answer = self.query(file.shard(), &Caller::root(), query).await.ok()?;
+        unpack!(answer, Ranges(ranges) => ranges).ok()
+    }
+}
+
+impl MappingHold {
+    /// Tells the shard that no page is older than version `seen`. Returns when a later version is announced,
+    /// or it is time to look for one: a writer may die between its commit and its announcement.
+    ///
+    /// After an eviction this also has the use logged for the new session.
+    pub async fn acknowledge(&self, seen: u64) {
+        let Hold { client, key: (file, _), .. } = &self.0;
+        let mut announced = client.current().announced.subscribe();
+        let _repeated = self.report(seen).await;
+        let next = async { while announced.recv().await.is_ok_and(|it| it != *file) {} };
+        let _is_time = timeout(RENEWAL_PERIOD, next).await;
+    }
+
+    /// The shard hears of the oldest version among all of the client's holds on the file.
+    async fn report(&self, seen: u64) -> Result<(), Errno> {
+        let Hold { ref client, key: key @ (file, _), id } = self.0;
+        let mut version = seen;
+        client.update_use(key, |Use { holds, .. }| {
+            holds.send_modify(|all| _ = all.insert(id, seen));
+            version = holds.borrow().values().copied().fold(seen, u64::min);
+        });
+        let query = match client.log_use(key).await? {
+            true => Query::Acknowledge { file, version },
+            false => level3::acknowledgement(file, version),
+        };
+        client.query(file.shard(), &Caller::root(), query).await.map(drop)
+    }
+}
