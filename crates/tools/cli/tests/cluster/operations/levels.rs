@@ -48,9 +48,9 @@ fn a_disk_of_level_2_catches_up_in_a_cluster_that_has_gone_on() {
     }
 }
 
-/// Inline, packed, coded and sparse files in a split directory, with links, modes, times and labels.
+/// Inline, packed, coded and sparse files, with links, modes, times and labels.
 fn fill(root: &Path, random: &mut fastrand::Rng) {
-    fs::create_dir(root).and_then(|()| xattr::set(root, "shoal.stripes", b"0")).unwrap();
+    fs::create_dir_all(root).unwrap();
     for number in 0..125 {
         let path = root.join(format!("restart.{number}"));
         let file = File::create_new(&path).unwrap();
@@ -97,6 +97,7 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
     let mut stored = Vec::new();
     let mut add_and_compare = |name: &'static str, mount: usize| {
         let (copy, seed) = (cluster.scratch(name), stored.len() as u64);
+        run(Command::new(program).arg("setdirstripe").arg(cluster.mount(mount).join(name)));
         for root in [&copy, &cluster.mount(mount).join(name)] {
             fill(root, &mut fastrand::Rng::with_seed(seed));
         }
