@@ -9,7 +9,11 @@ BUILD_PACKAGES := g++ libclang-dev fuse3
 TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr acl gfortran pkg-config \
 	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev libpnetcdf-dev \
 	prometheus curl systemd e2fsprogs
+LINT_PACKAGES := mypy pyflakes3 shellcheck
 EMULATOR_PACKAGES := qemu-system-x86 busybox-static cpio kmod
+SCRIPT_DIRS := .ci benchmarks crates examples packaging testing
+SHELL_SCRIPTS = $$(grep -rlE --exclude-dir=target '^.!/.*(bash|/sh)\b' $(SCRIPT_DIRS))
+PYTHON_SCRIPTS = $$(find $(SCRIPT_DIRS) -name target -prune -o -name '*.py' -print)
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
@@ -27,7 +31,7 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb rpm demo test test-kernel quick lint rocksdb test-tools previous
+.PHONY: build deb rpm demo test test-kernel quick lint lint-scripts rocksdb test-tools previous
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
@@ -95,7 +99,13 @@ test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 $(TARGET)/rocksdb:
 	$(MAKE) rocksdb
 
-lint: rocksdb
+lint-scripts:
+	$(call install-packages,$(LINT_PACKAGES))
+	shellcheck --external-sources --source-path=SCRIPTDIR --severity=warning $(SHELL_SCRIPTS)
+	pyflakes3 $(PYTHON_SCRIPTS)
+	/usr/bin/mypy $(PYTHON_SCRIPTS)
+
+lint: lint-scripts rocksdb
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 \
 		|| rustup component add rustfmt clippy
 	cargo fmt --all --check
