@@ -39,7 +39,7 @@ fn map(player: &mut Player) {
         round.signal(player, MADE);
         (0..).try_for_each(|turn| {
             let until = player.actor.now() + player.random.random_range(0..SECOND);
-            while player.tick(GLANCE) && player.actor.now() < until {
+            while player.actor.now() < until {
                 mapped(player, round)?.must(Call::Close)?;
             }
             let file = mapped(player, round)?;
