@@ -30,6 +30,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
 /// How much is zeroed at a time, outside a surge.
 const STRETCH_BYTES: u64 = 2 << 20;
+/// One is for the engine, and the rest for threads that open something in the same instant.
+const SPARE_DESCRIPTORS: usize = 8;
 
 /// The extensions of the engine's two queues of files: what was moved out of old files, and the rest.
 pub const MOVED: &str = "rewrite";
@@ -68,6 +70,9 @@ pub struct LogFile {
     path: PathBuf,
     permission: Permission,
     cut: Cut,
+    /// Right after a new file's first sync the engine opens the folder, and panics if it gets no
+    /// descriptor. These are held until that moment, so that no other thread takes the last.
+    spares: Mutex<Vec<File>>,
 }
 
 /// A file, and a position in it.
@@ -93,20 +98,16 @@ impl FileSystem for LogFiles {
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        // The engine opens the folder next, and panics if there is no descriptor for that.
-        file.try_clone()?;
-        Ok(LogFile {
-            file,
-            path: path.as_ref().into(),
-            permission: Permission::ReadWrite,
-            cut: self.cut,
-        })
+        let spares = (0..SPARE_DESCRIPTORS).map(|_| file.try_clone()).collect::<io::Result<_>>()?;
+        let (path, permission) = (path.as_ref().into(), Permission::ReadWrite);
+        Ok(LogFile { file, path, permission, cut: self.cut, spares: Mutex::new(spares) })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let is_writable = permission == Permission::ReadWrite;
         let file = File::options().read(true).write(is_writable).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().into(), permission, cut: self.cut })
+        let (path, spares) = (path.as_ref().into(), Mutex::default());
+        Ok(LogFile { file, path, permission, cut: self.cut, spares })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -178,7 +179,9 @@ impl Handle for LogFile {
 
     fn sync(&self) -> io::Result<()> {
         // The kernel may have dropped the pages, so a second try could succeed and save nothing.
-        self.file.sync_data().or_else(|error| restart(error))
+        self.file.sync_data().unwrap_or_else(|error| restart(error));
+        self.spares.lock().clear();
+        Ok(())
     }
 }
 
