@@ -193,6 +193,16 @@ fn mark(path: &Path, name: &str) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Makes reads of a file that an earlier run has written give only what the disk holds.
+///
+/// After a failed sync, Linux keeps the unwritten pages in its cache and calls them clean. A server
+/// that read them would build on bytes that the next reboot takes away.
+pub fn reload(file: &File) -> io::Result<()> {
+    // The first sync may only report a failure that the earlier run did not live to see.
+    file.sync_data().or_else(|_| file.sync_data())?;
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 /// The size of the file system that `path` is on, and what is left for any user.
 pub fn space(path: &Path) -> io::Result<Space> {
     let disk = rustix::fs::statvfs(path)?;

@@ -60,6 +60,9 @@ pub trait File: Send + Sync {
 
     fn sync(&self) -> io::Result<()>;
 
+    /// Syncs what an earlier run left unsynced, and makes reads forget what it failed to sync.
+    fn reload(&self) -> io::Result<()>;
+
     /// Gives whole pages back to the disk, even if it is full. They then read as zeros.
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
 

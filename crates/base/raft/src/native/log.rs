@@ -17,7 +17,7 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_proto::codec;
 
 use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, number};
-use super::folder::{Folder, OpenError, Part, is_unreadable, restart};
+use super::folder::{Folder, OpenError, Part, files_in, is_unreadable, restart};
 use super::surge::Surge;
 
 use crate::GroupId;
@@ -72,6 +72,8 @@ impl MessageExt for ByIndex {
 impl SharedLog {
     pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
         let dir = folder.path(Part::Log);
+        let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
+        files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
         let files = Arc::new(Files {
             engine: RwLock::new(Some(open_engine(&folder, &surge, &dir)?)),
             strays: strays_in(&dir)?.into(),

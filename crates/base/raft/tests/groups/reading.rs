@@ -16,7 +16,6 @@ use nix::errno::Errno;
 use nix::sys::resource::{Resource, setrlimit};
 use shoal_raft::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position};
 use shoal_raft::{GroupId, Platform};
-use shoal_testkit::known_bug;
 
 use crate::full::{SmallDisk, fill};
 use crate::native::{eventually, open, wait_until_closed};
@@ -436,10 +435,37 @@ fn a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file() {
         sleep(Duration::from_secs(1));
         std::mem::forget(disk);
     };
-    let starts = tell("a_log_outlasts_the_loss", |_| {}, story);
-    known_bug::sometimes("table-files-outgrow-the-limit", || {
-        (starts == 1).then_some(()).ok_or("the server has ended".into())
-    });
+    assert_eq!(tell("a_log_outlasts_the_loss", |_| {}, story), 1, "the server has ended");
+}
+
+/// The disk is ext4 in a sparse file, whose writes fail while the file system beneath it is full.
+#[test]
+fn entries_that_are_logged_after_a_failed_sync_survive_a_reboot() {
+    let story = |root: &Path, start| {
+        let shell =
+            |line| shoal_testkit::run(Command::new("sh").args(["-c", line]).current_dir(root));
+        if start == 1 {
+            shell("mkfs.ext4 -q -b 4096 -N 256 -J size=4 -E packed_meta_blocks=1 image 512M");
+            // Its journal lies at the start, and must not fail.
+            shell("fallocate -l 8M image && mkdir data && mount -o loop image data");
+            let mut log = log(&*disk(root), GROUP);
+            append(&mut *log, 1, 100, u64::MAX);
+            shell("sync -f data && fallocate --dig-holes -o 8M image && ! cat /dev/zero >ballast");
+            append(&mut *log, 2, 100_000, u64::MAX);
+            unreachable!("the sync has not failed");
+        }
+        fs::remove_file(root.join("ballast")).unwrap();
+        let mut before = log(&*disk(root), GROUP);
+        let next = before.recover().1.end;
+        append(&mut *before, next, 100, u64::MAX);
+        drop(before);
+        wait_until_closed(&root.join("data"));
+        // The mark's thread closes its file up to a second later.
+        eventually(|| nix::mount::umount(&root.join("data")).ok());
+        shell("mount -o loop image data");
+        assert_eq!(log(&*disk(root), GROUP).recover().1, 1..next + 1);
+    };
+    assert_eq!(tell("entries_that_are_logged_after_a_failed", |_| {}, story), 2);
 }
 
 #[test]

@@ -105,6 +105,10 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn reload(&self) -> io::Result<()> {
+        shoal_datadir::reload(self)
+    }
+
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         Ok(rustix::fs::fallocate(self, mode, range.start, range.end - range.start)?)

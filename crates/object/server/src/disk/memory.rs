@@ -27,6 +27,8 @@ pub enum DiskFault {
     Errors,
     /// No call returns.
     Hang,
+    /// The next sync of a file fails, and every call after it. Reads still give the unwritten pages.
+    FailedSync,
 }
 
 type Inode = usize;
@@ -52,6 +54,8 @@ struct Contents {
     pages: BTreeMap<u64, Bytes>,
     /// What each page that has changed since the last sync was then.
     synced: BTreeMap<u64, Option<Bytes>>,
+    /// What the disk has of each page whose sync has failed. As in Linux, no later sync writes those.
+    unwritten: BTreeMap<u64, Option<Bytes>>,
 }
 
 impl State {
@@ -70,7 +74,13 @@ impl Contents {
 
     fn change(&mut self, offset: u64, page: Option<Bytes>) {
         let old = self.set(offset, page);
-        self.synced.entry(offset).or_insert(old);
+        self.synced.entry(offset).or_insert(self.unwritten.remove(&offset).unwrap_or(old));
+    }
+
+    fn drop_cache(&mut self) {
+        for (offset, page) in std::mem::take(&mut self.unwritten) {
+            self.set(offset, page);
+        }
     }
 }
 
@@ -109,6 +119,7 @@ impl MemoryDisk {
             if state.names.values().all(|&named| named != inode) {
                 *file = Contents::default();
             }
+            file.drop_cache();
             for (offset, old) in std::mem::take(&mut file.synced) {
                 if !survives() {
                     file.set(offset, old);
@@ -250,7 +261,15 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         self.disk.0.lock().syncs += 1;
+        if self.disk.0.lock().fault == Some(DiskFault::FailedSync) {
+            self.with(|file| file.unwritten.append(&mut file.synced))?;
+            self.disk.set_fault(Some(DiskFault::Errors));
+        }
         self.with(|file| file.synced.clear())
+    }
+
+    fn reload(&self) -> io::Result<()> {
+        self.sync().and_then(|()| self.with(Contents::drop_cache))
     }
 
     fn punch(&self, range: Range<u64>) -> io::Result<()> {

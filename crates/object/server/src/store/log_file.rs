@@ -169,9 +169,9 @@ pub fn recover(disk: &dyn Disk, log_file: LogFileId) -> io::Result<Vec<Record>> 
     if let Some(listed) = read_contents(file, log_file, size) {
         return Ok(listed.into_iter().filter(|record| !record.is_punched(file)).collect());
     }
-    let (records, debris) = search(file, log_file, size)?;
     // A process that was killed may have left its last batch in the page cache alone.
-    file.sync()?;
+    file.reload()?;
+    let (records, debris) = search(file, log_file, size)?;
     let tidied = (debris.into_iter().try_for_each(|span| file.punch(span)))
         .and_then(|()| seal(file, log_file, size.next_multiple_of(PAGE_BYTES), &records));
     if let Err(error) = tidied {

@@ -87,7 +87,7 @@ impl Table {
     /// Reads all but the entries.
     pub fn open(file: Box<dyn File>) -> io::Result<(Self, Totals, Vec<Change>, JournalEnd)> {
         // A process that was killed may have left changes in the page cache alone.
-        file.sync()?;
+        file.reload()?;
         let header: Header = read_items(&*file, 0..1)?.pop().ok_or_else(damage)?;
         let start = FIRST_ENTRY_PAGE + header.entry_pages;
         let summary = file.read(offset(start)..offset(start) + header.summary_bytes as u64)?;

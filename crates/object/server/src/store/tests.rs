@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
-use crate::disk::{Folder, MemoryDisk};
+use crate::disk::{DiskFault, Folder, MemoryDisk};
 
 const MIB: u32 = 1 << 20;
 
@@ -453,7 +453,7 @@ async fn a_disk_that_has_hung_refuses_the_puts_that_wait_for_it() {
     let disk = MemoryDisk::new(1 << 30);
     run(&disk, async |store| {
         let story = async {
-            disk.set_fault(Some(crate::disk::DiskFault::Hang));
+            disk.set_fault(Some(DiskFault::Hang));
             let waiting = timeout(Duration::from_secs(40), put(store, 0, 3000)).await;
             assert_eq!(waiting, Ok(Err(Refusal::Io)));
             assert_eq!(put(store, 1, 3000).now_or_never(), Some(Err(Refusal::Io)));
@@ -468,4 +468,34 @@ async fn a_disk_that_has_hung_refuses_the_puts_that_wait_for_it() {
         }
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_is_repeated_after_a_failed_sync_and_a_restart_survives_a_reboot() {
+    let disk = MemoryDisk::new(1 << 30);
+    run(&disk, async |store| {
+        disk.set_fault(Some(DiskFault::FailedSync));
+        assert_eq!(put(store, 0, 3000).await, Err(Refusal::Io));
+    })
+    .await;
+    disk.set_fault(None);
+    run(&disk, async |store| put(store, 0, 3000).await.unwrap()).await;
+    disk.lose_power(|| true);
+    run(&disk, async |store| check(store, 0, 3000).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_whose_sync_has_failed_claims_no_deleted_fragment_after_a_reboot() {
+    let disk = indexed_disk(5000).await;
+    run(&disk, async |store| {
+        sleep(2 * INDEX_PERIOD).await;
+        disk.set_fault(Some(DiskFault::FailedSync));
+        delete(store, 0..10).await;
+    })
+    .await;
+    disk.set_fault(None);
+    run(&disk, async |_| sleep(2 * INDEX_PERIOD).await).await;
+    disk.lose_power(|| true);
+    run(&disk, async |store| check(store, listed(store, 5000).await[0], SMALL).await.unwrap())
+        .await;
 }
