@@ -31,6 +31,8 @@ pub struct Cluster {
     pub inline_bytes: usize,
     /// For the servers that start from now on. The others have a failure domain each.
     pub domains: BTreeMap<Host, String>,
+    /// Whether a server that gets another drive keeps its host's mark. If not, the whole machine is swapped.
+    pub keeps_marks: bool,
     strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,
@@ -83,6 +85,7 @@ impl Cluster {
             // One small block lives with the inode, and more go to the object servers.
             inline_bytes: SMALL_BLOCK_BYTES,
             domains,
+            keeps_marks: crate::slips::keeps_marks(seed),
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
@@ -207,6 +210,13 @@ impl Cluster {
             Some(server) => server.drive = server.drive.after_power_loss(&mut self.world.rng),
             None => self.workload.history.borrow_mut().abandon(host),
         }
+    }
+
+    /// Gives a server that is down another drive, and returns the one that it had.
+    pub fn put_in(&mut self, host: Host, drive: Drive) -> Drive {
+        let own = &mut self.servers.get_mut(&host).expect("it is a server").drive;
+        let drive = if self.keeps_marks { drive.in_host_of(own) } else { drive };
+        std::mem::replace(own, drive)
     }
 
     /// Nothing passes between the two sides from now on.

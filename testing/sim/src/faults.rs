@@ -213,6 +213,7 @@ impl Nemesis {
                 for host in stricken {
                     cluster.world.network.set_dark(host, true);
                     self.stop(cluster, host, until + rng.u64(..1500));
+                    cluster.servers.get(&host).inspect(|server| server.drive.lose_unsynced_mark());
                 }
             }
             Fault::Pause => {
@@ -306,8 +307,7 @@ impl Nemesis {
             return true;
         }
         let old = self.old_drives.get(&victim).filter(|_| fault == Fault::OldDisk);
-        cluster.servers.get_mut(&victim).expect("it is a server").drive =
-            old.map_or_else(Drive::empty, Drive::clone);
+        cluster.put_in(victim, old.map_or_else(Drive::empty, Drive::clone));
         cluster.servers[&victim].drive.set_full(false);
         true
     }

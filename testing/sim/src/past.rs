@@ -5,12 +5,11 @@ use std::time::Duration;
 use shoal_client::OpenFlags;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
-use shoal_proto::{Caller, Errno, SessionId};
+use shoal_proto::{Caller, SessionId};
 use shoal_session::Managers;
-use shoal_testkit::known_bug;
 use tokio::sync::oneshot;
 
-use crate::absence::{kill_managers, read_back, tell, write_all};
+use crate::absence::{kill_managers, read_back, write_all};
 use crate::cluster::Cluster;
 use crate::eviction::open;
 use crate::outages::await_health;
@@ -18,6 +17,33 @@ use crate::server::Drive;
 use crate::slips::{copy, empty, restart, swap};
 use crate::user::{User, users};
 use crate::world::Host;
+
+/// Tells a story of whole machines that are swapped, and again of data disks alone.
+fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+    tell_of_machines(&story);
+    tell_of_disks(&story);
+}
+
+/// The hosts keep their marks.
+fn tell_of_disks(story: impl Fn(&mut Cluster, &User, &User)) {
+    tell_with_marks(true, story);
+}
+
+/// The marks go back with the disks.
+fn tell_of_machines(story: impl Fn(&mut Cluster, &User, &User)) {
+    tell_with_marks(false, story);
+}
+
+fn tell_with_marks(keeps_marks: bool, story: impl Fn(&mut Cluster, &User, &User)) {
+    crate::absence::tell(|cluster, writer, reader| {
+        cluster.keeps_marks = keeps_marks;
+        story(cluster, writer, reader);
+    });
+}
+
+fn copy_files(cluster: &mut Cluster, hosts: &[Host]) -> Vec<Drive> {
+    copy(cluster, hosts).into_iter().map(Drive::reborn).collect()
+}
 
 #[track_caller]
 fn assert_status_says(cluster: &mut Cluster, words: &str) {
@@ -308,18 +334,24 @@ fn a_shard_that_went_back_while_the_managers_were_away_stops_when_they_return() 
 
 #[test]
 fn a_shard_with_two_old_disks_waits_even_if_the_managers_were_away_throughout() {
-    known_bug::always("two-old-disks", || {
-        let (mut cluster, [writer, reader]) = settle();
-        let cluster = &mut cluster;
+    tell_of_disks(|cluster, writer, reader| {
         kill_managers(cluster);
-        lose_the_majority(cluster, &writer, copy);
-        let mut found =
-            reader.begin(async |client| client.paths(&Caller::root()).directory("/0").await);
-        cluster.world.run_for(30_000);
-        match found.try_recv() {
-            Ok(Err(Errno::NotFound)) => Err("a directory that was saved is not found".into()),
-            _ => Ok(()),
-        }
+        let (victims, own) = lose_the_majority(cluster, writer, copy);
+        read_across(cluster, reader, &victims, own);
+    });
+}
+
+#[test]
+fn shards_move_to_whole_copies_with_no_operator_and_the_originals_are_then_old() {
+    tell_of_disks(|cluster, writer, reader| {
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        kill_managers(cluster);
+        metas.iter().for_each(|&host| cluster.kill(host));
+        let copies = copy_files(cluster, &metas);
+        let originals = swap(cluster, &metas, copies);
+        writer.save(cluster);
+        let latest = swap(cluster, &metas, originals);
+        read_across(cluster, reader, &metas, latest);
     });
 }
 
@@ -387,7 +419,7 @@ fn a_shard_whose_lost_table_had_the_last_copy_says_so_and_goes_on_once_that_is_a
 
 #[test]
 fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_their_loss() {
-    tell(|cluster, _, _| {
+    tell_of_machines(|cluster, _, _| {
         let managers = cluster.hosts_of(Some(Role::Manager));
         let (old, host) = (copy(cluster, &managers), cluster.clients[2]);
         let user = User::start(cluster, host);
@@ -422,26 +454,35 @@ fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
 
 #[test]
 fn managers_go_on_with_their_own_disks_though_a_perfect_copy_has_run_meanwhile() {
-    known_bug::always("old-managers-stop-the-right-ones", || {
-        let (mut cluster, [writer, reader]) = settle();
-        let cluster = &mut cluster;
+    tell_of_disks(|cluster, writer, reader| {
         writer.save(cluster);
         let managers = cluster.hosts_of(Some(Role::Manager));
-        let copies = copy(cluster, &managers);
+        let copies = copy_files(cluster, &managers);
         let own = swap(cluster, &managers, copies);
         restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
         cluster.world.run_for(10_000);
         swap(cluster, &managers, own);
         cluster.world.run_for(60_000);
-        if new_session(cluster).is_some() {
-            return Ok(());
-        }
-        assert_status_says(cluster, "shoal server vouch manager");
-        cluster.operate(managers[0], Verb::Vouch);
-        cluster.world.run_for(10_000);
         assert!(new_session(cluster).is_some());
         reader.check(cluster);
-        Err("with every disk back, no session is opened until an operator vouches".into())
+    });
+}
+
+#[test]
+fn a_cluster_whose_directories_were_all_copied_goes_on_whole_after_one_vouch() {
+    tell_of_disks(|cluster, writer, _| {
+        writer.save(cluster);
+        let hosts = cluster.hosts_of(None);
+        hosts.iter().for_each(|&host| cluster.kill(host));
+        let copies = copy_files(cluster, &hosts);
+        swap(cluster, &hosts, copies);
+        cluster.world.run_for(10_000);
+        assert_status_says(cluster, "shoal server vouch manager");
+        cluster.operate(hosts[0], Verb::Vouch);
+        cluster.world.run_for(10_000);
+        restart(cluster, &hosts);
+        await_health(cluster, 30_000);
+        User::on(cluster, 2).check(cluster);
     });
 }
 
@@ -487,13 +528,24 @@ fn object_servers_on_old_disks_take_nothing_even_if_the_managers_are_away() {
 
 #[test]
 fn object_servers_take_nothing_on_copies_that_were_made_after_the_managers_had_left() {
-    known_bug::always("old-object-disks-without-managers", || {
-        let (mut cluster, [writer, reader]) = settle();
-        let cluster = &mut cluster;
+    tell_of_disks(|cluster, writer, reader| {
         kill_managers(cluster);
         cluster.world.run_for(5000);
-        let copies = copy(cluster, &cluster.hosts_of(Some(Role::Object)));
-        save_without_managers(cluster, [&writer, &reader], copies)
+        let copies = copy_files(cluster, &cluster.hosts_of(Some(Role::Object)));
+        assert_eq!(save_without_managers(cluster, [writer, reader], copies), Ok(()));
+    });
+}
+
+#[test]
+fn object_servers_are_barred_on_snapshots_that_lack_only_the_last_moment() {
+    tell_of_disks(|cluster, writer, reader| {
+        let objects = cluster.hosts_of(Some(Role::Object));
+        let old = copy(cluster, &objects);
+        writer.save(cluster);
+        let own = swap(cluster, &objects, old);
+        cluster.world.run_for(3000);
+        assert_status_says(cluster, "shoal server vouch object");
+        read_across(cluster, reader, &objects, own);
     });
 }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use shoal_config::{NodeConfig, ServerKeys};
+use shoal_datadir::mark::{Birth, MemoryMark};
 use shoal_meta::ServerDisk;
 use shoal_proto::manager::{Ages, Space};
 use shoal_proto::map::Role;
@@ -61,6 +62,9 @@ impl Strain {
 /// All that a server of any role keeps.
 #[derive(Clone)]
 pub struct Drive {
+    /// It is the host's, and comes along only if the whole machine is swapped: see [`Self::in_host_of`].
+    mark: MemoryMark,
+    birth: Birth,
     replicas: MemoryDisk,
     map: Arc<Mutex<Option<Edition>>>,
     ages: Arc<Mutex<Ages>>,
@@ -78,6 +82,8 @@ pub struct Drive {
 impl Drive {
     pub fn empty() -> Self {
         Self {
+            mark: MemoryMark::default(),
+            birth: Birth(0),
             replicas: MemoryDisk::default(),
             map: Arc::default(),
             ages: Arc::default(),
@@ -99,7 +105,23 @@ impl Drive {
         let map = Arc::new(Mutex::new(self.map.lock().clone()));
         let ages = Arc::new(Mutex::new(self.ages.lock().clone()));
         let (replicas, pledge) = (self.replicas.after_power_loss(rng), self.pledge.copy().into());
-        Self { replicas, map, ages, pledge, fragments, ..Self::empty() }
+        let (mark, birth) = (self.mark.snapshot(), self.birth);
+        Self { mark, birth, replicas, map, ages, pledge, fragments, ..Self::empty() }
+    }
+
+    /// The same data disk, in the machine that has `other`.
+    pub fn in_host_of(self, other: &Self) -> Self {
+        Self { mark: other.mark.clone(), ..self }
+    }
+
+    /// As `cp` makes it, and not a snapshot of the device.
+    #[cfg(test)]
+    pub fn reborn(self) -> Self {
+        Self { birth: Birth(self.birth.0 + 1), ..self }
+    }
+
+    pub fn lose_unsynced_mark(&self) {
+        self.mark.lose_power();
     }
 
     /// As release 0.2 leaves a manager's: with its formation in the table alone.
@@ -234,6 +256,12 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
     tokio::spawn(drive.clone().keep_syncing());
     if drive.strain.is_some() {
         tokio::spawn(drive.clone().keep_surgeing(env.clone()));
+    }
+    let pledge = drive.pledge.clone();
+    let mark = drive.mark.beside(config.role, drive.birth, move || pledge.formation());
+    match config.role {
+        Role::Object => drive.fragments.set_mark(mark),
+        Role::Manager | Role::Meta => drive.replicas.open_mark(mark),
     }
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint =

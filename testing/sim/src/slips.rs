@@ -13,6 +13,15 @@ use crate::world::{Host, Millis};
 /// Long enough for every shard to commit something, and for the managers to log that.
 const AGE: Millis = 6000;
 
+/// So far into each kind of slips, only the data disks begin to slip, and the hosts keep their marks.
+const SLIPS_OF_WHOLE_MACHINES: u64 = 50_000;
+
+/// Where whole machines go back, only the witnesses can tell. Both cases need their seeds.
+pub fn keeps_marks(seed: u64) -> bool {
+    let run = if crate::SLIP_SEEDS.contains(&seed) { SLIPS_OF_WHOLE_MACHINES } else { 1 };
+    seed / run % 2 == 1
+}
+
 /// Returns when every server runs on its own drive again.
 pub fn strike(cluster: &mut Cluster, seed: u64) -> Fault {
     let mut rng = cluster.world.rng.fork();
@@ -88,9 +97,8 @@ pub fn restart(cluster: &mut Cluster, hosts: &[Host]) {
 /// Restarts servers together on these drives, and returns those that they had.
 pub fn swap(cluster: &mut Cluster, hosts: &[Host], drives: Vec<Drive>) -> Vec<Drive> {
     hosts.iter().for_each(|&host| cluster.kill(host));
-    let put_in =
-        |(host, drive)| std::mem::replace(&mut cluster.servers.get_mut(host).unwrap().drive, drive);
-    let taken = hosts.iter().zip(drives).map(put_in).collect();
+    let taken =
+        hosts.iter().zip(drives).map(|(&host, drive)| cluster.put_in(host, drive)).collect();
     hosts.iter().for_each(|&host| cluster.start(host));
     taken
 }

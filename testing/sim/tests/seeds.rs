@@ -98,6 +98,13 @@ fn nothing_is_lost_or_stale_when_object_servers_or_two_roles_run_on_the_wrong_di
 }
 
 #[test]
+fn nothing_is_lost_or_stale_when_the_wrong_disks_are_in_hosts_that_keep_their_marks() {
+    for first in [SLIP_SEEDS.start, FIRST_SEED_TO_SLIP_OBJECTS] {
+        pass(first + 50_000..first + 50_012);
+    }
+}
+
+#[test]
 fn no_client_is_answered_by_a_file_system_that_was_formed_beside_its_own() {
     pass(FIRST_SEED_TO_FORM_ANEW..FIRST_SEED_TO_FORM_ANEW + 4);
 }

@@ -53,6 +53,12 @@ pub struct NodeConfig {
     /// The local address to connect from, if the kernel is not to choose.
     pub source: Option<IpAddr>,
     pub data_dir: PathBuf,
+    /// Where the host notes how far the disk has come, which must not go back with `data_dir`. Unless
+    /// it is set, that is `marks` beside this file, or `/var/lib/shoal/marks` if this is under `/etc`.
+    pub marks_dir: Option<PathBuf>,
+    /// The file that this was loaded from.
+    #[serde(skip)]
+    pub origin: PathBuf,
     /// Servers that may fail together have the same.
     pub domain: String,
     pub key_file: PathBuf,
@@ -88,6 +94,7 @@ impl NodeConfig {
         let mut config: Self = file::read(path)?;
         config.check().map_err(|reason| Error::Invalid { path: path.into(), reason })?;
         config.data_dir = file::beside(path, &config.data_dir);
+        config.origin = std::path::absolute(path).unwrap_or(path.into());
         config.key_file = file::beside(path, &config.key_file);
         Ok(config)
     }
@@ -99,6 +106,12 @@ impl NodeConfig {
     /// The `HOST:PORT` by which others reach this node.
     pub fn address(&self) -> String {
         self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+
+    pub fn marks_dir(&self) -> PathBuf {
+        let default =
+            if self.origin.starts_with("/etc") { "/var/lib/shoal/marks" } else { "marks" };
+        file::beside(&self.origin, self.marks_dir.as_deref().unwrap_or(default.as_ref()))
     }
 
     pub fn keys(&self) -> Result<ServerKeys, Error> {

@@ -55,6 +55,8 @@ impl Roster {
             advertise: (address != listen.to_string()).then_some(address),
             source: None,
             data_dir,
+            marks_dir: None,
+            origin: PathBuf::new(),
             domain,
             key_file,
             managers: self.managers(),

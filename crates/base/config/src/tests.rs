@@ -31,6 +31,18 @@ fn relative_paths_start_from_the_file() {
 }
 
 #[test]
+fn marks_need_no_setting_and_are_never_kept_under_etc() {
+    let (dir, config) = load(NODE);
+    let config = config.unwrap();
+    assert_eq!(config.marks_dir(), dir.path().join("marks"));
+    let packaged = NodeConfig { origin: "/etc/shoal/meta-mds1.toml".into(), ..config };
+    assert_eq!(packaged.marks_dir(), Path::new("/var/lib/shoal/marks"));
+    assert!(!toml::to_string(&packaged).unwrap().contains("marks"), "release 0.3 would refuse it");
+    let set = NodeConfig { marks_dir: Some("/boot/marks".into()), ..packaged };
+    assert_eq!(set.marks_dir(), Path::new("/boot/marks"));
+}
+
+#[test]
 fn a_bad_config_is_refused_with_the_file_and_the_mistake() {
     for (right, wrong, complaint) in [
         ("domain =", "domian =", "unknown field `domian`"),

@@ -1,8 +1,10 @@
-//! A server's directory on its disk: whose it is, and how full.
+//! A server's directory on its disk: whose it is, how full, and whether it is the [latest](mark).
 //!
 //! The owner is written in the *name* of an empty file, which no flipped byte of a file can reach,
 //! and which needs no room on a full disk. So are the level and the formation that the directory is
 //! pledged to.
+
+pub mod mark;
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
@@ -95,6 +97,7 @@ pub struct DataDir {
     path: PathBuf,
     /// Holds the lock.
     handle: File,
+    stamp: Stamp,
     was_stamped: bool,
 }
 
@@ -137,7 +140,7 @@ impl DataDir {
         for directory in path.canonicalize()?.ancestors().take(3) {
             File::open(directory)?.sync_all()?;
         }
-        Ok(Self { path: path.into(), handle, was_stamped })
+        Ok(Self { path: path.into(), handle, stamp: stamp.clone(), was_stamped })
     }
 
     pub fn path(&self) -> &Path {
@@ -161,17 +164,17 @@ impl DataDir {
 
 /// The highest level whose encodings a directory may hold.
 pub fn pledged(path: &Path) -> io::Result<Option<Level>> {
-    Ok(highest_mark(path, PLEDGE_PREFIX)?.map(Level))
+    Ok(highest_name(path, PLEDGE_PREFIX)?.map(Level))
 }
 
 /// From when this returns, no build that cannot read `level` can claim the directory.
 pub fn pledge(path: &Path, level: Level) -> io::Result<()> {
-    mark(path, &format!("{PLEDGE_PREFIX}{level}"))
+    add_name(path, &format!("{PLEDGE_PREFIX}{level}"))
 }
 
 /// Which forming of the file system a directory's data is from.
 pub fn formation(path: &Path) -> io::Result<Option<u64>> {
-    highest_mark(path, FORMATION_PREFIX)
+    highest_name(path, FORMATION_PREFIX)
 }
 
 /// Gives a directory to a formation for good. It fails if the directory is another's.
@@ -179,16 +182,16 @@ pub fn join(path: &Path, formation: u64) -> io::Result<()> {
     if self::formation(path)?.is_some_and(|found| found != formation) {
         return Err(io::Error::other("it is of another file system"));
     }
-    mark(path, &format!("{FORMATION_PREFIX}{formation}"))
+    add_name(path, &format!("{FORMATION_PREFIX}{formation}"))
 }
 
-fn highest_mark<T: FromStr + Ord>(path: &Path, prefix: &str) -> io::Result<Option<T>> {
+fn highest_name<T: FromStr + Ord>(path: &Path, prefix: &str) -> io::Result<Option<T>> {
     let parse = |name: &str| name.strip_prefix(prefix)?.parse().ok();
     fs::read_dir(path)?
         .try_fold(None, |most, entry| Ok(parse(&entry?.file_name().to_string_lossy()).max(most)))
 }
 
-fn mark(path: &Path, name: &str) -> io::Result<()> {
+fn add_name(path: &Path, name: &str) -> io::Result<()> {
     File::create(path.join(name))?;
     File::open(path)?.sync_all()
 }

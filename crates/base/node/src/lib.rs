@@ -35,7 +35,8 @@ pub fn run(most: usize, serve: impl Future<Output = Result<(), Error>>) -> Resul
 
 /// Claims the server's data directory, and opens its log and its table.
 pub fn open_disk(config: &NodeConfig) -> Result<Native, Error> {
-    Ok(Native::open(&config.data_dir, &config.cluster.to_string(), config.id)?)
+    let NodeConfig { data_dir, cluster, id, role, .. } = config;
+    Ok(Native::open(data_dir, &config.marks_dir(), &cluster.to_string(), *id, *role)?)
 }
 
 /// The size of the file system that `dir` is on, or zeros if it will not tell.

@@ -87,7 +87,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (count, began): (usize, _) = (count.parse()?, Instant::now());
     let (sender, acknowledgments) = mpsc::channel();
-    let platform = Arc::new(Native::open(folder.as_ref(), "surge", NodeId(1))?);
+    let (folder, role) = (std::path::Path::new(&folder), shoal_proto::map::Role::Meta);
+    let platform = Arc::new(Native::open(folder, &folder.join("marks"), "surge", NodeId(1), role)?);
     let replicas = Replicas::start(NodeId(1), platform, Acknowledge(sender));
     for group in GROUPS {
         replicas.place(

@@ -104,7 +104,7 @@ pub struct LogHead {
 }
 
 impl LogHead {
-    /// The replica started empty, and has yet to catch up. This can stand in for the vote, since
+    /// The replica started on an empty or old disk, and has yet to catch up. This can stand in for the vote, since
     /// a restart spends that in any case.
     pub(crate) const INCOMPLETE: u64 = u64::MAX;
     /// Plus a member's id: the table is a copy of that one's, and has yet to be compared in full.

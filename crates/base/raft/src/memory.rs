@@ -8,11 +8,12 @@ use std::task::{Context, Poll, Waker};
 
 use fastrand::Rng;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
 use shoal_state_machine::{MemoryStore, Read, Store, Visitor};
 
 use crate::GroupId;
 use crate::disk::{
-    Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Row, Staging, Table,
+    Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position, Row, Staging, Table,
 };
 
 /// Clones share their contents; [`Self::after_power_loss`] makes a copy.
@@ -29,6 +30,18 @@ struct Contents {
     snapshots: Snapshots,
     is_in_surge: bool,
     syncer: Option<Waker>,
+    progress: Progress,
+    mark: Option<Mark>,
+    needs: BTreeMap<GroupId, Need>,
+}
+
+impl Contents {
+    fn count_sync(&mut self) {
+        if let Some(mark) = &self.mark {
+            self.progress = mark.next();
+            mark.note(self.progress);
+        }
+    }
 }
 
 /// Which snapshots a disk has room for.
@@ -72,8 +85,21 @@ impl Group {
 }
 
 impl MemoryDisk {
+    /// Has the host judge the disk, as at a real server's start, and note its syncs from now on.
+    pub fn open_mark(&self, store: Arc<dyn MarkStore>) {
+        let contents = &mut *self.0.lock();
+        let mark = contents.mark.insert(Mark::open(store, Some(contents.progress), |_| true));
+        if mark.next().lineage != contents.progress.lineage {
+            if mark.verdict() != Verdict::Trusted {
+                contents.groups.values_mut().for_each(|it| it.head.vote = LogHead::INCOMPLETE);
+            }
+            contents.count_sync();
+        }
+    }
+
     /// Syncs every log write so far.
     pub fn sync(&self) {
+        self.0.lock().count_sync();
         for group in self.0.lock().groups.values_mut().filter(|group| !group.unsynced.is_empty()) {
             group.sync(group.unsynced.len());
             group.waker.iter().for_each(Waker::wake_by_ref);
@@ -87,6 +113,7 @@ impl MemoryDisk {
         let bytes = writes.flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum();
         let counts = Vec::from_iter(groups.iter().map(|(id, group)| (*id, group.unsynced.len())));
         let finish = move || {
+            disk.0.lock().count_sync();
             for (id, writes) in counts {
                 let mut group = disk.group(id);
                 group.sync(writes);
@@ -117,8 +144,14 @@ impl MemoryDisk {
             }
             group.saving = group.durable.clone();
         }
-        let Contents { is_full, snapshots, .. } = *self.0.lock();
-        Self(Arc::new(Mutex::new(Contents { groups, is_full, snapshots, ..Contents::default() })))
+        let Contents { is_full, snapshots, progress, .. } = *self.0.lock();
+        Self(Arc::new(Mutex::new(Contents {
+            groups,
+            is_full,
+            snapshots,
+            progress,
+            ..Contents::default()
+        })))
     }
 
     /// Empties every table and keeps the logs, as a server does when its table is damaged.
@@ -201,6 +234,14 @@ impl Disk for MemoryDisk {
     fn is_full(&self) -> bool {
         let contents = self.0.lock();
         contents.is_full || contents.is_wedged
+    }
+
+    fn note_need(&self, group: GroupId, need: Need) {
+        let mut contents = self.0.lock();
+        contents.needs.insert(group, need);
+        if contents.needs.values().all(|need| *need == Need::Nothing) {
+            contents.mark.iter().for_each(Mark::note_caught_up);
+        }
     }
 }
 

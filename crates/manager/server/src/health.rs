@@ -132,8 +132,8 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
 /// What is said of a member whose group has stopped for lost disks.
 fn lost_changes(member: &str) -> String {
     format!(
-        "may have lost saved changes with empty or old disks; bring the latest disks back, or \
-         accept the loss with `shoal server vouch {member}`"
+        "may have lost saved changes with empty, old or copied disks; bring the latest disks back, \
+         or accept the loss with `shoal server vouch {member}`"
     )
 }
 

@@ -13,6 +13,7 @@ pub use folder::Folder;
 use futures_util::future::BoxFuture;
 #[cfg(feature = "fakes")]
 pub use memory::{DiskFault, MemoryDisk};
+use shoal_datadir::mark::MarkStore;
 use shoal_proto::manager::Space;
 use tokio::sync::oneshot;
 
@@ -41,6 +42,9 @@ pub trait Disk: Send + Sync + 'static {
     fn sync(&self) -> io::Result<()>;
 
     fn space(&self) -> io::Result<Space>;
+
+    /// Where the host notes how far this disk has come.
+    fn mark(&self) -> Arc<dyn MarkStore>;
 }
 
 /// An open file of a [`Disk`].

@@ -33,6 +33,7 @@ use duties::Duties;
 use parking_lot::Mutex;
 use server::Server;
 use shoal_config::NodeConfig;
+use shoal_datadir::mark::Verdict;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
@@ -89,7 +90,7 @@ pub fn run(config: &NodeConfig) -> Result<(), Error> {
 fn claim(config: &NodeConfig) -> Result<Arc<Folder>, ClaimError> {
     let stamp =
         Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
-    Ok(Arc::new(Folder(DataDir::claim(&config.data_dir, &stamp)?)))
+    Ok(Arc::new(Folder::new(DataDir::claim(&config.data_dir, &stamp)?, &config.marks_dir())))
 }
 
 /// Makes an empty server's index list fragments that have no bytes, for a benchmark. Its journal is
@@ -119,8 +120,10 @@ pub async fn serve(
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
     let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
-    // A new, empty disk has no age to which anybody could testify.
-    if age.get() == 0 {
+    if store.mark().verdict() != Verdict::Trusted {
+        duties.lock().note_testimony(false);
+    } else if age.get() == 0 {
+        // A new, empty disk has no age to which anybody could testify.
         duties.lock().note_testimony(true);
     }
     let server = Arc::new(Server {
@@ -198,12 +201,18 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
     loop {
         // A disk that has just died must not seem to have shrunk.
         space = server.store.space().unwrap_or(space);
-        let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, server.age.get());
+        // An old disk may lack less than one tick of the managers' clock, so it counts as empty.
+        let age = if server.store.mark().verdict() == Verdict::Old { 0 } else { server.age.get() };
+        let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, age);
         let answer = reporter.report(space, Report::Object(server.report()), wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());
         let later = match answer {
             Ok((Orders { seen, map, .. }, progress)) => {
                 server.age.raise(progress.clock);
+                // The managers have logged that they let this disk in, and see to the rest.
+                if server.map().is_some() {
+                    server.store.mark().note_caught_up();
+                }
                 map.map(|map| Edition { formation: seen.formation, map })
             }
             Err(_) => gossip.ask_around().await,

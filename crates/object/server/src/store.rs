@@ -24,6 +24,7 @@ use log_file::{LogFileId, Record};
 use parking_lot::MutexGuard;
 use probe::Probe;
 use rustix::io::Errno;
+use shoal_datadir::mark::Mark;
 use shoal_proto::data::{Fragment, PlacementGroupId};
 use shoal_proto::manager::Space;
 use shoal_proto::object::{Cursor, Part, Refusal};
@@ -69,10 +70,13 @@ impl Store {
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
     ) -> io::Result<(Self, Writer)> {
-        let (names, probe) = on_disk(&disk, |disk| (disk.list(), Probe::open(disk))).await;
-        let mut log_files: Vec<_> = names?.iter().filter_map(|it| LogFileId::parse(it)).collect();
-        log_files.sort_unstable();
-        let log_files: Arc<[_]> = log_files.into();
+        let survey = on_disk(&disk, |disk| {
+            let mut log_files =
+                Vec::from_iter(disk.list()?.iter().filter_map(|it| LogFileId::parse(it)));
+            log_files.sort_unstable();
+            io::Result::Ok((Probe::open(disk, &log_files), Arc::<[_]>::from(log_files)))
+        });
+        let (probe, log_files) = survey.await?;
         let (catalog, leftovers) = Catalog::open(disk.clone(), log_files.clone()).await?;
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
@@ -166,6 +170,10 @@ impl Store {
             self.probe.run(&self.disk).await;
             sleep(probe::PERIOD).await;
         }
+    }
+
+    pub fn mark(&self) -> &Arc<Mark> {
+        self.probe.mark()
     }
 
     pub fn disk_fault(&self) -> Option<String> {
@@ -352,7 +360,11 @@ impl Store {
         if let Err(error) = self.catalog.commit().await {
             return tracing::warn!(%error, "cannot give space back");
         }
+        let mark = self.mark().clone();
         on_disk(&self.disk, move |disk| {
+            if !freed.log_files.is_empty() {
+                mark.forget_files(|file| freed.log_files.iter().any(|id| id.number == file));
+            }
             let removed = freed.log_files.iter().map(|&id| (id, disk.remove(&id.to_string())));
             let punched = freed.spans.into_iter().map(|(id, spans)| {
                 let mut spans = log_file::joined(spans).into_iter();

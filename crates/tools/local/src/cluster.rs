@@ -187,6 +187,7 @@ impl Cluster {
     fn launch_missing(&self, nodes: &[&Node]) -> Result<(), Error> {
         let down: Vec<_> = nodes.iter().copied().filter(|node| self.pid(node).is_none()).collect();
         self.wait_until_gone(&down, TIMEOUT)?;
+        self.plan.relocate(&self.dir)?;
         // Every port is tried first, so that a refusal leaves no half-started cluster.
         for &Node { name, address, .. } in down.iter().filter(|node| node.role != Role::Mount) {
             let refusal = |cause| Error::Listen { node: name.clone(), address: *address, cause };

@@ -200,6 +200,32 @@ impl Plan {
         Ok(file::write(&dir.join(FILE), self)?)
     }
 
+    /// Points the configs into `dir`, if the cluster has been moved or copied there. A copy would
+    /// otherwise run on the original's data.
+    pub fn relocate(&self, dir: &Path) -> Result<(), Error> {
+        let client = dir.join("client.toml");
+        let Ok(ClientConfig { key_file, .. }) = file::read(&client) else { return Ok(()) };
+        let old = key_file.ancestors().nth(2).filter(|_| key_file.ends_with(CLIENT_KEY));
+        let Some(old) = old.filter(|old| old.is_absolute() && *old != dir) else { return Ok(()) };
+        let follow =
+            |path: &Path| path.strip_prefix(old).map_or(path.into(), |rest| dir.join(rest));
+        let follow_client = |path: &Path| {
+            let config: ClientConfig = file::read(path)?;
+            ClientConfig { key_file: follow(&config.key_file), ..config }.save(path)
+        };
+        for node in self.lay_out(dir, self.shape).filter(|node| node.config.exists()) {
+            if node.role == Role::Mount {
+                follow_client(&node.config)?;
+            } else {
+                let config: NodeConfig = file::read(&node.config)?;
+                let (data_dir, key_file) = (follow(&config.data_dir), follow(&config.key_file));
+                NodeConfig { data_dir, key_file, ..config }.save(&node.config)?;
+            }
+        }
+        // It is last, so a crash leaves the move to be found again.
+        Ok(follow_client(&client)?)
+    }
+
     pub fn nodes(&self, dir: &Path) -> Vec<Node> {
         self.lay_out(dir, self.shape).collect()
     }

@@ -25,7 +25,7 @@ pub struct CachedLog {
     initial: RaftState,
     /// As last written, but for its base, which moves first.
     head: LogHead,
-    /// It started empty and has not caught up since, whatever it holds by now.
+    /// It started on an empty or old disk and has not caught up since, whatever it holds by now.
     pub is_incomplete: bool,
     /// Whose table this replica's is a copy of, until it has been [checked](super::consistency).
     pub copied_from: Option<NodeId>,

@@ -112,6 +112,11 @@ impl Inquiry {
         let is_unused = placement.is_some_and(|placement| placement.is_new)
             && voters.clone().all(|(_, it)| it.last <= Position::FOUNDING);
         let (forgetful, sound): (Vec<_>, Vec<_>) = voters.partition(|(_, it)| it.is_forgetful());
+        // Nobody can make up for a sole voter's old disk.
+        let is_old = own.has_lost_a_disk && own.last > Position::FOUNDING;
+        if is_old && membership.voters.iter().eq([&self.me]) {
+            return Err(Wait::Forgotten);
+        }
         // They were a majority of this membership, or of one that has a member less.
         if forgetful.len() >= membership.voters.len().div_ceil(2).max(2) && !is_unused {
             return Err(Wait::Forgotten);

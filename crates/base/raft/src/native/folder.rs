@@ -15,8 +15,10 @@ use std::time::{Duration, Instant};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
+use shoal_datadir::mark::MarkFile;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_proto::NodeId;
+use shoal_proto::map::Role;
 
 use super::room::Room;
 use crate::GroupId;
@@ -95,6 +97,10 @@ impl Folder {
             }
         }
         Ok(folder)
+    }
+
+    pub fn open_mark(&self, marks: &Path, role: Role) -> MarkFile {
+        MarkFile::open(marks, &self.dir, role)
     }
 
     pub fn path(&self, part: Part) -> PathBuf {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
+use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
 use shoal_proto::codec;
 
 use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, number};
@@ -23,6 +24,8 @@ use super::surge::Surge;
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite, Need, Position};
 
+/// Holds a group's head, and then the whole disk's [`Progress`] as of that write. Release 0.3 reads
+/// only the head, and writes only the head.
 const HEAD_KEY: &[u8] = b"head";
 /// Old files are freed once the log is this large, or takes an eighth of the disk.
 const MOST_LOG_BYTES: u64 = 256 << 20;
@@ -48,6 +51,7 @@ struct Files {
     /// Files before a gap, which the engine passes over. See [`check_for_holes`].
     strays: Mutex<Vec<PathBuf>>,
     bytes_written: AtomicU64,
+    mark: Mark,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
@@ -70,12 +74,18 @@ impl MessageExt for ByIndex {
 }
 
 impl SharedLog {
-    pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
+    pub fn open(
+        folder: Arc<Folder>,
+        surge: Arc<Surge>,
+        mark: Arc<dyn MarkStore>,
+    ) -> Result<Self, OpenError> {
         let dir = folder.path(Part::Log);
         let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
+        let engine = open_engine(&folder, &surge, &dir)?;
         let files = Arc::new(Files {
-            engine: RwLock::new(Some(open_engine(&folder, &surge, &dir)?)),
+            mark: Mark::open(mark, progress(&engine), |_| true),
+            engine: RwLock::new(Some(engine)),
             strays: strays_in(&dir)?.into(),
             purging: Mutex::default(),
             is_cut: true.into(),
@@ -87,6 +97,33 @@ impl SharedLog {
         let syncer = files.clone();
         super::spawn("log".into(), move || syncer.serve(&writes));
         Ok(Self { files, queue })
+    }
+
+    /// Gives the disk the lineage that its host has drawn for it, if that is new. Unless the host
+    /// trusts the disk, the same sync makes *every* group incomplete: one that went on because it
+    /// happened to lack nothing would leave the latest disk old in its turn.
+    ///
+    /// It comes before any group is opened.
+    pub fn take_lineage(&self) -> Result<(), OpenError> {
+        let (engine, mark) = (self.files.engine(), &self.files.mark);
+        let (next, mut batch) = (mark.next(), LogBatch::default());
+        if engine.is_empty() || progress(&engine).is_some_and(|it| it.lineage == next.lineage) {
+            return Ok(());
+        }
+        for group in engine.raft_groups() {
+            let (mut head, _) = bounds(&engine, group)?;
+            if mark.verdict() != Verdict::Trusted {
+                head.vote = LogHead::INCOMPLETE;
+            }
+            batch.put(group, HEAD_KEY.into(), codec::encode(&(head, next)))?;
+        }
+        engine.write(&mut batch, true)?;
+        mark.note(next);
+        Ok(())
+    }
+
+    pub fn note_caught_up(&self) {
+        self.files.mark.note_caught_up();
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
@@ -179,6 +216,15 @@ fn bounds(engine: &Engine<LogFiles>, group: u64) -> Result<(LogHead, Range<u64>)
     let head = head.map_err(|error| Error::Corruption(error.to_string()))?;
     let entries = engine.first_index(group).zip(engine.last_index(group));
     Ok((head.unwrap_or_default(), entries.map_or(0..0, |(first, last)| first..last + 1)))
+}
+
+/// How far the disk has come, unless a head has been written without that.
+fn progress(engine: &Engine<LogFiles>) -> Option<Progress> {
+    engine.raft_groups().into_iter().try_fold(Progress::default(), |latest, group| {
+        let (_, progress): (LogHead, Progress) =
+            codec::decode(&engine.get(group, HEAD_KEY)?).ok()?;
+        Some(latest.max(progress))
+    })
 }
 
 fn fetch(
@@ -388,6 +434,7 @@ impl Files {
     }
 
     fn sync(&self, writes: &[(Arc<Writer>, LogWrite)], batch: &mut LogBatch) -> Result<(), Error> {
+        let progress = self.mark.next();
         for (writer, LogWrite { head, discard, entries }) in writes {
             match discard {
                 Discard::Nothing => {}
@@ -398,9 +445,10 @@ impl Files {
                 Discard::Everything => batch.add_command(writer.group, Command::Clean),
             }
             batch.add_entries::<ByIndex>(writer.group, entries)?;
-            batch.put(writer.group, HEAD_KEY.into(), codec::encode(head))?;
+            batch.put(writer.group, HEAD_KEY.into(), codec::encode(&(head, progress)))?;
         }
         let bytes = self.engine().write(batch, true)?;
+        self.mark.note(progress);
         self.is_cut.fetch_or(writes.iter().any(|it| it.1.discard != Discard::Nothing), Relaxed);
         self.folder.room.spend(bytes as u64);
         self.bytes_written.fetch_add(bytes as u64, Relaxed);

@@ -27,7 +27,9 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
 use nix::time::ClockId;
+use shoal_datadir::mark::MarkStore;
 use shoal_proto::NodeId;
+use shoal_proto::map::Role;
 use shoal_rpc::Env;
 
 pub use self::folder::OpenError;
@@ -60,10 +62,17 @@ struct NativeDisk {
 impl Native {
     /// Opens the folder, or sets it up. A damaged log or table is set aside, and the node starts
     /// without it. If damage shows later, the process starts itself again to the same end. On a disk
-    /// with nothing free, it waits.
-    pub fn open(path: &Path, cluster: &str, node: NodeId) -> Result<Self, OpenError> {
+    /// with nothing free, it waits. `marks` is the folder of the host's [marks](shoal_datadir::mark).
+    pub fn open(
+        path: &Path,
+        marks: &Path,
+        cluster: &str,
+        node: NodeId,
+        role: Role,
+    ) -> Result<Self, OpenError> {
         let folder = Arc::new(await_room(path, || Folder::open(path, cluster, node))?);
-        let disk = Arc::new(NativeDisk::open(folder)?);
+        let mark = Arc::new(folder.open_mark(marks, role));
+        let disk = Arc::new(NativeDisk::open(folder, mark)?);
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
         spawn("tidy".into(), move || tidy::run(&clock, &weak));
@@ -115,18 +124,20 @@ fn spawn<T: Send + 'static>(
 }
 
 impl NativeDisk {
-    fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+    fn open(folder: Arc<Folder>, mark: Arc<dyn MarkStore>) -> Result<Self, OpenError> {
         let surge = Arc::new(Surge::new(folder.room.total_bytes()));
         restore::run_if_asked(&folder, &surge)?;
         // The log is first, since it takes the table with it.
-        let log =
-            open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, surge.clone()))?;
+        let log = open_or_replace(&folder, Part::Log, |folder| {
+            SharedLog::open(folder, surge.clone(), mark.clone())
+        })?;
         // A table cannot be opened on a disk with nothing free.
         log.purge();
         let table = open_or_replace(&folder, Part::Table, |folder| {
             let _watchdog = condemn_if_spinning(folder.clone());
             SharedTable::open(folder, surge.clone())
         })?;
+        await_room(&folder.path(Part::Log), || log.take_lineage())?;
         Ok(Self { log, table, surge, folder })
     }
 }
@@ -222,5 +233,8 @@ impl Disk for NativeDisk {
 
     fn note_need(&self, group: GroupId, need: Need) {
         self.folder.note_need(group, need);
+        if self.folder.greatest_need() == Need::Nothing {
+            self.log.note_caught_up();
+        }
     }
 }

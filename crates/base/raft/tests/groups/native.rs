@@ -12,6 +12,7 @@ use bytes::Bytes;
 use shoal_datadir::{ClaimError, Obstacle};
 use shoal_proto::NodeId;
 use shoal_proto::flow::Flow;
+use shoal_proto::map::Role;
 use shoal_raft::disk::{Applied, Position};
 use shoal_raft::{
     GroupId, Message, Native, OpenError, Owner, Placement, Platform, Queue, Replicas,
@@ -35,11 +36,13 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Waits for the threads of whoever had the folder before.
+/// Waits for the threads of whoever had the folder before. The mark is in the folder, and goes back with it.
 pub fn open(path: &Path, cluster: &str, node: u32) -> Result<Native, OpenError> {
-    eventually(|| match Native::open(path, cluster, NodeId(node)) {
-        Err(OpenError::Claim(ClaimError { obstacle: Obstacle::InUse, .. })) => None,
-        outcome => Some(outcome),
+    eventually(|| {
+        match Native::open(path, &path.join("marks"), cluster, NodeId(node), Role::Meta) {
+            Err(OpenError::Claim(ClaimError { obstacle: Obstacle::InUse, .. })) => None,
+            outcome => Some(outcome),
+        }
     })
 }
 

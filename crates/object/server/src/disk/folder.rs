@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -12,7 +14,9 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
 use shoal_datadir::DataDir;
+use shoal_datadir::mark::{MarkFile, MarkStore};
 use shoal_proto::manager::Space;
+use shoal_proto::map::Role;
 
 use super::{Disk, File, PAGE_BYTES};
 
@@ -22,7 +26,16 @@ thread_local! {
 }
 
 /// The disk of a real server.
-pub struct Folder(pub DataDir);
+pub struct Folder {
+    dir: DataDir,
+    mark: Arc<MarkFile>,
+}
+
+impl Folder {
+    pub fn new(dir: DataDir, marks: &Path) -> Self {
+        Self { mark: MarkFile::open(marks, &dir, Role::Object).into(), dir }
+    }
+}
 
 impl Disk for Folder {
     fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
@@ -31,36 +44,40 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        fs::read_dir(self.0.path())?.map(|entry| entry.map(name)).collect()
+        fs::read_dir(self.dir.path())?.map(|entry| entry.map(name)).collect()
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        fs::File::create_new(self.0.path().join(name))?;
+        fs::File::create_new(self.dir.path().join(name))?;
         self.sync()?;
         self.open(name)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = fs::File::options().read(true).write(true).open(self.0.path().join(name))?;
+        let file = fs::File::options().read(true).write(true).open(self.dir.path().join(name))?;
         // What follows a fragment is some other file's, and clients read ahead for themselves.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         Ok(Box::new(file))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.path().join(name))
+        fs::remove_file(self.dir.path().join(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.path().join(from), self.0.path().join(to))
+        fs::rename(self.dir.path().join(from), self.dir.path().join(to))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync()
+        self.dir.sync()
     }
 
     fn space(&self) -> io::Result<Space> {
-        self.0.space()
+        self.dir.space()
+    }
+
+    fn mark(&self) -> Arc<dyn MarkStore> {
+        self.mark.clone()
     }
 }
 

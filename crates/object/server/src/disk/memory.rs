@@ -11,7 +11,9 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::io::Errno;
+use shoal_datadir::mark::{Birth, MarkStore, MemoryMark};
 use shoal_proto::manager::Space;
+use shoal_proto::map::Role;
 use tokio::time::sleep;
 
 use super::{Disk, File, PAGE_BYTES as PAGE};
@@ -45,6 +47,7 @@ struct State {
     syncs: u64,
     read_bytes: u64,
     fault: Option<DiskFault>,
+    mark: Option<Arc<dyn MarkStore>>,
 }
 
 #[derive(Clone, Default)]
@@ -98,6 +101,11 @@ impl MemoryDisk {
     /// How long each job waits before it runs.
     pub fn set_latency(&self, latency: Duration) {
         self.0.lock().latency = latency;
+    }
+
+    /// Without one, each start is on a new host.
+    pub fn set_mark(&self, mark: Arc<dyn MarkStore>) {
+        self.0.lock().mark = Some(mark);
     }
 
     pub fn set_fault(&self, fault: Option<DiskFault>) {
@@ -210,6 +218,11 @@ impl Disk for MemoryDisk {
     fn space(&self) -> io::Result<Space> {
         let total_bytes = self.working()?.total_bytes;
         Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(self.used_bytes()) })
+    }
+
+    fn mark(&self) -> Arc<dyn MarkStore> {
+        let missing = || MemoryMark::default().beside(Role::Object, Birth(0), || None);
+        self.0.lock().mark.clone().unwrap_or_else(missing)
     }
 }
 

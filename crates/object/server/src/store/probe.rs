@@ -1,7 +1,8 @@
 //! Finds out whether the disk still works, by writing a page, syncing it and reading it back.
 //!
 //! A failed read or write alone cannot tell a dead disk from a bad sector or a full one, and an
-//! idle server has neither. The page holds the scrub's bookmark, which so costs no write of its own.
+//! idle server has neither. The page holds the scrub's bookmark and the disk's [`Progress`], which so
+//! cost no write of their own.
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;
@@ -12,13 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_datadir::mark::{Mark, Progress, Tail, seal, unseal};
 use shoal_proto::codec;
 use shoal_proto::object::Cursor;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::log_file::LogFileId;
 use super::{is_full, is_shortage};
-use crate::disk::{Disk, PAGE_BYTES, on_disk};
+use crate::disk::{Disk, File, PAGE_BYTES, on_disk};
 
 const NAME: &str = "probe";
 /// How often a disk is probed.
@@ -27,22 +30,43 @@ pub const PERIOD: Duration = Duration::from_secs(10);
 /// overloaded finishes others.
 const HANG_TIMEOUT: Duration = Duration::from_secs(15);
 
-#[derive(Default)]
 pub struct Probe {
+    mark: Arc<Mark>,
     /// How many probes have passed. Locked for the whole of each.
     passed: tokio::sync::Mutex<u64>,
     writes: AtomicU64,
+    /// `writes`, when the progress last rose.
+    counted_writes: AtomicU64,
     fault: Mutex<Option<String>>,
     has_hung: watch::Sender<bool>,
     bookmark: Mutex<Option<Cursor>>,
 }
 
 impl Probe {
-    /// The page has no checksum: any cursor will do as a bookmark.
-    pub fn open(disk: &dyn Disk) -> Self {
-        let page = disk.open(NAME).and_then(|file| file.read(0..PAGE_BYTES));
-        let bookmark = page.ok().and_then(|page| codec::decode::<Option<Cursor>>(&page).ok()?);
-        Self { bookmark: Mutex::new(bookmark), ..Self::default() }
+    /// Has the host judge the disk, which has these log files.
+    pub fn open(disk: &dyn Disk, log_files: &[LogFileId]) -> Self {
+        let (bookmark, progress) = match disk.open(NAME) {
+            Err(_) if log_files.is_empty() => (None, Some(Progress::default())),
+            file => file.ok().and_then(|file| read_page(&*file)).unwrap_or_default(),
+        };
+        let has = |Tail { file, end }| {
+            let log_file = log_files.iter().find(|id| id.number == file);
+            log_file
+                .is_some_and(|id| !id.open(disk).and_then(|it| it.size()).is_ok_and(|it| it < end))
+        };
+        Self {
+            mark: Mark::open(disk.mark(), progress, has).into(),
+            passed: 0.into(),
+            writes: 0.into(),
+            counted_writes: 0.into(),
+            fault: Mutex::default(),
+            has_hung: watch::Sender::default(),
+            bookmark: Mutex::new(bookmark),
+        }
+    }
+
+    pub fn mark(&self) -> &Arc<Mark> {
+        &self.mark
     }
 
     pub fn bookmark(&self) -> Option<Cursor> {
@@ -70,11 +94,14 @@ impl Probe {
     /// Probes the disk now, and says whether it works.
     pub async fn run(&self, disk: &Arc<dyn Disk>) -> bool {
         let mut passed = self.passed.lock().await;
+        let (mark, progress) = (self.mark.clone(), self.progress());
         // The count makes each page differ from the last, so that a lost write shows.
         let (mut page, is_first) = (codec::encode(&(self.bookmark(), *passed)), *passed == 0);
+        page.extend(seal(&progress));
         page.resize(PAGE_BYTES as usize, 0);
-        let mut probe =
-            pin!(on_disk(disk, move |disk| write_and_read(disk, page.into(), is_first)));
+        let mut probe = pin!(on_disk(disk, move |disk| {
+            write_and_read(disk, page.into(), is_first).map(|()| mark.note(progress))
+        }));
         let outcome = loop {
             let writes = self.writes.load(Relaxed);
             match timeout(HANG_TIMEOUT, &mut probe).await {
@@ -93,6 +120,13 @@ impl Probe {
         fault.is_none()
     }
 
+    /// It rises only after writes. A disk that is barred would otherwise outrun the latest.
+    fn progress(&self) -> Progress {
+        let (noted, writes) = (self.mark.progress(), self.writes.load(Relaxed));
+        let has_written = self.counted_writes.swap(writes, Relaxed) != writes;
+        if has_written || noted.syncs == 0 { self.mark.next() } else { noted }
+    }
+
     fn set_fault(&self, fault: Option<String>) {
         match (std::mem::replace(&mut *self.fault.lock(), fault.clone()), fault) {
             (None, Some(fault)) => tracing::error!(fault, "the disk has failed"),
@@ -100,6 +134,13 @@ impl Probe {
             _ => {}
         }
     }
+}
+
+/// Any cursor will do as a bookmark, so only the progress has a checksum. Release 0.3 writes none.
+fn read_page(file: &dyn File) -> Option<(Option<Cursor>, Option<Progress>)> {
+    let page = file.reload().and_then(|()| file.read(0..PAGE_BYTES)).ok()?;
+    let ((bookmark, _passed), rest) = codec::decode_prefix::<(_, u64)>(&page).ok()?;
+    Some((bookmark, unseal(rest)))
 }
 
 /// Only the first probe may make the file. If it is gone later, so are the fragments beside it: the

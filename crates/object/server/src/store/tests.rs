@@ -5,7 +5,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, select_biased};
 use parking_lot::Mutex;
+use shoal_datadir::mark::{Birth, MemoryMark, Verdict};
 use shoal_proto::data::{Member, Object, ObjectId, Placement, PlacementGroupId};
+use shoal_proto::map::Role;
 use shoal_proto::{FileId, SessionId};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
@@ -425,7 +427,9 @@ async fn on_a_real_disk_deleting_frees_space_and_a_restart_finds_the_rest() {
 
     let dir = tempfile::tempdir().unwrap();
     let stamp = Stamp { cluster: "ours".into(), server: NodeId(1), format: FORMAT };
-    let folder = || Arc::new(Folder(DataDir::claim(dir.path(), &stamp).unwrap()));
+    let marks = tempfile::tempdir().unwrap();
+    let folder =
+        || Arc::new(Folder::new(DataDir::claim(dir.path(), &stamp).unwrap(), marks.path()));
     let used_mib = || {
         let files = std::fs::read_dir(dir.path()).unwrap();
         files.map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum::<u64>() >> 20
@@ -498,4 +502,24 @@ async fn an_index_whose_sync_has_failed_claims_no_deleted_fragment_after_a_reboo
     disk.lose_power(|| true);
     run(&disk, async |store| check(store, listed(store, 5000).await[0], SMALL).await.unwrap())
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_lacks_one_put_is_old_and_a_disk_that_has_deleted_it_is_not() {
+    let (disk, host) = (MemoryDisk::new(1 << 30), MemoryMark::default());
+    disk.set_mark(host.beside(Role::Object, Birth(1), || Some(7)));
+    let verdict = async |disk| run(disk, async |store| store.mark().verdict()).await;
+    let snapshot = run(&disk, async |store| {
+        assert!(store.probe.run(&store.disk).await);
+        put(store, 0, 3000).await.unwrap();
+        let snapshot = disk.snapshot();
+        put(store, 1, 3000).await.unwrap();
+        snapshot
+    })
+    .await;
+    assert_eq!(verdict(&snapshot).await, Verdict::Old);
+    assert_eq!(verdict(&disk).await, Verdict::Trusted);
+    run(&disk, async |store| delete(store, 0..2).await).await;
+    host.lose_power();
+    assert_eq!(verdict(&disk).await, Verdict::Trusted);
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use shoal_datadir::mark::Tail;
 use shoal_proto::data::{Fragment, ObjectId};
 use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -219,8 +220,9 @@ impl Appender<'_> {
             let mut file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
             file.write_direct(start, &pieces).map(|()| file)
         });
-        let file = written.await?;
-        on_disk(&self.store.disk, move |_| file.sync()).await?;
+        let (file, mark) = (written.await?, self.store.mark().clone());
+        let tail = Tail { file: id.number, end: head.end() };
+        on_disk(&self.store.disk, move |_| file.sync().map(|()| mark.note_tail(tail))).await?;
         self.store.probe.note_write();
         Ok(())
     }

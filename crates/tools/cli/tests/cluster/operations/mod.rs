@@ -4,6 +4,7 @@ mod install;
 mod levels;
 mod managers;
 mod monitoring;
+mod old_disks;
 mod removal;
 mod servers;
 mod space;
