@@ -31,7 +31,7 @@ use tokio::time::Instant;
 
 pub use batch::for_call;
 pub use cluster::Cluster;
-pub use file::{FileData, Link, Sought};
+pub use file::{FileData, Link, Snapshot, Sought};
 pub use segments::SegmentPage;
 pub use shoal_config::DataSettings as Settings;
 

@@ -12,7 +12,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::Errno;
@@ -205,22 +204,25 @@ impl File {
         self.check_synced().and(committed)
     }
 
-    /// As [`Self::read`], and shows a long write whole or not at all. It is not for the pages of a mapping,
-    /// out of which the next piece may come.
-    pub async fn read_whole(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        let (inode, bytes) = (self.latest_inode(), offset..offset.saturating_add(len as u64));
+    /// Runs `look` while no long write is under way in `bytes`.
+    pub(super) async fn look_in_a_lull<T, F: Future<Output = T>>(
+        &self,
+        bytes: Range<u64>,
+        look: impl Fn() -> F,
+    ) -> T {
+        let inode = self.latest_inode();
         let lull = || {
             let state = inode.long_writes.state.lock();
             (!state.overlaps(&bytes)).then_some(state.claims)
         };
         if let before @ Some(_) = lull() {
-            let read = self.read(offset, len).await;
+            let found = look().await;
             if lull() == before {
-                return read;
+                return found;
             }
         }
         let _between = Box::pin(inode.between_long_writes(&bytes)).await;
-        Box::pin(self.read(offset, len)).await
+        Box::pin(look()).await
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_file_data::Sought;
+use shoal_file_data::{Snapshot, Sought};
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::level::Level;
 use shoal_proto::meta::Intent;
@@ -39,6 +39,32 @@ impl File {
         self.read_as(due, offset, len).await
     }
 
+    /// As [`Self::read`], and shows a long write whole or not at all. It is not for the pages of a mapping,
+    /// out of which the next piece may come.
+    pub async fn read_whole(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        self.look_in_a_lull(self.readable(offset, len)?, || self.read(offset, len)).await
+    }
+
+    /// What [`Self::read_whole`] would give now, for a caller who takes it in pieces.
+    pub async fn snapshot(&self, offset: u64, len: usize) -> Result<Snapshot, Errno> {
+        let bytes = &self.readable(offset, len)?;
+        let take = |binding: Arc<Binding>| async move {
+            binding.inode.data.snapshot(&binding.permit, bytes.clone()).await
+        };
+        self.look_in_a_lull(bytes.clone(), || self.look_at(self.due(), bytes.clone(), take)).await
+    }
+
+    /// The next `len` bytes of a snapshot of this file, fewer only at its end.
+    pub async fn read_snapshot(&self, snapshot: &mut Snapshot, len: usize) -> Result<Bytes, Errno> {
+        loop {
+            let binding = self.binding().await.map_err(|_| Errno::Io)?;
+            let bytes = binding.inode.data.read_snapshot(&binding.permit, snapshot, len).await;
+            if bytes.is_ok() || !binding.has_ended() {
+                return self.check().map_err(|_| Errno::Io).and(bytes);
+            }
+        }
+    }
+
     /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
     pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
         let from = from.min(MAX_FILE_BYTES);
@@ -52,12 +78,13 @@ impl File {
         if self.is_writable() { Due::Written } else { Due::Live }
     }
 
-    async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        if self.flags.rights == Rights::WRITE {
-            return Err(Errno::BadHandle);
-        }
+    fn readable(&self, offset: u64, len: usize) -> Result<Range<u64>, Errno> {
         let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
-        self.look_at(due, bytes, |binding| async move {
+        (self.flags.rights != Rights::WRITE).then_some(bytes).ok_or(Errno::BadHandle)
+    }
+
+    async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        self.look_at(due, self.readable(offset, len)?, |binding| async move {
             binding.inode.data.read(&binding.permit, offset, len).await
         })
         .await

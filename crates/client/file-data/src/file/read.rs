@@ -20,7 +20,39 @@ const SECOND_LOOK: Duration = Duration::from_secs(3);
 /// The part of a range that is within the file, and the extents there.
 type View = (Range<u64>, Vec<Extent>);
 
+/// What is yet to be read of some bytes as they were at one instant. Objects never change, so their
+/// extents are enough.
+pub struct Snapshot(View);
+
 impl FileData {
+    pub async fn snapshot(&self, link: &impl Link, bytes: Range<u64>) -> Result<Snapshot, Errno> {
+        self.view(link, bytes).await.map(Snapshot)
+    }
+
+    /// The next `len` bytes of a snapshot, fewer only at its end. If its objects have been collected,
+    /// the rest of it is taken anew.
+    pub async fn read_snapshot(
+        &self,
+        link: &impl Link,
+        Snapshot((rest, extents)): &mut Snapshot,
+        len: usize,
+    ) -> Result<Bytes, Errno> {
+        loop {
+            let range = rest.start..rest.end.min(rest.start.saturating_add(len as u64));
+            self.read_ahead(link, &range).await;
+            let within = Vec::from_iter(segments::clip(extents, &range));
+            match self.data.0.reader.gather(link.capability(), &range, &within).await {
+                Ok(bytes) => {
+                    rest.start = range.end;
+                    return Ok(bytes);
+                }
+                Err(errno) => {
+                    (*rest, *extents) = self.other_view(link, rest, extents).await?.ok_or(errno)?;
+                }
+            }
+        }
+    }
+
     /// Up to `len` bytes, fewer only at the end of the file.
     pub async fn read(&self, link: &impl Link, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let wanted = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
