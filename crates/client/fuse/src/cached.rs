@@ -16,20 +16,25 @@ pub enum Freshness {
     Current,
 }
 
+/// How old the pages of one inode are.
+pub struct PageAges {
+    oldest_page: Freshness,
+    /// The oldest from before a drop that is under way.
+    dropping: Freshness,
+}
+
 pub struct Cached {
     /// The kernel's size is in here, whichever of our replies it has taken.
     sizes: RangeInclusive<u64>,
     /// The one that was sent last, and may still be on its way.
     last_size: u64,
-    oldest_page: Freshness,
-    /// The oldest from before a drop that is under way.
-    dropping: Freshness,
+    pub pages: PageAges,
     /// No other attributes may be sent until it is known to have landed.
     pub unlanded: Option<Unlanded>,
 }
 
 /// The reply to a `chmod` or its like. The kernel takes its size however late that is, and throws away the
-/// pages beyond it, with their stores.
+/// pages beyond it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Unlanded {
     pub thread: u32,
@@ -40,14 +45,7 @@ pub struct Unlanded {
 impl Cached {
     /// An inode that is new to the kernel.
     pub fn new(size: u64) -> Self {
-        let none = Freshness::Current;
-        Self {
-            sizes: size..=size,
-            last_size: size,
-            oldest_page: none,
-            dropping: none,
-            unlanded: None,
-        }
+        Self { sizes: size..=size, last_size: size, pages: PageAges::default(), unlanded: None }
     }
 
     /// Before a reply that has this size.
@@ -85,7 +83,15 @@ impl Cached {
     pub fn last_size(&self) -> u64 {
         self.last_size
     }
+}
 
+impl Default for PageAges {
+    fn default() -> Self {
+        Self { oldest_page: Freshness::Current, dropping: Freshness::Current }
+    }
+}
+
+impl PageAges {
     /// Before pages are read.
     pub fn fill(&mut self, freshness: Freshness) {
         self.oldest_page = self.oldest_page.min(freshness);
@@ -122,25 +128,25 @@ mod tests {
 
     #[test]
     fn pages_are_stale_until_their_drop_has_ended_and_those_read_meanwhile_are_remembered() {
-        let mut cached = Cached::new(100);
-        assert!(!cached.is_stale(Current));
-        cached.fill(Version(1));
-        assert!(!cached.is_stale(Version(1)) && cached.is_stale(Version(2)));
-        cached.begin_drop();
-        cached.fill(Version(2));
-        assert!(cached.is_stale(Version(2)));
-        cached.end_drop();
-        assert!(!cached.is_stale(Version(2)) && cached.is_stale(Version(3)));
+        let mut ages = PageAges::default();
+        assert!(!ages.is_stale(Current));
+        ages.fill(Version(1));
+        assert!(!ages.is_stale(Version(1)) && ages.is_stale(Version(2)));
+        ages.begin_drop();
+        ages.fill(Version(2));
+        assert!(ages.is_stale(Version(2)));
+        ages.end_drop();
+        assert!(!ages.is_stale(Version(2)) && ages.is_stale(Version(3)));
     }
 
     #[test]
     fn void_pages_are_stale_at_their_own_version() {
-        let mut cached = Cached::new(100);
-        cached.void();
-        assert!(!cached.is_stale(Version(1)));
-        cached.fill(Version(1));
-        cached.void();
-        assert!(cached.is_stale(Version(1)));
+        let mut ages = PageAges::default();
+        ages.void();
+        assert!(!ages.is_stale(Version(1)));
+        ages.fill(Version(1));
+        ages.void();
+        assert!(ages.is_stale(Version(1)));
     }
 
     #[test]

@@ -3,20 +3,17 @@
 //! It is an `O_PATH` descriptor. So it takes no open, works also if the file has no name, and stays good if
 //! the program closes its own.
 
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::LazyLock;
 use std::{fs, io};
 
 use fuser::INodeNo;
-use procfs::KernelVersion;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, statx};
 use shoal_proto::FileId;
-use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::moved::{by_number, own_mounts};
-use crate::threads::{blocked_call, first_argument};
+use crate::threads::first_argument;
 use crate::volume::Volume;
 
 /// How many of a file's oldest openers may lend us their descriptor.
@@ -70,43 +67,16 @@ impl Identity {
 }
 
 /// The attributes that the kernel holds. It does not ask us.
-pub fn held(descriptor: &OwnedFd) -> io::Result<Statx> {
+pub fn held(descriptor: &impl AsFd) -> io::Result<Statx> {
     stat(descriptor, AtFlags::STATX_DONT_SYNC)
 }
 
 /// Has the kernel ask us, and returns once it is done with the answer.
-pub fn refresh(descriptor: &OwnedFd) -> io::Result<Statx> {
+pub fn refresh(descriptor: &impl AsFd) -> io::Result<Statx> {
     stat(descriptor, AtFlags::STATX_FORCE_SYNC)
 }
 
-/// Returns once the kernel has written the file's pages back, as it does at every `close`. It drops none.
-///
-/// It has a thread of its own, as its requests may need those of the pool. It fails if the call that `thread`
-/// is in has a lease, which an open would break and then wait for.
-pub async fn flush(thread: u32, descriptor: OwnedFd) -> io::Result<()> {
-    let (tell, told) = oneshot::channel();
-    let flush = move || {
-        let about = |it| fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", it as u32)).ok();
-        let callers = blocked_call(thread).and_then(|(_, [first, ..])| about(first));
-        if callers.is_some_and(|it| it.contains(" LEASE ")) {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
-        open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).map(drop).map_err(Into::into)
-    };
-    std::thread::Builder::new().spawn(move || tell.send(flush()))?;
-    told.await.map_err(io::Error::other)?
-}
-
-/// Whether [`flush`] waits for the inode's lock.
-pub fn flush_takes_lock() -> bool {
-    static IS_NEW: LazyLock<bool> = LazyLock::new(|| {
-        KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(6, 16, 0))
-    });
-    !*IS_NEW
-}
-
-fn stat(descriptor: &OwnedFd, sync: AtFlags) -> io::Result<Statx> {
+fn stat(descriptor: &impl AsFd, sync: AtFlags) -> io::Result<Statx> {
     let wanted = StatxFlags::INO | StatxFlags::SIZE | StatxFlags::CTIME;
     Ok(statx(descriptor, "", sync | AtFlags::EMPTY_PATH, wanted)?)
 }

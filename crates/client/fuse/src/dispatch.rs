@@ -1,5 +1,6 @@
 //! Runs a request, and sends its reply.
 
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
@@ -118,6 +119,8 @@ impl Inode {
 pub struct Opened {
     pub handle: FileHandle,
     pub flags: FopenFlags,
+    /// The kernel's number for the file's twin.
+    pub backing_id: Option<u32>,
 }
 
 /// A caller who gives no buffer is asking how large a one it needs.
@@ -160,13 +163,24 @@ replies! {
         Some(offset) => reply.offset(offset as i64),
         None => reply.error(fuser::Errno::ENXIO),
     };
-    ReplyOpen: |reply, opened: Opened| reply.opened(opened.handle, opened.flags);
+    ReplyOpen: |reply, opened: Opened| {
+        // SAFETY: the twin keeps its number registered with this mount until the handle's release.
+        match opened.backing_id.map(|id| ManuallyDrop::new(unsafe { reply.wrap_backing(id) })) {
+            Some(twin) => reply.opened_passthrough(opened.handle, opened.flags, &twin),
+            None => reply.opened(opened.handle, opened.flags),
+        }
+    };
     ReplyAttr: |reply, inode: Inode| reply.attr(&inode.attr_for, &inode.attr);
     ReplyEntry: |reply, inode: Inode| {
         reply.entry_with_ttls(&inode.attr_for, &inode.name_for, &inode.attr, GENERATION)
     };
     ReplyCreate: |reply, (inode, opened): (Inode, Opened)| {
-        reply.created(&inode.name_for, &inode.attr, GENERATION, opened.handle, opened.flags)
+        let (Inode { attr, name_for, .. }, Opened { handle, flags, backing_id }) = (inode, opened);
+        // SAFETY: as for an open.
+        match backing_id.map(|id| ManuallyDrop::new(unsafe { reply.wrap_backing(id) })) {
+            Some(twin) => reply.created_passthrough(&name_for, &attr, GENERATION, handle, flags, &twin),
+            None => reply.created(&name_for, &attr, GENERATION, handle, flags),
+        }
     };
     ReplyXattr: |reply, fitted: Fitted| match fitted {
         Fitted::Size(size) => reply.size(size),

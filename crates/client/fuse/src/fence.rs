@@ -92,6 +92,7 @@ impl Volume {
         if !self.has_lost_locks() {
             return Ok(());
         }
+        self.mappings.await_releases().await;
         let lineage = off_thread(move || lineage(thread)).await?;
         let lost: BTreeSet<FileId> = {
             let survey = self.fence.0.lock();

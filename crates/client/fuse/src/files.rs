@@ -1,9 +1,11 @@
 //! Open files.
 //!
 //! Reads and writes come to us as they are, and never go through the kernel's pages. Those are only for
-//! mappings, programs that run, and `splice`. The exception is a mount with `kernel_cache`, which is read-only.
+//! `splice`, and for mappings and programs that run, which use the file's `twin` where the kernel allows one.
+//! The exception is a mount with `kernel_cache`, which is read-only.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -11,25 +13,30 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
-use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought};
+use rustix::thread::CapabilitySet;
+use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought, for_root};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Rights};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cached::{Cached, Freshness};
+use crate::caller::is_confined_root;
 use crate::dispatch::{Inode, Opened};
 use crate::inodes::Place;
-use crate::mappings::{Mapping, Opener};
-use crate::originals::PAGE_BYTES;
+use crate::mappings::{Mapping, Opener, Stage};
+use crate::notify::WHOLE_FILE;
 use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::walks::Retry;
 use crate::write_calls::AppendGuard;
-use crate::{convert, descriptors, inodes};
+use crate::{convert, inodes};
 
 /// How often a change of size that waits for other mounts looks what they have done to the file.
 pub const GROWTH_PERIOD: Duration = Duration::from_millis(50);
+/// How long `splice` may have its own copy of a page that a mapping can store into, of which we hear nothing.
+/// Were it dropped before its reader has woken, that one would ask for it again.
+const COPY_LIFETIME: Duration = Duration::from_millis(2);
 
 pub struct OpenFile {
     pub file: File,
@@ -111,7 +118,8 @@ impl Volume {
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
         let (open, called) = (self.files.get(handle)?, Instant::now());
-        let flushed = open.file.flush().await.and(open.drop_lost_pages().await);
+        let stores = if open.is_writable { open.flush_stores().await } else { Ok(()) };
+        let flushed = stores.and(open.file.flush().await).and(open.drop_lost_pages().await);
         Box::pin(open.file.announce(called)).await;
         open.has_told.fetch_or(flushed.is_err(), Relaxed);
         let unlocked = open.end_locks_of(process).await;
@@ -119,10 +127,12 @@ impl Volume {
         flushed.and(unlocked)
     }
 
-    /// Comes after the last `close` and `munmap`, and nobody waits for it.
+    /// Comes after the last `close`, and from the twin after the last `munmap` too. Nobody waits for it.
     pub async fn release(&self, handle: FileHandle) -> Result<(), Errno> {
+        if !self.files.get(handle)?.mapping.release(handle) {
+            return Ok(());
+        }
         let open = self.files.remove(handle)?;
-        open.mapping.openers.lock().remove(&handle);
         self.lock_records.update(handle, None);
         let flushed = open.file.flush().await;
         self.unsaved.check(&open);
@@ -136,37 +146,59 @@ impl Volume {
 
     /// As `fsync`. It brings other clients' writes, and so does a lock.
     pub async fn sync(&self, thread: u32, handle: FileHandle) -> Result<(), Errno> {
-        let (open, called) = (self.files.get(handle)?, Instant::now());
-        open.file.sync().await.and(open.drop_lost_pages().await)?;
-        Box::pin(open.file.announce(called)).await;
-        self.refresh(thread, &open).await
+        let open = self.files.get(handle)?;
+        open.flush_stores().await?;
+        self.sync_written(thread, &open).await
     }
 
-    /// Drops no page if it can. Whoever an unlock lets in must find what was stored under the lock.
-    pub async fn flush_stores(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
-        if open.may_have_stores()
-            && let Some(descriptor) = self.descriptor(thread, open.mapping.inode).await
-            && descriptors::flush(thread, descriptor).await.is_ok()
-        {
-            return Ok(());
+    /// The same, but for stores that have not been written back.
+    pub async fn sync_written(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
+        let called = Instant::now();
+        open.file.sync().await.and(open.drop_lost_pages().await)?;
+        Box::pin(open.file.announce(called)).await;
+        self.refresh(thread, open).await
+    }
+
+    /// Before a lock is taken or tested. A lock ends with its handle, of which the twin may have yet to tell.
+    pub async fn await_closed_locks(&self, open: &OpenFile) {
+        if open.mapping.half_released().iter().any(|it| it.file.holds_lock()) {
+            self.mappings.await_releases().await;
         }
-        open.collect_stores().await
+    }
+
+    /// A descriptor may be anybody's by now. Returns whether a change by `uid` is root's.
+    pub fn note_author(&self, uid: Option<u32>, handle: FileHandle, is_unprivileged: bool) -> bool {
+        if is_unprivileged || uid.is_some_and(|uid| uid != 0) {
+            self.files.get(handle).iter().for_each(|open| open.file.demote());
+            return false;
+        }
+        uid == Some(0) && !self.client().session().is_root_squashed()
+    }
+
+    pub async fn allocate(
+        &self,
+        (uid, thread): (Option<u32>, u32),
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: i32,
+    ) -> Result<(), Errno> {
+        let open = self.files.get(handle)?;
+        // This request does not say whether its caller may keep the setuid and setgid bits.
+        let is_roots = self.note_author(uid, handle, false)
+            && !is_confined_root(&Caller::root(), thread, CapabilitySet::FSETID);
+        self.unless_fenced(thread, for_root(is_roots, open.allocate(offset, length, mode))).await
     }
 
     pub async fn seek(
         &self,
-        thread: u32,
         handle: FileHandle,
         from: u64,
         sought: Sought,
     ) -> Result<Option<u64>, Errno> {
         let open = self.files.get(handle)?;
         // What a mapping has stored is no hole, and we hear of it only when it is written back.
-        // The caller has the inode locked.
-        match descriptors::flush_takes_lock() {
-            true => open.collect_stores().await,
-            false => Box::pin(self.flush_stores(thread, &open)).await,
-        }?;
+        open.flush_stores().await?;
         open.file.seek(from, sought).await
     }
 
@@ -184,9 +216,9 @@ impl Volume {
     /// only its lock keeps them, or its next store would kill it before `msync` could tell it why.
     pub async fn drop_pages_at_losses(self: Arc<Self>) {
         let drop_pages = |is_eviction| {
-            for (_, open) in self.files.all().into_iter().filter(|it| it.1.mapping.has_pages()) {
+            for (_, open) in self.files.all().into_iter().filter(|it| it.1.has_pages()) {
                 if is_eviction && !open.is_writable && open.file.is_lost() {
-                    open.cached(Cached::void);
+                    open.void_pages();
                 }
                 tokio::spawn(async move { open.drop_lost_pages().await });
             }
@@ -211,11 +243,11 @@ impl Volume {
 
     /// Before a fetch. A descriptor that is open for writing is owed more than the pages of its last `stat`.
     pub async fn expect_stores(self: &Arc<Self>, open: &OpenFile) -> Result<(), Errno> {
-        let (Some(board), Some(_)) = (&open.page_cache.board, open.mapping.originals.get()) else {
+        if !open.mapping.has_had_storer.load(SeqCst) {
             return Ok(());
-        };
+        }
         let begin = async || {
-            let (notice, seen) = (board.post().map_err(|_| Errno::Io)?, open.file.attr().version);
+            let seen = open.file.attr().version;
             let called = self.client().caught_up(open.file.id(), Some(seen)).await;
             // The shard notes where changes are from now on, so no page should be older. No fetch asks the
             // writers, so this waits for one that is silent and has yet to commit.
@@ -228,7 +260,7 @@ impl Volume {
             open.mapping.known.store(seen, SeqCst);
             let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
             tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
-            Ok(notice)
+            Ok(())
         };
         open.mapping.notice.get_or_try_init(|| Box::pin(begin())).await.map(drop)
     }
@@ -240,6 +272,8 @@ impl Volume {
         // Otherwise all that is left is this reply, which a drop would have the kernel discard.
         if self.correct_size(walker.thread, &open.mapping, attr.size).await.is_some() {
             self.drop_older_pages(&open.mapping, &attr).await?;
+        } else if let Some(twin) = open.mapping.twin() {
+            twin.catch_up(self.client(), &open.mapping, &attr).await?;
         }
         self.note_size(walker.thread, open.mapping.inode, attr.size).await;
         Ok(self.inode(&attr))
@@ -254,7 +288,8 @@ impl Volume {
         _charge: Charge,
     ) -> Result<Opened, Errno> {
         let (rights, page_cache) = (convert::open_flags(flags).rights, self.page_cache().clone());
-        let (is_first, mapping) = (self.mappings.get(inode).is_none(), self.mappings.of(inode));
+        let is_first = self.mappings.get(inode).is_none();
+        let mapping = self.mappings.open(inode).await?;
         // `sendfile` and mappings go by the kernel's size without asking. If the file was not open,
         // nothing of ours had the answer to this call's lookup discarded.
         if !is_first || page_cache.with(inode, |it| it.last_size()) != Some(file.attr().size) {
@@ -263,15 +298,11 @@ impl Volume {
         let may_store = rights.contains(Rights::READ | Rights::WRITE);
         if may_store {
             let _one_at_a_time = mapping.openers.lock();
-            if mapping.originals.set(self.copies.new_originals()).is_ok() {
-                // The pages so far have none. A fetch marks its pages before it looks for the originals.
-                page_cache.with(inode, Cached::void);
+            if !mapping.has_had_storer.swap(true, SeqCst) {
+                // Other clients do not know of the pages so far.
+                page_cache.with(inode, |cached| cached.pages.void());
+                mapping.twin().inspect(|twin| twin.expect_stores(&self.copies));
             }
-        }
-        // A write that has just missed the originals must not have the kernel grow under a store.
-        let promised = page_cache.with(inode, |it| it.last_size());
-        if let Some(size) = promised.filter(|it| may_store && *it > file.attr().size) {
-            self.correct_size(opener, &mapping, size).await;
         }
         self.drop_older_pages(&mapping, file.attr()).await?;
         let (session, is_fenced) = (file.session(), may_store && self.is_fenced(opener).await);
@@ -287,13 +318,24 @@ impl Volume {
             is_writable: rights.contains(Rights::WRITE),
             _charge,
         });
-        let opener = Opener { thread: opener, stores_since, is_fenced, judged_in: session };
+        let opener = Opener {
+            open: Arc::downgrade(&self.files.get(handle)?),
+            thread: opener,
+            mode: flags & libc::O_ACCMODE,
+            stage: Stage::AwaitsTwin,
+            stores_since,
+            is_fenced,
+            judged_in: session,
+        };
         mapping.openers.lock().insert(handle, opener);
         let is_direct = flags & libc::O_DIRECT != 0 || self.kernel_cache.is_zero();
-        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
+        let (backing_id, mut flags) =
+            (mapping.twin().map(|it| it.backing_id()), FopenFlags::empty());
+        // The kernel refuses it beside passthrough.
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, backing_id.is_none());
         flags
             .set(FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES, is_direct);
-        Ok(Opened { handle, flags })
+        Ok(Opened { handle, flags, backing_id })
     }
 }
 
@@ -303,6 +345,18 @@ pub fn is_anothers(file: &File, caller: &Caller) -> bool {
 }
 
 impl OpenFile {
+    /// Makes a `read` of these bytes, which agrees with the file's mappings.
+    pub async fn around_read(
+        &self,
+        range: Range<u64>,
+        read: impl Future<Output = Result<Bytes, Errno>>,
+    ) -> Result<Bytes, Errno> {
+        match self.mapping.twin() {
+            Some(twin) => twin.around_read(range, read).await,
+            None => read.await,
+        }
+    }
+
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
     pub async fn write(
         &self,
@@ -316,14 +370,15 @@ impl OpenFile {
             let start = self.file.write_as(manner, place, bytes).await?;
             Ok(start..start + bytes.len() as u64)
         };
-        self.pass_pages_by(offset + bytes.len() as u64, write).await
+        let end = offset + bytes.len() as u64;
+        self.edit((offset..end, end), Some(bytes), write).await
     }
 
-    /// During a write, has the kernel hold at least the size that the client knows, whatever replies it discards.
+    /// During a write or an allocation, has the kernel hold at least the size that the client knows, whatever replies it discards.
     pub async fn show_size(&self) -> Result<(), Errno> {
         let end = self.file.size();
-        if let Some(held) = self.kernel_size().filter(|held| *held < end) {
-            self.pass_pages_by(end, async { Ok(held..end) }).await?;
+        if let Some(held) = self.cached(|it| *it.sizes().start()).filter(|held| *held < end) {
+            self.pass_pages_by(held..end, end).await?;
         }
         self.page_cache.lengthen(self.mapping.inode, end).await;
         Ok(())
@@ -345,71 +400,68 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Makes a change of which the kernel's pages know nothing, and has it drop those that it covers.
-    /// The kernel will take the file to be at least `end` long.
-    async fn pass_pages_by(
+    /// Makes a change of which the kernel's pages know nothing. The arguments are those of `Twin::around_edit`.
+    async fn edit(
         &self,
-        end: u64,
+        (expected, end): (Range<u64>, u64),
+        bytes: Option<&[u8]>,
         change: impl Future<Output = Result<Range<u64>, Errno>>,
     ) -> Result<(), Errno> {
-        let turn = self.mapping.turn.read().await;
-        let written = change.await?;
-        drop(turn);
-        let (inode, mut changed) = (self.mapping.inode, written.clone());
-        let Some((sizes, old_end)) = self.cached(|it| (it.sizes(), it.extend(end))) else {
-            return Ok(());
+        let change = pin!(async {
+            let _turn = self.mapping.turn.read().await;
+            change.await
+        });
+        let changed = match self.mapping.twin() {
+            Some(twin) => twin.around_edit(&self.mapping, (expected, end), bytes, change).await,
+            None => change.await,
         };
+        self.pass_pages_by(changed?, end).await
+    }
+
+    /// Has the kernel drop the inode's own pages of `changed`. It will take the file to be at least `end` long.
+    async fn pass_pages_by(&self, mut changed: Range<u64>, end: u64) -> Result<(), Errno> {
+        let Some(old_end) = self.cached(|it| it.extend(end)) else { return Ok(()) };
         // The zeros that fill up the last page would pass for the file's, where another client has written.
         if old_end < end {
             changed = changed.start.min(old_end)..changed.end.max(end);
         }
-        let has_pages =
-            || self.mapping.has_pages() || self.page_cache.is_stale(inode, Freshness::Current);
-        if changed.is_empty() {
-            return Ok(());
-        }
-        // The kernel would grow after our answer, when we could no longer drop a page that it had zeroed.
-        let grow = async || {
-            let originals = self.mapping.originals.get().filter(|_| *sizes.start() < end)?;
-            let growth = originals.grow(written.start.min(*sizes.end())..written.end.max(end));
-            self.page_cache.lengthen(inode, end).await;
-            Some(growth)
-        };
-        // That may be the first that it fetches. This waits for such a fetch, which may need `resizing`.
-        let had_pages = has_pages();
-        let _growth = if had_pages { None } else { grow().await };
-        if !had_pages && !has_pages() {
+        if changed.is_empty() || !self.mapping.has_pages.load(SeqCst) {
             return Ok(());
         }
         // A kernel that is still taking an earlier size would zero these bytes in their page.
         let _resizing = self.mapping.resizing.lock().await;
-        self.page_cache.invalidate(inode, changed.clone()).await?;
-        if let Some(_growth) = grow().await {
-            self.page_cache.invalidate(inode, changed).await?;
-        }
-        Ok(())
+        self.page_cache.invalidate(self.mapping.inode, changed).await
     }
 
     /// Drops the pages if they may show writes that have been lost.
     async fn drop_lost_pages(&self) -> Result<(), Errno> {
         let losses = self.file.losses();
-        self.cached(|cached| {
-            if self.mapping.losses.fetch_max(losses, Relaxed) < losses {
-                cached.void();
+        {
+            let mut voided_for = self.mapping.losses.lock();
+            if *voided_for < losses {
+                *voided_for = losses;
+                self.void_pages();
             }
-        });
+        }
+        if let Some(twin) = self.mapping.twin().filter(|it| it.has_pages()) {
+            Box::pin(twin.drop_stale(Freshness::Version(0))).await?;
+        }
         self.page_cache.drop_stale(&self.mapping, Freshness::Version(0)).await
     }
 
-    /// Has the kernel write back what has been stored through mappings, by a drop. That works under any
-    /// lock of the inode's.
-    pub async fn collect_stores(&self) -> Result<(), Errno> {
-        if self.mapping.originals.get().is_some() {
-            self.page_cache.drop_stale(&self.mapping, Freshness::Current).await?;
-            // Some kernels do not wait for a write-back that they had begun by themselves.
-            drop(self.mapping.turn.write().await);
-        }
-        Ok(())
+    fn void_pages(&self) {
+        self.cached(|cached| cached.pages.void());
+        self.mapping.twin().inspect(|twin| twin.void());
+    }
+
+    fn has_pages(&self) -> bool {
+        self.mapping.has_pages.load(SeqCst) || self.mapping.twin().is_some_and(|it| it.has_pages())
+    }
+
+    /// Has the kernel write back what has been stored through mappings. It drops no page.
+    pub async fn flush_stores(&self) -> Result<(), Errno> {
+        let Some(twin) = self.mapping.twin() else { return Ok(()) };
+        twin.flush(WHOLE_FILE).await
     }
 
     /// The size that the kernel most likely holds.
@@ -418,55 +470,67 @@ impl OpenFile {
     }
 
     pub fn may_have_stores(&self) -> bool {
-        self.mapping.originals.get().is_some()
-            && self.page_cache.is_stale(self.mapping.inode, Freshness::Current)
+        self.mapping.twin().is_some_and(|twin| twin.may_have_stores(&WHOLE_FILE))
     }
 
-    /// Reads into the page cache. The kernel holds those pages meanwhile, so this never waits for it.
+    /// Reads into the inode's own pages. The kernel holds those meanwhile, so this never waits for them.
     pub async fn fetch_pages(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        let _comparing = self.mapping.comparing.read().await;
-        let version = self.file.committed_version();
-        self.cached(|cached| cached.fill(Freshness::Version(version)));
+        let (range, version) = (offset..offset + len as u64, self.file.committed_version());
+        self.mapping.has_pages.store(true, SeqCst);
+        self.cached(|cached| cached.pages.fill(Freshness::Version(version)));
+        let mapped = self.mapping.twin().filter(|twin| twin.may_have_stores(&range));
+        if let Some(twin) = mapped {
+            self.cached(|cached| cached.pages.void());
+            twin.flush(range.clone()).await?;
+        }
         let bytes = self.file.read_beside_writers(offset, len).await?;
-        self.mapping.first_fetch.get_or_init(|| self.file.session());
         if bytes.len() < len {
             self.cached(|cached| cached.shorten(offset + bytes.len() as u64));
         }
-        if let Some(originals) = self.mapping.originals.get() {
-            originals.fetch(offset, len, &bytes);
+        if mapped.is_some() {
+            let (page_cache, inode) = (self.page_cache.clone(), self.mapping.inode);
+            tokio::spawn(async move {
+                sleep(COPY_LIFETIME).await;
+                page_cache.invalidate(inode, range).await
+            });
         }
         Ok(bytes)
+    }
+
+    /// Before the twin is given these pages. The inode's own would miss what is stored into them.
+    pub async fn drop_copies_of_twin(&self, range: Range<u64>) -> Result<(), Errno> {
+        let inode = self.mapping.inode;
+        if self.may_have_stores() && self.page_cache.is_stale(inode, Freshness::Current) {
+            self.page_cache.invalidate(inode, range).await?;
+        }
+        Ok(())
     }
 
     fn cached<T>(&self, act: impl FnOnce(&mut Cached) -> T) -> Option<T> {
         self.page_cache.with(self.mapping.inode, act)
     }
 
-    /// A mapping's pages are written back through any handle, whose flags are not about them. The kernel
-    /// holds them meanwhile, so this never waits for it.
-    pub async fn write_back(&self, offset: u64, pages: &[u8]) -> Result<u32, Errno> {
-        let _turn = self.mapping.turn.read().await;
-        let _comparing = self.mapping.comparing.read().await;
-        let stores = self.mapping.originals.get().ok_or(Errno::Io)?.write_back(offset, pages);
-        let merge = |file: &[u8], own_since| {
-            let wanted = Freshness::Version(own_since);
-            stores.merge(file, self.page_cache.is_stale(self.mapping.inode, wanted))
-        };
-        let (since, len) = (self.mapping.stored_since(), pages.len().next_multiple_of(PAGE_BYTES));
-        self.file.write_back(since, offset, len, &merge).await.and(Ok(pages.len() as u32))
+    /// Writes what a mapping has stored. It comes through any handle, whose flags are not about it.
+    pub async fn merge_stores(
+        &self,
+        offset: u64,
+        len: usize,
+        merge: &(impl Fn(&[u8], u64) -> Result<Vec<u8>, Errno> + Sync),
+    ) -> Result<(), Errno> {
+        self.file.write_back(self.mapping.stored_since(), offset, len, merge).await
     }
 
-    pub async fn allocate(&self, offset: u64, length: u64, mode: i32) -> Result<(), Errno> {
+    async fn allocate(&self, offset: u64, length: u64, mode: i32) -> Result<(), Errno> {
         const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         let (end, called) = (offset + length, Instant::now());
         match mode {
             0 => {
                 let allocate = async { self.file.allocate(end).await.and(Ok(end..end)) };
-                self.pass_pages_by(end, allocate).await
+                self.edit((end..end, end), None, allocate).await
             }
             PUNCH => {
                 let punch = async { self.file.punch(offset, length).await.and(Ok(offset..end)) };
-                self.pass_pages_by(0, punch).await
+                self.edit((offset..end, 0), None, punch).await
             }
             _ => Err(Errno::Unsupported),
         }?;
@@ -478,10 +542,7 @@ impl OpenFile {
         // waiting for it to grow. It has the inode locked, so no cut of ours comes between.
         let mut announced = Box::pin(self.file.announce(called));
         while timeout(GROWTH_PERIOD, &mut announced).await.is_err() {
-            let (held, end) = (self.cached(|it| *it.sizes().start()), self.file.size());
-            if let Some(held) = held.filter(|it| *it < end) {
-                self.pass_pages_by(end, async { Ok(held..end) }).await?;
-            }
+            self.show_size().await?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -14,7 +15,6 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, TimeOrNow, WriteFlags,
 };
-use rustix::thread::CapabilitySet;
 use shoal_client::{Sought, for_call, for_root};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
@@ -22,7 +22,6 @@ use shoal_proto::{Caller, Entry, Errno, Kind};
 use tokio::time::Instant;
 
 use crate::backlog::Payload;
-use crate::caller::is_confined_root;
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
@@ -40,8 +39,7 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_POSIX_ACL)
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
-    // Or a new size would drop every page, also those that a read is filling.
+    // Or a new size would drop every page.
     .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     // A symlink never changes, and its id is never another's.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
@@ -100,16 +98,6 @@ impl Kernel {
         });
     }
 
-    /// A descriptor may be anybody's by now. Returns whether the request is root's.
-    fn note_author(&self, request: &Request, handle: FileHandle, is_unprivileged: bool) -> bool {
-        let volume = &self.names.volume;
-        if is_unprivileged || request.uid().is_some_and(|uid| uid != 0) {
-            volume.files.get(handle).iter().for_each(|open| open.file.demote());
-            return false;
-        }
-        request.uid() == Some(0) && !volume.client().session().is_root_squashed()
-    }
-
     fn lock(
         &self,
         request: &Request,
@@ -123,8 +111,10 @@ impl Kernel {
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             if lock.mode != LockMode::Exclusive && open.file.has_locks() {
-                volume.flush_stores(thread, &open).await?;
+                // Whoever this lets in must find what was stored under the lock.
+                open.flush_stores().await?;
             }
+            volume.await_closed_locks(&open).await;
             let locked = match lock.mode {
                 LockMode::Unlocked => open.file.try_lock(lock).await,
                 _ => volume.unless_fenced(thread, open.lock(thread, lock, wait)).await,
@@ -140,6 +130,17 @@ impl Kernel {
     }
 }
 
+/// Settles a connection's limits, and those of `wanted` that the kernel has.
+pub fn agree(config: &mut KernelConfig, wanted: InitFlags) -> io::Result<()> {
+    let refused = |what| io::Error::other(format!("the kernel refused {what}"));
+    config
+        .add_capabilities(wanted & config.capabilities())
+        .map_err(|_| refused("its own capabilities"))?;
+    config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
+    config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
+    Ok(())
+}
+
 fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32) -> FileLock {
     let mode = convert::lock_mode(lock_type);
     FileLock { family: LockFamily::Fcntl, mode, owner: owner.0, pid, first, last }
@@ -149,19 +150,18 @@ impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mut agreed = WANTED & config.capabilities();
         let is_cached = !self.names.volume.kernel_cache.is_zero();
-        if !is_cached && !agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
-            tracing::warn!(
-                "shared mappings will give ENODEV: before Linux 6.6 they take reads and writes \
-                 through the page cache, which cannot be kept right"
-            );
-        }
         // This has a cached read ask, once the attributes have run out.
         agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, is_cached);
-        let refused = |what| io::Error::other(format!("the kernel refused {what}"));
-        config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
-        config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
-        config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
-        Ok(())
+        // Only on a read-only mount may a shared mapping use the pages of the file's own inode.
+        agreed |= config.capabilities()
+            & if is_cached {
+                InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+            } else {
+                InitFlags::FUSE_PASSTHROUGH
+            };
+        // That leaves room for an overlay on top of us.
+        config.set_max_stack_depth(1).expect("the kernel allows two");
+        agree(config, agreed)
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
@@ -370,7 +370,7 @@ impl Filesystem for Kernel {
 
     fn read(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -379,20 +379,17 @@ impl Filesystem for Kernel {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let asker = (request.uid().unwrap_or(Caller::NOBODY), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match reader {
                 Some(_) => {
-                    let bytes = open.file.read_whole(offset, size as usize).await?;
-                    volume.deliver(asker, (open.file.id(), offset), bytes).await
+                    let read = open.file.read_whole(offset, size as usize);
+                    open.around_read(offset..offset + u64::from(size), pin!(read)).await
                 }
                 // The page cache reads in nobody's name.
                 None => {
                     volume.expect_stores(&open).await?;
-                    let pages = open.fetch_pages(offset, size as usize).await;
-                    volume.has_fenced_stores(&open).await;
-                    pages
+                    open.fetch_pages(offset, size as usize).await
                 }
             }
         });
@@ -410,47 +407,26 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let is_roots =
-            self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let is_roots = self.bytes.volume.note_author(
+            request.uid(),
+            handle,
+            origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        );
         let (volume, thread) = (&self.bytes.volume, request.pid());
         let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
-        let (is_write_back, flags) = (origin.contains(WriteFlags::FUSE_WRITE_CACHE), flags.0);
-        let (payload, earlier) = match is_write_back {
-            // Other writes may be waiting for these pages, and the kernel sends only so many at once.
-            true => (Ok(Payload::InMemory(Bytes::copy_from_slice(bytes), Vec::new())), None),
-            false => {
-                let earlier = volume.write_calls.resume(thread, Sequel { handle, offset, flags });
-                (Payload::take(&user, earlier.is_some(), volume.overflow.get(), bytes), earlier)
-            }
-        };
+        let flags = flags.0;
+        let earlier = volume.write_calls.resume(thread, Sequel { handle, offset, flags });
+        let payload = Payload::take(&user, earlier.is_some(), volume.overflow.get(), bytes);
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             let called = earlier.as_ref().and_then(Call::called).unwrap_or_else(Instant::now);
             let (bytes, _room) =
                 volume.client().data().unless_hopeless(called, payload?.load()).await??;
-            match is_write_back {
-                true if volume.has_fenced_stores(&open).await => {
-                    open.file.lose(Errno::Io);
-                    Err(Errno::Io)
-                }
-                true => open.write_back(offset, &bytes).await,
-                false => {
-                    let (volume, open, bytes) = (&volume, &*open, &*bytes);
-                    let request = WriteRequest {
-                        volume,
-                        handle,
-                        open,
-                        user,
-                        thread,
-                        called,
-                        offset,
-                        bytes,
-                        flags,
-                    };
-                    let write = for_call(called, for_root(is_roots, request.serve(earlier)));
-                    volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
-                }
-            }
+            let (volume, open, bytes) = (&volume, &*open, &*bytes);
+            let request =
+                WriteRequest { volume, handle, open, user, thread, called, offset, bytes, flags };
+            let write = for_call(called, for_root(is_roots, request.serve(earlier)));
+            volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
         });
     }
 
@@ -464,22 +440,15 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
-        let is_roots = self.note_author(request, handle, false);
-        let thread = request.pid();
+        let author = (request.uid(), request.pid());
         self.names.serve(reply, |volume| async move {
-            let open = volume.files.get(handle)?;
-            // This request does not say whether its caller may keep the setuid and setgid bits.
-            let is_roots =
-                is_roots && !is_confined_root(&Caller::root(), thread, CapabilitySet::FSETID);
-            volume
-                .unless_fenced(thread, for_root(is_roots, open.allocate(offset, length, mode)))
-                .await
+            volume.allocate(author, handle, offset, length, mode).await
         });
     }
 
     fn lseek(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         from: i64,
@@ -488,10 +457,9 @@ impl Filesystem for Kernel {
     ) {
         // The kernel does the other kinds itself.
         let sought = if whence == libc::SEEK_HOLE { Sought::Hole } else { Sought::Data };
-        let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let Ok(from) = u64::try_from(from) else { return Ok(None) };
-            volume.seek(thread, handle, from, sought).await
+            volume.seek(handle, from, sought).await
         });
     }
 
@@ -529,7 +497,7 @@ impl Filesystem for Kernel {
                 volume.moves.caller(walker.thread).map_or(walker.caller, |_| Caller::root());
             let directory = OpenDirectory::open(&volume, opener, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
-            Ok(Opened { handle, flags: FopenFlags::empty() })
+            Ok(Opened { handle, flags: FopenFlags::empty(), backing_id: None })
         });
     }
 
@@ -641,7 +609,9 @@ impl Filesystem for Kernel {
     ) {
         let lock = range_lock(owner, first, last, lock_type, pid);
         self.names.serve(reply, |volume| async move {
-            let conflict = volume.files.get(handle)?.test_lock(lock).await?;
+            let open = volume.files.get(handle)?;
+            volume.await_closed_locks(&open).await;
+            let conflict = open.test_lock(lock).await?;
             Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
         });
     }

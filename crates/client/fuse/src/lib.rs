@@ -8,9 +8,9 @@
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs`, `acl`, `moved` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
-//! `descriptors` finds the way to an inode of the kernel's. `originals` tells what has been stored into a page.
+//! `descriptors` finds the way to an inode of the kernel's. `twin` has the pages of mappings, and `notify` changes what an inode holds.
 //! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
-//! `write_calls` tells which requests are one write, and `read_calls` where a read's bytes go. `prefetch` makes lookups before the kernel
+//! `write_calls` tells which requests are one write. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
 //! `watches` corrects what the kernel uses without asking, and `unopened` keeps the files that it holds without an open.
@@ -37,14 +37,14 @@ mod model;
 mod mount;
 mod moved;
 mod names;
-mod originals;
+mod notify;
 mod page_cache;
 mod permissions;
 mod prefetch;
-mod read_calls;
 mod removed;
 mod stop;
 mod threads;
+mod twin;
 mod unopened;
 mod users;
 mod volume;

@@ -1,37 +1,41 @@
 //! What the descriptors of one of the kernel's inodes share, whether or not any is mapped.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
-use shoal_proto::{HashMap, SessionId};
+use shoal_proto::{Errno, HashMap, SessionId};
 use tokio::sync::{OnceCell, RwLock};
 
-use crate::originals::Originals;
-use crate::read_calls::Notice;
+use crate::files::OpenFile;
+use crate::twin::{Nodes, Twin};
 
-/// The kernel's inodes that are open. None is an alias, so a file has one set of pages.
+/// The kernel's inodes that are open. None is an alias, so a file has one twin.
 #[derive(Default)]
-pub struct Mappings(Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>);
+pub struct Mappings {
+    open: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
+    /// Set before the first open, if the kernel passes mappings through.
+    nodes: OnceLock<Arc<Nodes>>,
+}
 
 pub struct Mapping {
+    /// The kernel wants the same one for every open of an inode, also for one that cannot be mapped.
+    twin: OnceCell<Arc<Twin>>,
     /// Each write shares this, so that a probe of the size can pause them.
     pub turn: RwLock<()>,
     /// Set by the first descriptor that can be mapped to store into.
-    pub originals: OnceLock<Originals>,
-    /// Set before the kernel has a page to store into. From then on others' syncs wait for us.
-    pub notice: OnceCell<Notice>,
+    pub has_had_storer: AtomicBool,
+    /// Set before the first fetch after that. From then on others' syncs wait for us.
+    pub notice: OnceCell<()>,
     /// With a notice, the version up to which we have caught up with others' changes.
     pub known: AtomicU64,
-    /// The session before which the kernel had no page to store into.
-    pub first_fetch: OnceLock<SessionId>,
+    /// Whether the inode itself, and not its twin, has been given a page.
+    pub has_pages: AtomicBool,
     /// How many losses of the file's writes the pages have been voided for.
-    pub losses: AtomicU64,
-    /// Each fetch and write-back shares this. So without it, an original that is not the file's is old.
-    pub comparing: RwLock<()>,
-    /// Held for a drop of the stale pages.
+    pub losses: Mutex<u64>,
+    /// Held for a drop of the inode's stale pages.
     pub dropping: tokio::sync::Mutex<()>,
     /// Held while the kernel takes a new size from us. It comes before `turn`.
     pub resizing: Arc<tokio::sync::Mutex<()>>,
@@ -41,7 +45,11 @@ pub struct Mapping {
 }
 
 pub struct Opener {
+    pub open: Weak<OpenFile>,
     pub thread: u32,
+    /// The `O_ACCMODE` of its flags.
+    pub mode: i32,
+    pub stage: Stage,
     /// The session of the open, if its descriptor can be mapped to store into.
     pub stores_since: Option<SessionId>,
     /// A process that has lost a lock has had the descriptor, and may have stored through it.
@@ -50,31 +58,64 @@ pub struct Opener {
     pub judged_in: SessionId,
 }
 
+/// Which of the kernel's files have a handle: the program's, and the one on the twin that its mappings keep.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    AwaitsTwin,
+    Both,
+    /// One of the two has been released. They come by different connections, in any order.
+    HalfReleased,
+}
+
 impl Mappings {
+    pub fn lend_twins_from(&self, nodes: Arc<Nodes>) {
+        self.nodes.get_or_init(|| nodes);
+    }
+
     pub fn get(&self, inode: INodeNo) -> Option<Arc<Mapping>> {
-        self.0.lock().get(&inode)?.upgrade()
+        self.open.lock().get(&inode)?.upgrade()
+    }
+
+    pub fn of_twin(&self, node: INodeNo) -> Option<Arc<Mapping>> {
+        self.get(self.nodes.get()?.borrower(node)?)
     }
 
     pub fn all(&self) -> Vec<Arc<Mapping>> {
-        self.0.lock().values().filter_map(Weak::upgrade).collect()
+        self.open.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
-        let mut all = self.0.lock();
+    pub async fn open(&self, inode: INodeNo) -> Result<Arc<Mapping>, Errno> {
+        let mapping = self.of(inode);
+        if let Some(nodes) = self.nodes.get() {
+            let lend = async || nodes.lend(inode).await.map(|it| Twin::new(it).into());
+            mapping.twin.get_or_try_init(lend).await?;
+        }
+        Ok(mapping)
+    }
+
+    /// Returns once we have heard of the end of every handle whose last `close` has returned.
+    pub async fn await_releases(&self) {
+        if let Some(nodes) = self.nodes.get() {
+            let _none_can_come = nodes.barrier().await;
+        }
+    }
+
+    fn of(&self, inode: INodeNo) -> Arc<Mapping> {
+        let mut all = self.open.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
             let mapping = Arc::new(Mapping {
+                twin: OnceCell::new(),
                 turn: RwLock::default(),
-                originals: OnceLock::new(),
+                has_had_storer: AtomicBool::new(false),
                 notice: OnceCell::new(),
                 known: AtomicU64::new(0),
-                first_fetch: OnceLock::new(),
-                losses: AtomicU64::new(0),
-                comparing: RwLock::default(),
+                has_pages: AtomicBool::new(false),
+                losses: Mutex::new(0),
                 dropping: tokio::sync::Mutex::default(),
                 resizing: Arc::default(),
                 openers: Mutex::default(),
                 inode,
-                all: self.0.clone(),
+                all: self.open.clone(),
             });
             all.insert(inode, Arc::downgrade(&mapping));
             mapping
@@ -83,16 +124,58 @@ impl Mappings {
 }
 
 impl Mapping {
-    /// Whether any descriptor has used pages.
-    pub fn has_pages(&self) -> bool {
-        self.first_fetch.get().is_some()
+    pub fn twin(&self) -> Option<&Arc<Twin>> {
+        self.twin.get()
+    }
+
+    /// The handle of the open in whose midst `thread` opens the twin. `None` for an open of our own.
+    pub fn open_twin(&self, thread: u32, flags: i32) -> Option<FileHandle> {
+        let (mut openers, wanted) =
+            (self.openers.lock(), (thread, flags & libc::O_ACCMODE, Stage::AwaitsTwin));
+        let (handle, opener) =
+            openers.iter_mut().rfind(|(_, it)| (it.thread, it.mode, it.stage) == wanted)?;
+        opener.stage = Stage::Both;
+        Some(*handle)
+    }
+
+    /// Returns whether that was the handle's last release.
+    pub fn release(&self, handle: FileHandle) -> bool {
+        let mut openers = self.openers.lock();
+        match openers.get_mut(&handle).filter(|it| it.stage == Stage::Both) {
+            Some(opener) => opener.stage = Stage::HalfReleased,
+            None => drop(openers.remove(&handle)),
+        }
+        !openers.contains_key(&handle)
+    }
+
+    /// The handles that only mappings keep, or whose second release is on its way.
+    pub fn half_released(&self) -> Vec<Arc<OpenFile>> {
+        let openers = self.openers.lock();
+        let halves = openers.values().filter(|it| it.stage == Stage::HalfReleased);
+        halves.filter_map(|it| it.open.upgrade()).collect()
+    }
+
+    /// The handles that can be mapped to store into, oldest first.
+    pub fn storers(&self) -> Vec<Arc<OpenFile>> {
+        self.openers.lock().values().filter_map(Opener::storer).collect()
+    }
+
+    /// The newest of those.
+    pub fn storer(&self) -> Option<Arc<OpenFile>> {
+        self.openers.lock().values().rev().find_map(Opener::storer)
     }
 
     /// The session before which no store that is now in a page was made. The kernel writes a page back
     /// through any descriptor, and does not say whose the stores are.
     pub fn stored_since(&self) -> SessionId {
         let oldest = self.openers.lock().values().filter_map(|it| it.stores_since).min();
-        oldest.max(self.first_fetch.get().copied()).unwrap_or_default()
+        oldest.max(self.twin().and_then(|it| it.first_fetch())).unwrap_or_default()
+    }
+}
+
+impl Opener {
+    fn storer(&self) -> Option<Arc<OpenFile>> {
+        self.stores_since.and_then(|_| self.open.upgrade())
     }
 }
 

@@ -6,6 +6,7 @@ pub mod loop_device;
 mod self_test;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use crate::convert::IO_BYTES;
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
 use crate::volume::Volume;
-use crate::{backlog, bypass, threads, watchdog};
+use crate::{backlog, bypass, threads, twin, watchdog};
 
 /// Room for some eight million names.
 const LISTING_BYTES: usize = 256 << 20;
@@ -134,7 +135,7 @@ impl Mount {
             // No read is as long as this, so it is a mark and no more.
             config.mount_options.push(MountOption::CUSTOM(format!("max_read={}", i32::MAX)));
         }
-        let names = runtimes.names.clone();
+        let Runtimes { names, bytes } = runtimes.clone();
         let kernel = Kernel::new(volume.clone(), runtimes);
         let (block, session) = if needs_block_device {
             let (block, session) = BlockMount::new(kernel, &source, &mountpoint, config)?;
@@ -148,6 +149,21 @@ impl Mount {
         volume.page_cache.get_or_init(|| page_cache.into());
         if let Err(error) = widen_readahead(device) {
             tracing::info!(%error, "the kernel will read ahead in small pieces");
+        }
+        if volume.check_writable().is_ok() {
+            match twin::mount(
+                volume.clone(),
+                bytes,
+                source.clone(),
+                session.as_fd().try_clone_to_owned()?,
+            ) {
+                Ok(nodes) => volume.mappings.lend_twins_from(nodes),
+                Err(error) => tracing::warn!(
+                    %error,
+                    "shared mappings will give ENODEV: they need FUSE passthrough, which takes Linux 6.9, \
+                     CONFIG_FUSE_PASSTHROUGH and the host's CAP_SYS_ADMIN"
+                ),
+            }
         }
         match volume.lock_records.begin(&source, device) {
             Ok(sweep) => drop(names.spawn(sweep)),
@@ -182,17 +198,17 @@ impl Mount {
             });
             end.send(session.run())
         })?;
-        let (is_connected, served) = tokio::select! {
+        let served = tokio::select! {
             biased;
-            ended = ended => (false, ended.map_err(io::Error::other).flatten()),
+            ended = ended => ended.map_err(io::Error::other).flatten(),
             moved = stop => {
                 // First, as the next daemon may start as soon as the place is free.
                 volume.lock_records.end();
-                (true, shoal_mounts::detach_own(&moved.unwrap_or(mountpoint), device))
+                shoal_mounts::detach_own(&moved.unwrap_or(mountpoint), device)
             }
         };
         volume.lock_records.end();
-        volume.save_all(is_connected).await.and(served)
+        volume.save_all().await.and(served)
     }
 }
 

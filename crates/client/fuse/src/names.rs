@@ -228,13 +228,16 @@ impl Volume {
         }
         let called = tokio::time::Instant::now();
         let SetAttr { mode, uid, gid, size, accessed, modified, .. } = set;
-        let attr = match handle {
-            // Whoever has a file open to write may truncate it, whatever its mode has become.
-            Some(handle) if size.is_some() => {
-                self.files.get(handle)?.file.set_attr_as(caller, set).await
+        let change = async {
+            match handle {
+                // Whoever has a file open to write may truncate it, whatever its mode has become.
+                Some(handle) if size.is_some() => {
+                    self.files.get(handle)?.file.set_attr_as(caller, set).await
+                }
+                _ => self.client().set_attr(caller, file, set).await,
             }
-            _ => self.client().set_attr(caller, file, set).await,
         };
+        let attr = self.around_change(inode, size, Box::pin(change)).await;
         if let (Some(_), Ok(attr)) = (size, &attr) {
             Box::pin(self.announce_cut(inode, attr, called)).await;
         }

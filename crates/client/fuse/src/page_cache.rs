@@ -1,6 +1,6 @@
 //! Keeps the kernel's pages and size of a file right. An `open`, `stat`, `fsync` or lock returns only once
-//! no page is older than the last change of another client's that it found. Where pages can be stored into, only
-//! those go that have changed: a drop loses what is on its way into a pinned page, as by io_uring into a mapping.
+//! no page is older than the last change of another client's that it found. The pages of the file's own inode
+//! are never stored into, so any may be dropped at any time. Those of its mappings are its `twin`'s.
 //!
 //! A reply cannot be trusted with pages or size. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, or a drop of pages. And if it takes a new size, it zeroes
@@ -8,12 +8,12 @@
 //! by a notification, and the size under them is changed by a `stat` of our own, whose end we see.
 //!
 //! Both wait for other requests to be answered. So they are never done for the recall of a lock, nor for a
-//! request that holds a page: a fetch or a write-back.
+//! fetch, which holds pages.
 
 use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
+use rustix::param::page_size;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
@@ -32,7 +33,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::cached::{Cached, Freshness, Unlanded};
-use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
 use crate::files::{GROWTH_PERIOD, OpenFile};
@@ -40,13 +40,9 @@ use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
 use crate::moved::own_mounts;
-use crate::originals::PAGE_BYTES;
-use crate::read_calls::Board;
+use crate::notify::{self, WHOLE_FILE, invalidate};
 use crate::volume::Volume;
 
-const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
-/// In how many requests' worth of a file pages may be compared, while a `stat` waits.
-const MOST_COMPARED: usize = 256;
 /// How long writes pause at most for a try at a size. It doubles whenever it is too short.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -57,7 +53,6 @@ pub struct PageCache {
     notifier: Option<Notifier>,
     /// The same way to the kernel, for what `notifier` cannot say.
     channel: Option<Arc<OwnedFd>>,
-    pub board: Option<Arc<Board>>,
     /// The mount's major and minor.
     pub device: (u32, u32),
     /// The regular files that the kernel holds, open or not.
@@ -77,7 +72,6 @@ impl PageCache {
         Ok(Self {
             notifier: Some(session.notifier()),
             channel: Some(session.as_fd().try_clone_to_owned()?.into()),
-            board: Some(Board::new(shoal_mounts::connection(device))?.into()),
             device,
             ..Self::default()
         })
@@ -98,7 +92,7 @@ impl PageCache {
     }
 
     pub fn is_stale(&self, inode: INodeNo, wanted: Freshness) -> bool {
-        self.with(inode, |cached| cached.is_stale(wanted)) == Some(true)
+        self.with(inode, |cached| cached.pages.is_stale(wanted)) == Some(true)
     }
 
     pub fn is_probing(&self, thread: u32) -> bool {
@@ -145,69 +139,33 @@ impl PageCache {
         let _unless_absent = self.notifier.as_ref().map(|it| it.inval_entry(*dir, name));
     }
 
-    /// Returns once the pages of `range` are gone, and those that were dirty written back. It also has
-    /// the kernel discard the attributes in every reply that it now awaits for this inode.
+    /// As [`notify::invalidate`].
     pub async fn invalidate(&self, inode: INodeNo, range: Range<u64>) -> Result<(), Errno> {
         let Some(notifier) = self.notifier.clone() else { return Ok(()) };
         let sent = spawn_blocking(move || invalidate(&notifier, inode, range));
         sent.await.ok().and_then(Result::ok).ok_or(Errno::Io)
     }
 
-    /// Has the kernel hold at least this size, as it would after a write. No page changes or goes.
-    ///
-    /// We tell it to store the last byte, which it finds unreadable only once it has made room for it.
+    /// As [`notify::lengthen`].
     pub async fn lengthen(&self, inode: INodeNo, size: u64) {
-        const NOTIFY_STORE: u32 = 4;
         let Some(channel) = self.channel.clone() else { return };
-        let send = move || {
-            let pair = |first: u32, second: u32| [first, second].map(u32::to_ne_bytes).concat();
-            let place = [0, inode.0, size - 1].map(u64::to_ne_bytes).concat();
-            let mut head = [pair(41, NOTIFY_STORE), place, pair(1, 0)].concat();
-            let pieces = [(head.as_mut_ptr().cast(), head.len()), (std::ptr::null_mut(), 1)]
-                .map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len });
-            // SAFETY: the kernel only reads, and refuses an address that it cannot.
-            unsafe { libc::writev(channel.as_raw_fd(), pieces.as_ptr(), 2) }
-        };
-        let _refused = spawn_blocking(send).await;
+        let _has_no_outcome = spawn_blocking(move || notify::lengthen(channel, inode, size)).await;
     }
 
     /// Returns once no page that the kernel had at the call is stale.
     pub async fn drop_stale(&self, mapping: &Mapping, wanted: Freshness) -> Result<(), Errno> {
-        self.drop_changed(mapping, wanted, async |_| None).await
-    }
-
-    /// The same. All go, unless `changed` tells where pages of a version fall short of `wanted`.
-    async fn drop_changed<F: Future<Output = Option<Vec<Range<u64>>>>>(
-        &self,
-        mapping: &Mapping,
-        wanted: Freshness,
-        changed: impl FnOnce(u64) -> F,
-    ) -> Result<(), Errno> {
         let inode = mapping.inode;
         if !self.is_stale(inode, wanted) {
             return Ok(());
         }
         let _turn = mapping.dropping.lock().await;
-        if !self.is_stale(inode, wanted) {
-            return Ok(());
+        if self.is_stale(inode, wanted) {
+            self.with(inode, |cached| cached.pages.begin_drop());
+            self.invalidate(inode, WHOLE_FILE).await?;
+            self.with(inode, |cached| cached.pages.end_drop());
         }
-        let changed = match self.with(inode, Cached::begin_drop) {
-            Some(Freshness::Version(oldest)) => changed(oldest).await,
-            _ => None,
-        };
-        if changed.is_some() {
-            self.with(inode, |cached| cached.fill(wanted));
-        }
-        for range in changed.unwrap_or_else(|| [WHOLE_FILE].into()) {
-            self.invalidate(inode, range).await?;
-        }
-        self.with(inode, Cached::end_drop);
         Ok(())
     }
-}
-
-fn invalidate(notifier: &Notifier, inode: INodeNo, range: Range<u64>) -> io::Result<()> {
-    notifier.inval_inode(inode, range.start as i64, (range.end - range.start) as i64)
 }
 
 /// Sees and changes the size that the kernel holds.
@@ -237,16 +195,15 @@ impl SizeProbe<'_> {
         // A write under way may be waiting for a silent client.
         let paused = timeout(self.pause, self.mapping.turn.write()).await;
         let (page_cache, descriptor) = (self.page_cache.clone(), self.descriptor.clone());
-        let mapping = self.mapping.clone();
+        let inode = self.mapping.inode;
         let asking = spawn_blocking(move || {
             let (_resizing, thread) = (resizing, rustix::thread::gettid().as_raw_pid() as u32);
-            let _growth = mapping.originals.get().map(|it| it.grow(held..u64::MAX));
             page_cache.probing.lock().insert(thread);
             let answer = descriptors::refresh(&descriptor);
             page_cache.probing.lock().remove(&thread);
             // The kernel has put zeros after each of the two ends, which would pass for the file's.
             let tail = held.min(answer.ok()?.stx_size)..WHOLE_FILE.end;
-            invalidate(page_cache.notifier.as_ref()?, mapping.inode, tail).ok()
+            invalidate(page_cache.notifier.as_ref()?, inode, tail).ok()
         });
         let is_in_time = match timeout(self.pause, asking).await {
             Ok(Ok(Some(()))) => paused.is_ok(),
@@ -280,11 +237,11 @@ impl Volume {
 
     /// A reply with this size then changes nothing: it has the kernel's, or has been overtaken.
     async fn correct_size_under_pages(&self, thread: u32, inode: INodeNo, size: u64) {
-        if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages())
+        if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages.load(SeqCst))
             && self.correct_size(thread, &mapping, size).await.is_none()
         {
             // It may leave zeros in the last page.
-            self.page_cache().with(inode, |it| (it.last_size() != size).then(|| it.void()));
+            self.page_cache().with(inode, |it| (it.last_size() != size).then(|| it.pages.void()));
         }
     }
 
@@ -299,9 +256,7 @@ impl Volume {
         // The kernel makes one such change at a time.
         self.page_cache().with(inode, |cached| cached.unlanded = None);
         if is_cut {
-            // A probe would never end: the kernel takes no other size until it is done with this one.
-            self.page_cache().with(inode, |cached| cached.send_size(attr.size));
-            return;
+            return self.send_cut(inode, attr.size).await;
         }
         self.correct_size_under_pages(thread, inode, attr.size).await;
         // No program is shown this reply.
@@ -311,6 +266,22 @@ impl Volume {
             cached.send_size(attr.size);
             cached.unlanded = Some(Unlanded { thread, mark: attr.ctime });
         });
+    }
+
+    /// A probe would never end: the kernel takes no other size until it is done with that of a truncation.
+    async fn send_cut(&self, inode: INodeNo, size: u64) {
+        let page_cache = self.page_cache();
+        let may_grow = page_cache.with(inode, |cached| {
+            cached.send_size(size);
+            *cached.sizes().start() < size
+        });
+        // A kernel that grows by this reply zeroes what a fetch has put beyond its old end. So it grows before.
+        if let Some(mapping) = self.mappings.get(inode).filter(|_| may_grow == Some(true)) {
+            if mapping.has_pages.load(SeqCst) {
+                let _has_none = page_cache.invalidate(inode, WHOLE_FILE).await;
+            }
+            page_cache.lengthen(inode, size).await;
+        }
     }
 
     /// Records a size that is about to be sent, once no earlier one can land after it.
@@ -364,41 +335,32 @@ impl Volume {
         self.drop_older_pages(&mapping, &attr).await.and(Ok(attr))
     }
 
-    /// Drops the pages that may miss a change of another client's that `attr` tells of.
+    /// Drops the pages that may miss a change of another client's that `attr` tells of, and resizes the twin.
     pub async fn drop_older_pages(&self, mapping: &Mapping, attr: &Attr) -> Result<(), Errno> {
+        if let Some(twin) = mapping.twin() {
+            twin.catch_up(self.client(), mapping, attr).await?;
+        }
         if !self.page_cache().is_stale(mapping.inode, Freshness::Version(attr.version)) {
             return Ok(());
         }
-        let (client, version) = (self.client(), self.client().own_since(attr).await);
-        let changed = move |oldest| async move {
-            mapping.notice.get()?;
-            match client.changes(attr.file, oldest, version).await {
-                None => self.differing_pages(mapping).await,
-                known => known,
-            }
-        };
-        Box::pin(self.page_cache().drop_changed(mapping, Freshness::Version(version), changed))
-            .await
+        let version = Freshness::Version(self.client().own_since(attr).await);
+        Box::pin(self.page_cache().drop_stale(mapping, version)).await
     }
 
-    /// Those whose originals are not what the file now has, unless there are too many to compare.
-    async fn differing_pages(&self, mapping: &Mapping) -> Option<Vec<Range<u64>>> {
-        let (originals, open) = (mapping.originals.get()?, self.storers(mapping).pop()?);
-        drop(mapping.comparing.write().await);
-        let (pieces, mut differing) = (originals.pieces(IO_BYTES.into()), Vec::new());
-        for offset in Some(pieces).filter(|it| it.len() <= MOST_COMPARED)? {
-            let _still = mapping.comparing.write().await;
-            let file = open.file.read_beside_writers(offset, IO_BYTES as usize).await.ok()?;
-            differing.extend(originals.differing(offset, IO_BYTES as usize, &file));
+    /// Makes a change of attributes. If that sets a `size`, the file's twin follows.
+    pub async fn around_change(
+        &self,
+        inode: INodeNo,
+        size: Option<u64>,
+        change: impl Future<Output = Result<Attr, Errno>>,
+    ) -> Result<Attr, Errno> {
+        let Some(size) = size else { return change.await };
+        // Also if the file is not open. It may be mapped before the cut has landed.
+        let mapping = self.mappings.open(inode).await?;
+        match mapping.twin() {
+            Some(twin) => Box::pin(twin.around_cut(self.client(), &mapping, size, change)).await,
+            None => change.await,
         }
-        Some(differing)
-    }
-
-    /// The handles that can be mapped to store into, oldest first.
-    fn storers(&self, mapping: &Mapping) -> Vec<Arc<OpenFile>> {
-        let openers = mapping.openers.lock();
-        let storers = openers.iter().filter(|it| it.1.stores_since.is_some());
-        storers.filter_map(|it| self.files.get(*it.0).ok()).collect()
     }
 
     /// Catches up with what other clients commit, until the file is closed. Their syncs wait for that.
@@ -413,7 +375,7 @@ impl Volume {
         // It can fetch no page, so its next store would kill it before `msync` could tell it why.
         let has_lost_lock = |it: &Arc<OpenFile>| it.file.is_lost() && !it.file.has_lost_writes();
         let may_drop =
-            || !mapping.upgrade().is_none_or(|it| self.storers(&it).iter().any(has_lost_lock));
+            || !mapping.upgrade().is_none_or(|it| it.storers().iter().any(has_lost_lock));
         let known = || mapping.upgrade().map(|it| it.known.load(SeqCst));
         called.await;
         while let Some(known) = known() {
@@ -469,12 +431,12 @@ impl Volume {
         loop {
             sleep(LONGEST_PAUSE).await;
             let all = self.mappings.all();
-            let of_each = || all.iter().filter_map(|it| Some((it, it.originals.get()?)));
-            if of_each().map(|it| it.1.count_young()).sum::<usize>() > memory as usize / PAGE_BYTES
+            let twins = || all.iter().filter_map(|it| it.twin());
+            if twins().map(|it| it.count_recent_pages()).sum::<usize>()
+                > memory as usize / page_size()
             {
-                for (mapping, originals) in of_each() {
-                    originals.age();
-                    let _has_none = self.page_cache().drop_stale(mapping, Freshness::Current).await;
+                for twin in twins() {
+                    let _has_none = twin.forget_old_pages().await;
                 }
             }
         }
@@ -519,7 +481,14 @@ impl Volume {
         let descriptor = self.descriptor(0, mapping.inode).await?;
         let held = || descriptors::held(&descriptor).ok().map(|it| it.stx_size);
         let before = held()?;
-        let correction = tokio::spawn(async move { volume.correct_size(0, &ours, size).await });
+        let correction = tokio::spawn(async move {
+            // Before it grows by a `stat`, Linux 7.3 waits for its last page, which the caller may hold.
+            if before < size {
+                volume.page_cache().with(ours.inode, |cached| cached.extend(size));
+                volume.page_cache().lengthen(ours.inode, size).await;
+            }
+            volume.correct_size(0, &ours, size).await
+        });
         while held()?.cmp(&size) == before.cmp(&size) && before != size && !correction.is_finished()
         {
             sleep(FIRST_PAUSE).await;

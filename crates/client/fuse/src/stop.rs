@@ -5,20 +5,17 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
 use shoal_proto::{Errno, FileId};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::files::OpenFile;
-use crate::mount::loop_device;
 use crate::volume::Volume;
 
 /// Beyond these, only the log names them.
 const MOST_NAMED: usize = 100;
-/// How long the kernel may take to give up the device, once an `umount` has ended the connection.
-const DEVICE_LINGERS: Duration = Duration::from_secs(1);
 
 /// The files that have lost writes of which no `close` has told.
 #[derive(Default)]
@@ -42,35 +39,30 @@ impl Unsaved {
 }
 
 impl Volume {
-    /// As `syncfs`. The kernel has at most begun to write the pages of mappings back.
+    /// As `syncfs`.
     pub async fn sync_all(&self) -> Result<(), Errno> {
-        let handles = self.files.all();
-        let mapped = handles.iter().filter(|(_, open)| open.may_have_stores());
-        let stores = try_join_all(mapped.map(|(_, open)| self.flush_stores(0, open)));
-        let has_stores = matches!(timeout(CALL_TIMEOUT, stores).await, Ok(Ok(_)));
+        let has_stores = self.flush_all_stores(CALL_TIMEOUT).await.is_empty();
         let unsaved = self.client().sync_all(CALL_TIMEOUT).await;
         (has_stores && unsaved.is_empty()).then_some(()).ok_or(Errno::Io)
     }
 
+    /// Has every mapping written back, and returns the files for which that fails.
+    /// Their twins outlast an abort of the mount.
+    async fn flush_all_stores(&self, patience: Duration) -> Vec<FileId> {
+        let mapped = self.files.all().into_iter().filter(|(_, open)| open.may_have_stores());
+        let failures = mapped.map(|(_, open)| async move {
+            (timeout(patience, open.flush_stores()).await != Ok(Ok(()))).then(|| open.file.id())
+        });
+        join_all(failures).await.into_iter().flatten().collect()
+    }
+
     /// Commits what has been written or stored so far. Every later write fails.
-    pub async fn save_all(&self, is_connected: bool) -> io::Result<()> {
+    pub async fn save_all(&self) -> io::Result<()> {
         let (client, handles) = (self.client(), self.files.all());
-        let mapped = Vec::from_iter(handles.iter().filter(|(_, open)| open.may_have_stores()));
-        let has_stores = if mapped.is_empty() {
-            true
-        } else if is_connected {
-            let stores = try_join_all(mapped.iter().map(|(_, open)| open.collect_stores()));
-            matches!(timeout(FAILOVER_LIMIT / 4, stores).await, Ok(Ok(_)))
-        } else {
-            // An `umount` has written all pages back, and may have overtaken their releases. After an
-            // abort they stay, and keep the device.
-            sleep(DEVICE_LINGERS).await;
-            let device = self.page_cache().device;
-            !shoal_mounts::cache_settings(device).exists() && !loop_device::is_still_ours(device)
-        };
-        if !has_stores {
-            mapped.iter().for_each(|(_, open)| self.unsaved.note(open.file.id()));
-        }
+        self.flush_all_stores(FAILOVER_LIMIT / 4)
+            .await
+            .into_iter()
+            .for_each(|it| self.unsaved.note(it));
         client.refuse_writes();
         client.sync_all(FAILOVER_LIMIT).await.into_iter().for_each(|it| self.unsaved.note(it));
         handles.iter().for_each(|(_, open)| self.unsaved.check(open));

@@ -1,5 +1,7 @@
 //! The kernel's table of Shoal mounts. Reading it asks no daemon, so it works on a dead mount.
 
+mod orphans;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
@@ -11,8 +13,10 @@ use std::process::Command;
 
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
+pub use orphans::{abort_orphans, claim_private};
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, open, openat, openat2, statx,
+    AtFlags, CWD, FsWord, Mode, OFlags, ResolveFlags, StatxFlags, fstatfs, open, openat, openat2,
+    statx,
 };
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
@@ -97,7 +101,7 @@ impl Mounted {
     /// Fails every call on it, now and for good. That also frees a killed daemon which waits for its own
     /// answer. The mount stays in the tree, so that no program writes to the directory beneath.
     pub fn abort(&self) -> io::Result<()> {
-        abort_switch(self.device)?.write_all(b"1")
+        abort_switch(self.device)?.write_all(b"1").and(abort_orphans(&self.config))
     }
 }
 
@@ -107,13 +111,17 @@ pub fn connection((major, minor): (u32, u32)) -> u32 {
 }
 
 /// The file to write to, to abort the connection of the mount of this device.
-///
-/// It is in the `fusectl` file system, of which root gets a private mount if the system has none.
 pub fn abort_switch(device: (u32, u32)) -> io::Result<File> {
     let (name, flags) = (format!("{}/abort", connection(device)), OFlags::WRONLY | OFlags::CLOEXEC);
-    match open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()) {
-        Ok(switch) => Ok(switch.into()),
-        Err(_) => Ok(openat(private("fusectl", [])?, name, flags, Mode::empty())?.into()),
+    Ok(openat(connections()?, name, flags, Mode::empty())?.into())
+}
+
+/// The `fusectl` file system, of which root gets a private mount if the system has none.
+fn connections() -> io::Result<OwnedFd> {
+    const FUSECTL_MAGIC: FsWord = 0x6573_5543;
+    match open("/sys/fs/fuse/connections", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Ok(folder) if fstatfs(&folder)?.f_type == FUSECTL_MAGIC => Ok(folder),
+        _ => private("fusectl", []),
     }
 }
 

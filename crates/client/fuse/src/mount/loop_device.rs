@@ -81,12 +81,6 @@ impl Control {
     }
 }
 
-/// Whether this is a loop device that this daemon has taken, and the kernel has not freed.
-pub fn is_still_ours((major, minor): (u32, u32)) -> bool {
-    let file = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/loop/backing_file"));
-    file.is_ok_and(|file| file.contains(&label()))
-}
-
 /// The name of the device's empty file, which `losetup` shows.
 fn label() -> String {
     format!("shoal[{}]", std::process::id())

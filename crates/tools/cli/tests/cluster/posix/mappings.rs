@@ -18,7 +18,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use shoal_testkit::{cluster, known_bug, open};
 
 use super::locks::range;
-use super::page_cache::{beside, number_at};
+use super::page_cache::{beside, number_at, punch};
 use super::readers::unless_late;
 use super::{PAGE, can_map_shared, kernel_is_at_least, on_both, with_own_descriptors};
 
@@ -239,9 +239,7 @@ fn another_mounts_write_loses_no_asynchronous_read_into_the_same_page() {
         let write = |output: &File, [_, there]: [PathBuf; 2]| {
             open(&there).write_all_at(b"?", 0).and(output.metadata()).unwrap();
         };
-        known_bug::sometimes("foreign-change-drops-every-page", || {
-            fill_mapping(read_unseen, write)
-        });
+        known_bug::always("foreign-change-drops-every-page", || fill_mapping(read_unseen, write));
     }
 }
 
@@ -299,7 +297,7 @@ fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_howev
     }
 }
 
-/// The kernel drops all pages at each `mmap` and at each change of size, and does not tell us.
+/// The kernel drops all of an inode's pages at each `mmap` and at each change of size.
 #[test]
 fn no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping() {
     if can_map_shared() {
@@ -312,8 +310,20 @@ fn no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping() {
 #[test]
 fn another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping() {
     if can_map_shared() {
-        let read = || fill_mapping(read_unseen, |file, _| drop(map(file)));
-        known_bug::sometimes("read-into-mapping", read);
+        fill_mapping(read_unseen, |file, _| drop(map(file))).unwrap();
+    }
+}
+
+#[test]
+fn no_write_hole_or_truncation_of_its_own_mount_loses_an_asynchronous_read_into_a_mapping() {
+    if can_map_shared() {
+        let change = |file: &File, _| {
+            file.write_all_at(b"?", 9).and_then(|()| file.write_all_at(&[1; PAGE], 0)).unwrap();
+            punch(file, 5, 5).unwrap();
+            [3 * PAGE, 100].into_iter().try_for_each(|size| file.set_len(size as u64)).unwrap();
+            file.write_all_at(b"end", PAGE as u64).unwrap();
+        };
+        fill_mapping(read_unseen, change).unwrap();
     }
 }
 
@@ -670,24 +680,6 @@ fn the_first_store_into_a_file_undoes_no_write_that_makes_it_longer() {
         number_at(&file, 8) != u64::MAX
     };
     assert_eq!((0..100).find(is_undone), None);
-}
-
-/// That race is seldom lost. This is what rules it out.
-#[test]
-fn the_kernel_grows_before_a_writes_answer_though_the_file_has_had_no_page_yet() {
-    use rustix::fs::{AtFlags, StatxFlags, statx};
-
-    let cluster = cluster!(mounts: 1);
-    let (file, bytes) = (open(cluster.mount(0).join("file")), vec![1; 4 << 20]);
-    let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let held = || statx(&file, "", unasked, StatxFlags::SIZE).unwrap().stx_size as usize;
-    shoal_testkit::eventually("it grows in mid-call", Duration::from_secs(60), || {
-        let mut has_grown = false;
-        file.set_len(0).unwrap();
-        let look = || has_grown |= (1..bytes.len()).contains(&held());
-        beside(look, || file.write_all_at(&bytes, 0).unwrap());
-        has_grown
-    });
 }
 
 /// The kernel zeroes the rest of the last page each time that it writes that back.

@@ -16,6 +16,7 @@ mod quotas;
 pub mod readers;
 mod stopping;
 pub mod suites;
+mod twins;
 pub mod users;
 mod whole_writes;
 
@@ -69,7 +70,7 @@ fn tells_what_it_holds() -> bool {
 
 /// Whether the kernel lets a file be mapped shared, on a mount that can be written.
 fn can_map_shared() -> bool {
-    kernel_is_at_least(6, 6)
+    kernel_is_at_least(6, 9)
 }
 
 /// One name, as two clients see it.

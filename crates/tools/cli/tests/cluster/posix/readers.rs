@@ -314,7 +314,7 @@ fn sendfile_and_mappings_reach_the_end_that_another_mount_has_made() {
 }
 
 /// All that `sendfile` gives of `source`.
-fn sent(cluster: &TestCluster, source: &File) -> Vec<u8> {
+pub fn sent(cluster: &TestCluster, source: &File) -> Vec<u8> {
     let (copy, mut offset) = (cluster.scratch("copy"), 0);
     let sink = File::create(&copy).unwrap();
     while rustix::fs::sendfile(&sink, source, Some(&mut offset), 1 << 20).unwrap() > 0 {}
@@ -464,9 +464,7 @@ fn a_first_sendfile_beside_its_own_mounts_truncation_gives_no_zeros() {
             has_shown.fetch_or((first..).step_by(8).take_while(goes_on).any(gives_zeros), SeqCst);
         };
         thread::scope(|threads| (0..8).for_each(|it| _ = threads.spawn(move || race(it))));
-        known_bug::sometimes("first-sendfile-gives-zeros", || {
-            (!has_shown.into_inner()).then_some(()).ok_or("it gave zeros that nobody wrote".into())
-        });
+        assert!(!has_shown.into_inner(), "it gave zeros that nobody wrote");
     });
 }
 

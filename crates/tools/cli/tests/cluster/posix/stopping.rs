@@ -139,17 +139,18 @@ fn a_daemon_that_is_told_to_stop_leaves_the_mount_that_has_taken_its_place() {
 }
 
 #[test]
-fn a_mount_that_is_aborted_under_a_mapping_fails() {
+fn a_mount_that_is_aborted_under_a_mapping_saves_its_stores() {
     if !super::can_map_shared() {
         return;
     }
-    let cluster = cluster!(mounts: 1);
+    let cluster = cluster!(mounts: 2);
     let mut daemon = watched_daemon(&cluster, "rw");
     with_own_descriptors(|| {
         let _mapping = fill(open(cluster.mount(0).join("file")));
         let _is_busy = Command::new("umount").arg("-f").arg(cluster.mount(0)).output().unwrap();
-        assert!(!daemon.wait().unwrap().success());
+        assert!(daemon.wait().unwrap().success());
     });
+    assert!(fs::read(cluster.mount(1).join("file")).unwrap() == vec![7; BYTES]);
 }
 
 /// What is left of a write to a file that stays open, if its daemon is killed after `sync` has run on its mount.

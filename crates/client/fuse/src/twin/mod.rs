@@ -1,0 +1,404 @@
+//! A file's *twin*: the inode that has the pages of its mappings.
+//!
+//! The kernel drops a file's pages at each `mmap`, truncation and write, and a drop loses what is on its way
+//! into a pinned page, as from io_uring or `MPI_Put`. So each open passes its mappings through to an inode of
+//! a second, private mount, which no program's call reaches but for faults, `msync` and `madvise`.
+//! Only we change its size or drop its pages.
+//!
+//! The kernel does not know that the two inodes are one file. So we have the twin written back before a read,
+//! and put each write of this mount into its pages. Only another client's change drops pages that can be
+//! stored into, and only those that it has changed.
+//!
+//! `requests` serves the private mount, and `node` makes calls on it. `originals` tells what has been stored
+//! into a page. `patch` puts a write into the pages, and `edits` knows what has raced with that.
+
+mod edits;
+mod node;
+mod originals;
+mod patch;
+mod requests;
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use edits::{Edits, Span};
+use node::Node;
+pub use node::Nodes;
+pub use originals::Copies;
+use originals::Originals;
+use parking_lot::Mutex;
+pub use requests::mount;
+use rustix::param::page_size;
+use shoal_client::{Client, File};
+use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::{Attr, Caller, Errno, SessionId};
+use tokio::sync::RwLock;
+
+use crate::cached::{Freshness, PageAges};
+use crate::convert::IO_BYTES;
+use crate::files::OpenFile;
+use crate::mappings::Mapping;
+use crate::notify::WHOLE_FILE;
+
+/// In how many requests' worth of a file pages may be compared, while a `stat` waits.
+const MOST_COMPARED: usize = 256;
+
+/// A descriptor that can be mapped to store into. While a file has none, a drop of its pages loses nothing.
+type Storer<'a> = Option<&'a OpenFile>;
+
+pub struct Twin {
+    node: Node,
+    /// Set by the first descriptor that can be mapped to store into.
+    originals: OnceLock<Originals>,
+    /// The session before which the kernel had no page.
+    first_fetch: OnceLock<SessionId>,
+    ages: Mutex<PageAges>,
+    /// A fetch or a write-back shares this while it sets originals.
+    size: parking_lot::RwLock<Size>,
+    edits: Edits,
+    /// Held to change the kernel's size or pages. That waits for fetches and write-backs, which never take it.
+    turn: tokio::sync::Mutex<()>,
+    /// Each fetch shares this. So one who has had it alone knows of every page that misses its change.
+    fetching: RwLock<()>,
+    /// Each write-back shares this.
+    writing_back: RwLock<()>,
+}
+
+#[derive(Default)]
+struct Size {
+    /// Set by the first fetch. Invariant: beyond it the originals are zeros, and no byte counts as stored.
+    shown: Option<u64>,
+    /// From here on the pages may lack bytes that lie before `shown`, and the kernel may take it for the end.
+    short_at: Option<u64>,
+    /// The kernel's size and its last page agree with `shown`.
+    is_settled: bool,
+}
+
+impl Size {
+    fn note_short(&mut self, end: u64) {
+        (self.short_at, self.is_settled) =
+            (Some(self.short_at.map_or(end, |it| it.min(end))), false);
+    }
+}
+
+impl Twin {
+    pub fn new(node: Node) -> Self {
+        let (originals, first_fetch, ages, size, edits) = Default::default();
+        let (turn, fetching, writing_back) = Default::default();
+        Self { node, originals, first_fetch, ages, size, edits, turn, fetching, writing_back }
+    }
+
+    pub fn backing_id(&self) -> u32 {
+        self.node.backing_id()
+    }
+
+    pub fn first_fetch(&self) -> Option<SessionId> {
+        self.first_fetch.get().copied()
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.node.has_pages()
+    }
+
+    /// Whether a page of `range` may have been stored into.
+    pub fn may_have_stores(&self, range: &Range<u64>) -> bool {
+        self.originals.get().is_some_and(|it| it.has_any(range))
+    }
+
+    /// Before the catching up of an open whose descriptor can be mapped to store into.
+    pub fn expect_stores(&self, copies: &Copies) {
+        let mut ages = self.ages.lock();
+        if self.originals.set(copies.new_originals()).is_ok() {
+            // The pages so far have no originals. A fetch notes its age before it looks for them.
+            ages.void();
+        }
+    }
+
+    /// Has the next drop take all pages.
+    pub fn void(&self) {
+        self.ages.lock().void();
+    }
+
+    /// Reads into the pages. The kernel holds them meanwhile, so this never waits for it.
+    async fn fetch(self: &Arc<Self>, file: &File, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let _fetching = self.fetching.read().await;
+        self.node.note_fetch();
+        self.ages.lock().fill(Freshness::Version(file.committed_version()));
+        let mut bytes = file.read_beside_writers(offset, len).await?;
+        self.first_fetch.get_or_init(|| file.session());
+        let mut size = self.size.write();
+        let shown = *size.shown.get_or_insert_with(|| {
+            tokio::spawn(self.clone().take_first_size());
+            file.size()
+        });
+        let len = len.min(shown.saturating_sub(offset) as usize);
+        bytes.truncate(len);
+        if bytes.len() < len {
+            size.note_short(offset + bytes.len() as u64);
+        }
+        let _size = parking_lot::RwLockWriteGuard::downgrade(size);
+        if let Some(originals) = self.originals.get() {
+            originals.fetch(offset, len, &bytes);
+        }
+        Ok(bytes)
+    }
+
+    /// Until its first fetch a twin is longer than its file, so that nothing need be done for most files.
+    async fn take_first_size(self: Arc<Self>) -> Result<(), Errno> {
+        let _turn = self.turn.lock().await;
+        let shown = self.size.read().shown.unwrap_or(u64::MAX);
+        self.shorten_to(shown).await
+    }
+
+    /// Lays the stores in `pages` over the file. The kernel holds them meanwhile, so this never waits for it.
+    /// The caller shares `writing_back`.
+    async fn write_back(&self, open: &OpenFile, pages: Span) -> Result<(), Errno> {
+        let (offset, len) = (pages.offset, pages.bytes.len().next_multiple_of(page_size()));
+        let stores = {
+            let size = self.size.read();
+            let pages = pages.within(&(0..size.shown.unwrap_or(0)));
+            if pages.bytes.is_empty() {
+                return Ok(());
+            }
+            let patches = self.edits.note_pages(&pages);
+            self.originals.get().ok_or(Errno::Io)?.write_back(pages, patches)
+        };
+        let merge = |file: &[u8], own_since| {
+            let is_shared = self.ages.lock().is_stale(Freshness::Version(own_since));
+            stores.merge(file, is_shared).inspect(|it| self.edits.note_merge(offset, file, it))
+        };
+        open.merge_stores(offset, len, &merge).await
+    }
+
+    /// Returns once the file has what has been stored into `range`. No page is dropped.
+    pub async fn flush(&self, range: Range<u64>) -> Result<(), Errno> {
+        if !self.may_have_stores(&range) {
+            return Ok(());
+        }
+        let write = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        Box::pin(self.sync_range(range, libc::SYNC_FILE_RANGE_WAIT_BEFORE | write)).await
+    }
+
+    /// Returns once the write-backs have ended that the kernel has begun in `range`.
+    async fn await_write_backs(&self, range: Range<u64>) -> Result<(), Errno> {
+        self.sync_range(range, libc::SYNC_FILE_RANGE_WAIT_BEFORE).await
+    }
+
+    async fn sync_range(&self, range: Range<u64>, flags: u32) -> Result<(), Errno> {
+        if !self.node.sync_range(range, flags).await? {
+            drop(self.writing_back.write().await);
+        }
+        Ok(())
+    }
+
+    /// Makes a read of `range`, which shows all that the pages did before it, and nothing that they do not after it.
+    pub async fn around_read<T>(
+        &self,
+        range: Range<u64>,
+        read: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
+        self.flush(range.clone()).await?;
+        let found = read.await?;
+        if self.may_have_stores(&range) {
+            self.edits.ended(&range).await;
+        }
+        Ok(found)
+    }
+
+    /// Makes a truncation of this mount's, to `size`.
+    pub async fn around_cut(
+        &self,
+        client: &Client,
+        mapping: &Mapping,
+        size: u64,
+        cut: impl Future<Output = Result<Attr, Errno>>,
+    ) -> Result<Attr, Errno> {
+        let _last_page = self.hold_original(size, mapping.storer().as_deref()).await;
+        // Or a store that the cut takes away would be refused, and the file's other writes with it.
+        let no_write_backs = self.writing_back.write().await;
+        let attr = cut.await?;
+        self.show_at_most(size);
+        drop(no_write_backs);
+        self.take_size(client, mapping, &attr).await.and(Ok(attr))
+    }
+
+    fn show_at_most(&self, end: u64) {
+        let mut size = self.size.write();
+        if size.shown > Some(end) {
+            (size.shown, size.is_settled) = (Some(end), false);
+            if let Some(page) = self.originals.get().and_then(|it| it.cut(end)) {
+                size.note_short(page.start);
+            }
+        }
+    }
+
+    /// Has the size and the pages show at least what `attr` tells of.
+    pub async fn catch_up(
+        &self,
+        client: &Client,
+        mapping: &Mapping,
+        attr: &Attr,
+    ) -> Result<(), Errno> {
+        self.take_size(client, mapping, attr).await?;
+        if !self.ages.lock().is_stale(Freshness::Version(attr.version)) {
+            return Ok(());
+        }
+        let version = client.own_since(attr).await;
+        let changed = move |oldest| async move {
+            let storer = mapping.storer()?;
+            match client.changes(attr.file, oldest, version).await {
+                None => self.differing_pages(&storer.file).await,
+                known => known,
+            }
+        };
+        Box::pin(self.drop_changed(Freshness::Version(version), changed)).await
+    }
+
+    /// Has the kernel hold the size of `attr`, or a later one.
+    async fn take_size(
+        &self,
+        client: &Client,
+        mapping: &Mapping,
+        attr: &Attr,
+    ) -> Result<(), Errno> {
+        if self.cover_unless_used(attr.size).await? || self.has_size(attr.size) {
+            return Ok(());
+        }
+        let _turn = self.turn.lock().await;
+        if self.shown_after_fetches().await.is_none() {
+            return Ok(());
+        }
+        // We ask only now, or a write of ours could come between, and be cut off.
+        match Box::pin(client.committed(&Caller::root(), attr.file)).await {
+            Err(Errno::Stale) => Ok(()),
+            latest => Box::pin(self.resize(latest?.size, mapping.storer().as_deref())).await,
+        }
+    }
+
+    fn has_size(&self, wanted: u64) -> bool {
+        let size = self.size.read();
+        size.is_settled && size.shown == Some(wanted)
+    }
+
+    /// If there has been no page, has the kernel ask for any up to `size`, and returns true.
+    async fn cover_unless_used(&self, size: u64) -> Result<bool, Errno> {
+        if size > node::UNUSED_SIZE && self.size.read().shown.is_none() {
+            let _turn = self.turn.lock().await;
+            if self.size.read().shown.is_none() && size > self.node.size() {
+                Box::pin(self.node.lengthen(MAX_FILE_BYTES)).await?;
+            }
+        }
+        Ok(!self.has_pages())
+    }
+
+    /// The size that the pages show, once every fetch that has begun has set its originals.
+    async fn shown_after_fetches(&self) -> Option<u64> {
+        drop(self.fetching.write().await);
+        self.size.read().shown
+    }
+
+    /// Gives the kernel a size, and drops no page before it. The caller has the turn.
+    async fn resize(&self, new: u64, storer: Storer<'_>) -> Result<(), Errno> {
+        if self.has_size(new) {
+            return Ok(());
+        }
+        self.show_at_most(new);
+        let (old, short_at) = {
+            let mut size = self.size.write();
+            size.is_settled = false;
+            (size.shown.unwrap_or(new), size.short_at.take())
+        };
+        self.shorten_to(old).await?;
+        let page_end = |at: u64| at.next_multiple_of(page_size() as u64);
+        if storer.is_some() && old < page_end(old).min(new) {
+            // What a program has stored beyond the end is no part of the file.
+            let zeros = vec![0; (page_end(old).min(new) - old) as usize].into();
+            self.node.store(vec![Span { offset: old, bytes: zeros }]).await?;
+        }
+        // A truncation may have come between. It resizes after us.
+        self.size.write().shown.iter_mut().filter(|it| **it == old).for_each(|it| *it = new);
+        let whole = short_at.unwrap_or(old).min(self.node.size());
+        if whole < new {
+            self.node.invalidate(page_end(whole)..WHOLE_FILE.end).await?;
+            self.node.lengthen(new).await?;
+            let tail = self.edits.begin(whole..page_end(whole).min(new));
+            self.show(&tail, None, storer).await?;
+        }
+        let mut size = self.size.write();
+        size.is_settled = size.shown == Some(new) && size.short_at.is_none();
+        Ok(())
+    }
+
+    async fn shorten_to(&self, size: u64) -> Result<(), Errno> {
+        if size < self.node.size() {
+            self.node.shorten(size).await?;
+            // Or old bytes from beyond the end could pass for stores, once the file has grown again.
+            if self.originals.get().is_some() {
+                self.await_write_backs(size..WHOLE_FILE.end).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once no page that the kernel had at the call is stale.
+    pub async fn drop_stale(&self, wanted: Freshness) -> Result<(), Errno> {
+        self.edits.note_rival();
+        self.drop_changed(wanted, async |_| None).await
+    }
+
+    /// The same. All go, unless `changed` tells where pages of a version fall short of `wanted`.
+    async fn drop_changed<F: Future<Output = Option<Vec<Range<u64>>>>>(
+        &self,
+        wanted: Freshness,
+        changed: impl FnOnce(u64) -> F,
+    ) -> Result<(), Errno> {
+        let is_stale = || self.ages.lock().is_stale(wanted);
+        if !is_stale() {
+            return Ok(());
+        }
+        let _turn = self.turn.lock().await;
+        if !is_stale() {
+            return Ok(());
+        }
+        let oldest = self.ages.lock().begin_drop();
+        let changed = match oldest {
+            Freshness::Version(oldest) => changed(oldest).await,
+            _ => None,
+        };
+        if changed.is_some() {
+            self.ages.lock().fill(wanted);
+        }
+        for range in changed.unwrap_or_else(|| [WHOLE_FILE].into()) {
+            self.node.invalidate(range).await?;
+        }
+        self.ages.lock().end_drop();
+        Ok(())
+    }
+
+    /// Those whose originals are not what the file now has, unless there are too many to compare.
+    async fn differing_pages(&self, file: &File) -> Option<Vec<Range<u64>>> {
+        let originals = self.originals.get()?;
+        drop(self.fetching.write().await);
+        let (pieces, mut differing) = (originals.pieces(IO_BYTES.into()), Vec::new());
+        for offset in Some(pieces).filter(|it| it.len() <= MOST_COMPARED)? {
+            // With neither under way, an original that is not the file's is old.
+            let _still = (self.writing_back.write().await, self.fetching.write().await);
+            let bytes = file.read_beside_writers(offset, IO_BYTES as usize).await.ok()?;
+            differing.extend(originals.differing(offset, IO_BYTES as usize, &bytes));
+        }
+        Some(differing)
+    }
+
+    /// How many pages have had an original since the last [`Self::forget_old_pages`].
+    pub fn count_recent_pages(&self) -> usize {
+        self.originals.get().map_or(0, Originals::count_young)
+    }
+
+    /// Drops all pages that have originals, so that those can be forgotten.
+    pub async fn forget_old_pages(&self) -> Result<(), Errno> {
+        let Some(originals) = self.originals.get() else { return Ok(()) };
+        originals.age();
+        self.drop_stale(Freshness::Current).await
+    }
+}

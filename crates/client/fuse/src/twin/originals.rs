@@ -1,0 +1,411 @@
+//! Tells a mapping's stores from the rest of their page.
+//!
+//! The kernel writes back whole pages, whose other bytes may have been changed since the fetch: by another
+//! client, or by a write of this mount's. So we keep each page's *original*, which is what it held when it
+//! was last fetched or written back. A byte that differs from its original is a store, and only stores are
+//! laid over the file.
+//!
+//! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Weak};
+
+use bytes::Bytes;
+use hashlink::LruCache;
+use parking_lot::Mutex;
+use rustix::param::page_size;
+use shoal_proto::Errno;
+
+use super::edits::Span;
+
+/// Two clients may share a page, but not one of these.
+const WORD_BYTES: usize = 4;
+/// For the copies of all of a mount's files.
+const COPY_BYTES: usize = 128 << 20;
+static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; page_size()].into());
+static DIGEST_OF_ZEROS: LazyLock<Digest> = LazyLock::new(|| hash(&ZEROS));
+
+type Digest = [u8; 20];
+type CopyCache = Mutex<LruCache<Digest, Bytes>>;
+
+/// A mount's copies. They are freed with the last [`Originals`].
+#[derive(Default)]
+pub struct Copies(Mutex<Weak<CopyCache>>);
+
+/// Those of one twin.
+pub struct Originals {
+    /// By the page's offset. Every page that the kernel has is here, and so are some that it has given up.
+    pages: Mutex<BTreeMap<u64, Page>>,
+    young: AtomicUsize,
+    copies: Arc<CopyCache>,
+    held: Mutex<Vec<Weak<(Digest, Bytes)>>>,
+}
+
+struct Page {
+    digest: Digest,
+    /// It is from after the last [`Originals::age`].
+    is_young: bool,
+}
+
+/// While this lives, one original has a copy.
+pub type HeldCopy = Arc<(Digest, Bytes)>;
+
+/// Pages that are being written back, and their originals.
+pub struct Stores {
+    pages: Span,
+    originals: Vec<(Digest, Option<Bytes>)>,
+    /// Bytes that we may have put into the pages ourselves.
+    patches: Vec<Span>,
+}
+
+impl Copies {
+    pub fn new_originals(&self) -> Originals {
+        let mut shared = self.0.lock();
+        let new = || Arc::new(LruCache::new(COPY_BYTES / page_size()).into());
+        let copies = shared.upgrade().unwrap_or_else(new);
+        *shared = Arc::downgrade(&copies);
+        Originals { pages: Mutex::default(), young: 0.into(), copies, held: Mutex::default() }
+    }
+}
+
+impl Originals {
+    pub fn count_young(&self) -> usize {
+        self.young.load(Relaxed)
+    }
+
+    /// Forgets the digests from before the last call, since which all pages must have been dropped. Not sooner:
+    /// some kernels drop a page while its write-back is still on its way.
+    pub fn age(&self) {
+        self.pages.lock().retain(|_, page| std::mem::take(&mut page.is_young));
+        self.young.store(0, Relaxed);
+    }
+
+    /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
+    pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
+        for start in (0..len).step_by(page_size()) {
+            self.keep(offset + start as u64, padded(page_at(bytes, start)));
+        }
+    }
+
+    pub fn has_any(&self, range: &Range<u64>) -> bool {
+        self.pages.lock().range(page_starts(range)).next().is_some()
+    }
+
+    /// The parts of `range` that have originals, none longer than `most`.
+    pub fn runs(&self, range: &Range<u64>, most: u64) -> Vec<Range<u64>> {
+        let pages = self.pages.lock();
+        let part = |page: Range<u64>| page.start.max(range.start)..page.end.min(range.end);
+        join(pages.range(page_starts(range)).map(|it| part(page_from(*it.0))), most)
+    }
+
+    /// Where those of the file's pieces of this length begin that have had pages.
+    pub fn pieces(&self, len: u64) -> BTreeSet<u64> {
+        self.pages.lock().keys().map(|it| it - it % len).collect()
+    }
+
+    /// The pages in `len` bytes whose originals are not what a fetch would give, which is `file`.
+    pub fn differing(&self, offset: u64, len: usize, file: &[u8]) -> Vec<Range<u64>> {
+        let differs = |start: usize| {
+            let at = offset + start as u64;
+            (self.digest_at(at)? != digest(&padded(page_at(file, start)))).then(|| page_from(at))
+        };
+        join((0..len).step_by(page_size()).filter_map(differs), u64::MAX)
+    }
+
+    /// The pages whose originals are not known to have their part of `patch`.
+    pub fn lacking(&self, patch: &Span) -> Vec<Range<u64>> {
+        let has_it = |at| Some(self.digest_at(at)? == digest(&self.patched(at, patch)?));
+        let starts = page_starts(&patch.range()).step_by(page_size());
+        join(starts.filter(|at| has_it(*at) != Some(true)).map(page_from), u64::MAX)
+    }
+
+    /// The pages have been given `patch`. Returns those whose originals cannot follow, for lack of a copy.
+    pub fn overlay(&self, patch: &Span) -> Vec<Range<u64>> {
+        let fails = |at: &u64| self.patched(*at, patch).map(|page| self.keep(*at, page)).is_none();
+        page_starts(&patch.range()).step_by(page_size()).filter(fails).map(page_from).collect()
+    }
+
+    /// The pages end at `end`. Returns the last, if its original cannot follow.
+    pub fn cut(&self, end: u64) -> Option<Range<u64>> {
+        let _beyond = self.pages.lock().split_off(&end);
+        let tail = end..end.next_multiple_of(page_size() as u64);
+        let zeros = Span { offset: end, bytes: ZEROS.slice(..(tail.end - end) as usize) };
+        self.has_any(&tail).then(|| self.overlay(&zeros).pop())?
+    }
+
+    /// Keeps a copy of the original at `offset`, if there still is one, or if `file` is that original.
+    pub fn hold(&self, offset: u64, file: Option<&[u8]>) -> Option<HeldCopy> {
+        let wanted = self.digest_at(offset)?;
+        let of_file = || Some(file.map(padded).filter(|it| digest(it) == wanted)?.into());
+        let copy = Arc::new((wanted, self.copy(&wanted).or_else(of_file)?));
+        let mut held = self.held.lock();
+        held.retain(|it| it.strong_count() > 0);
+        held.push(Arc::downgrade(&copy));
+        Some(copy)
+    }
+
+    /// These pages are the originals from now on, even if their write-back fails. Or the next one would
+    /// bring stores along that have been refused.
+    pub fn write_back(&self, pages: Span, patches: Vec<Span>) -> Stores {
+        let replace = |(offset, page)| {
+            let digest = self.digest_at(offset).unwrap_or(*DIGEST_OF_ZEROS);
+            let original = (digest, self.copy(&digest));
+            self.keep(offset, padded(page));
+            original
+        };
+        let all = (pages.offset..).step_by(page_size()).zip(pages.bytes.chunks(page_size()));
+        Stores { originals: all.map(replace).collect(), pages, patches }
+    }
+
+    fn digest_at(&self, offset: u64) -> Option<Digest> {
+        self.pages.lock().get(&offset).map(|it| it.digest)
+    }
+
+    fn copy(&self, digest: &Digest) -> Option<Bytes> {
+        if *digest == *DIGEST_OF_ZEROS {
+            return Some(ZEROS.clone());
+        }
+        let cached = self.copies.lock().get(digest).cloned();
+        let held = || self.held.lock().iter().filter_map(Weak::upgrade).find(|it| it.0 == *digest);
+        cached.or_else(|| Some(held()?.1.clone()))
+    }
+
+    /// The original at `offset` with its part of `patch`. It takes a copy, unless that part is all of it.
+    fn patched(&self, offset: u64, patch: &Span) -> Option<Vec<u8>> {
+        let part = patch.within(&page_from(offset));
+        if part.bytes.len() == page_size() {
+            return Some(part.bytes.to_vec());
+        }
+        let mut page = self.copy(&self.digest_at(offset)?)?.to_vec();
+        page[(part.offset - offset) as usize..][..part.bytes.len()].copy_from_slice(&part.bytes);
+        Some(page)
+    }
+
+    fn keep(&self, offset: u64, page: Vec<u8>) {
+        let digest = digest(&page);
+        let before = self.pages.lock().insert(offset, Page { digest, is_young: true });
+        self.young.fetch_add(before.is_none_or(|it| !it.is_young).into(), Relaxed);
+        self.copies.lock().insert(digest, page.into());
+    }
+}
+
+impl Stores {
+    /// Lays them over `file`, which is all that the file now has in their pages. `is_shared` if another
+    /// client may have changed it since their fetch. Gives `EIO` where the result would be a guess.
+    pub fn merge(&self, file: &[u8], is_shared: bool) -> Result<Vec<u8>, Errno> {
+        let mut merged = Vec::with_capacity(file.len());
+        for (start, (wanted, copy)) in (0..).step_by(page_size()).zip(&self.originals) {
+            let (ours, theirs) = (page_at(&self.pages.bytes, start), page_at(file, start));
+            let is_original = |page: &Bytes| digest(page) == *wanted;
+            let found = || [theirs, ours].into_iter().map(|it| padded(it).into()).find(is_original);
+            let original = match copy.clone().or_else(found) {
+                Some(original) => original,
+                None if ours == theirs => padded(theirs).into(),
+                None => return Err(Errno::Io),
+            };
+            let restore =
+                |at: usize| if self.is_patched(start + at) { original[at] } else { ours[at] };
+            let (ours, padded) = (&Vec::from_iter((0..ours.len()).map(restore)), padded(theirs));
+            let bytes = || ours.iter().zip(&padded).zip(&original).map(|((a, b), c)| (*a, *b, *c));
+            // A store beyond the end would undo a cut.
+            let is_cut_off = bytes().skip(theirs.len()).any(|(ours, _, old)| ours != old);
+            if is_cut_off || (is_shared && is_unclear(ours, &padded, &original)) {
+                return Err(Errno::Io);
+            }
+            let newer = |(ours, theirs, old)| if ours == old { theirs } else { ours };
+            merged.extend(bytes().take(theirs.len()).map(newer));
+        }
+        Ok(merged)
+    }
+
+    fn is_patched(&self, index: usize) -> bool {
+        let (at, byte) = (self.pages.offset + index as u64, self.pages.bytes[index]);
+        let has_it =
+            |it: &Span| it.range().contains(&at) && it.bytes[(at - it.offset) as usize] == byte;
+        self.patches.iter().any(has_it)
+    }
+}
+
+/// A store may leave a byte as it was, and is then not seen. Tells whether one may have met a byte that
+/// another client has changed, so that to keep that byte would undo a part of the store.
+/// A page with no change tells nothing: it may be written back between a store's fault and the store.
+fn is_unclear(ours: &[u8], theirs: &[u8], original: &[u8]) -> bool {
+    let is_stored = |at: usize| ours[at] != original[at];
+    let is_changed = |at: usize| theirs[at] != original[at];
+    let is_kept = |at: usize| is_changed(at) && !is_stored(at);
+    let is_stored_beside =
+        |at: usize| (at - at % WORD_BYTES..ours.len()).take(WORD_BYTES).any(is_stored);
+    let any = |test: &dyn Fn(usize) -> bool| (0..ours.len()).any(test);
+    any(&is_kept)
+        && (any(&|at| is_stored(at) && is_changed(at) && ours[at] != theirs[at])
+            || any(&|at| is_kept(at) && is_stored_beside(at)))
+}
+
+fn page_at(bytes: &[u8], start: usize) -> &[u8] {
+    &bytes[start.min(bytes.len())..(start + page_size()).min(bytes.len())]
+}
+
+fn page_from(start: u64) -> Range<u64> {
+    start..start + page_size() as u64
+}
+
+/// Where the pages begin that `range` has bytes of.
+fn page_starts(range: &Range<u64>) -> Range<u64> {
+    if range.is_empty() { 0..0 } else { range.start - range.start % page_size() as u64..range.end }
+}
+
+/// Makes one range of neighbours, for as long as that has at most `most` bytes.
+fn join(ranges: impl Iterator<Item = Range<u64>>, most: u64) -> Vec<Range<u64>> {
+    let mut runs = Vec::<Range<u64>>::new();
+    for next in ranges {
+        match runs.last_mut().filter(|run| run.end == next.start && next.end - run.start <= most) {
+            Some(run) => run.end = next.end,
+            None => runs.push(next),
+        }
+    }
+    runs
+}
+
+fn padded(head: &[u8]) -> Vec<u8> {
+    [head, &ZEROS[head.len()..]].concat()
+}
+
+fn digest(page: &[u8]) -> Digest {
+    if page == *ZEROS { *DIGEST_OF_ZEROS } else { hash(page) }
+}
+
+/// Copies are shared between files, so no user must be able to make two pages with one digest.
+fn hash(page: &[u8]) -> Digest {
+    *blake3::hash(page).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn span(offset: u64, bytes: &[u8]) -> Span {
+        Span { offset, bytes: Bytes::copy_from_slice(bytes) }
+    }
+
+    fn fetched(bytes: &[u8]) -> Originals {
+        let originals = Copies::default().new_originals();
+        originals.fetch(0, page_size(), bytes);
+        originals
+    }
+
+    #[test]
+    fn only_stores_are_laid_over_the_file_and_each_only_once() {
+        let originals = fetched(b"............");
+        let merge = |ours: &[u8], file| {
+            originals.write_back(span(0, ours), vec![]).merge(file, true).unwrap()
+        };
+        assert_eq!(merge(b"aa..........", b"..........bb"), b"aa........bb");
+        assert_eq!(merge(b"aa..aa......", b"cc........bb"), b"cc..aa....bb");
+    }
+
+    #[test]
+    fn a_refused_store_does_not_come_along_with_the_next() {
+        let originals = fetched(b"....");
+        let _refused = originals.write_back(span(0, b"a..."), vec![]);
+        assert_eq!(
+            originals.write_back(span(0, b"a..b"), vec![]).merge(b"....", false).unwrap(),
+            b"...b"
+        );
+    }
+
+    #[test]
+    fn a_digest_is_forgotten_at_the_second_drop_after_its_last_use() {
+        let originals = fetched(b"....");
+        originals.fetch(page_size() as u64, page_size(), b"idle");
+        originals.age();
+        assert_eq!(
+            originals.write_back(span(0, b"\0..."), vec![]).merge(b"....", false).unwrap(),
+            b"\0..."
+        );
+        originals.age();
+        assert_eq!(originals.runs(&(0..u64::MAX), u64::MAX), [page_from(0)]);
+    }
+
+    #[test]
+    fn a_store_undoes_no_cut() {
+        let merge = |ours: &[u8]| {
+            fetched(b"........").write_back(span(0, ours), vec![]).merge(b"....", true)
+        };
+        assert_eq!(merge(b"a.......").unwrap(), b"a...");
+        assert_eq!(merge(b".......a"), Err(Errno::Io));
+        // A cut within the store's own word may have taken a part of the store.
+        for ours in [b"a...", b"...a"] {
+            assert_eq!(
+                fetched(b"....").write_back(span(0, ours), vec![]).merge(b"..", true),
+                Err(Errno::Io)
+            );
+        }
+    }
+
+    #[test]
+    fn zeros_that_the_kernel_has_put_beyond_its_size_are_no_stores() {
+        let originals = fetched(b"....new");
+        assert_eq!(
+            originals.write_back(span(0, b"a..."), vec![]).merge(b"....new", false).unwrap(),
+            b"a..."
+        );
+        let merged = originals.write_back(span(0, b"b...\0\0\0"), vec![]).merge(b"a...new", false);
+        assert_eq!(merged.unwrap(), b"b...new");
+    }
+
+    #[test]
+    fn a_patch_is_no_store_whether_or_not_a_write_back_has_it() {
+        for ours in [b"a...", b"a.ww"] {
+            let stores = fetched(b"....").write_back(span(0, ours), vec![span(2, b"ww")]);
+            assert_eq!(stores.merge(b"..xx", false).unwrap(), b"a.xx");
+        }
+    }
+
+    #[test]
+    fn after_a_patch_a_store_of_the_old_value_is_seen() {
+        let (originals, patch) = (fetched(b"...."), span(2, b"ww"));
+        assert_eq!(originals.lacking(&patch), [page_from(0)]);
+        assert!(originals.overlay(&patch).is_empty() && originals.lacking(&patch).is_empty());
+        assert_eq!(
+            originals.write_back(span(0, b"...w"), vec![]).merge(b"..ww", false).unwrap(),
+            b"...w"
+        );
+    }
+
+    #[test]
+    fn only_a_held_original_follows_a_cut_once_its_copy_is_gone() {
+        let [held, unheld] = [(); 2].map(|()| fetched(b"........"));
+        [&held, &unheld].iter().for_each(|it| it.copies.lock().clear());
+        assert!(unheld.hold(0, Some(b"changed")).is_none());
+        let _copy = held.hold(0, Some(b"........")).unwrap();
+        assert_eq!([held.cut(4), unheld.cut(4)], [None, Some(page_from(0))]);
+        assert_eq!(
+            held.write_back(span(0, b"a..."), vec![]).merge(b"....", false).unwrap(),
+            b"a..."
+        );
+    }
+
+    #[test]
+    fn stores_into_bytes_that_another_client_has_changed_fail_unless_they_cover_them_all() {
+        let merge = |ours: &[u8], is_shared| {
+            fetched(b"........").write_back(span(0, ours), vec![]).merge(b"...bb...", is_shared)
+        };
+        assert_eq!(merge(b"..aaaa..", true).unwrap(), b"..aaaa..");
+        for ours in [b"...a....", b"..a....."] {
+            assert_eq!(merge(ours, true), Err(Errno::Io));
+        }
+        assert_eq!(merge(b"........", true).unwrap(), b"...bb...");
+        assert_eq!(merge(b"...a....", false).unwrap(), b"...ab...");
+    }
+
+    #[test]
+    fn without_its_copy_a_page_is_written_back_only_over_its_original() {
+        for (file, merged) in [(b"....", Ok(b"a...".to_vec())), (b"...b", Err(Errno::Io))] {
+            let originals = fetched(b"....");
+            originals.copies.lock().clear();
+            assert_eq!(originals.write_back(span(0, b"a..."), vec![]).merge(file, true), merged);
+        }
+    }
+}
