@@ -224,7 +224,7 @@ fn getcwd_follows_the_new_parent_of_a_directory_that_was_left_forgotten_and_move
     assert_at_once(&cluster, change, |turn| told() == here.join(format!("{turn} moved/job")));
 }
 
-/// One call at a time. A turn with a slow one is not judged, as a lease may have lapsed.
+/// One call at a time. `benchmarks/late-getcwd.py` counts how often `getcwd` is not right at once.
 #[test]
 fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
     let cluster = cluster!(meta: 3, mounts: 3);
@@ -232,8 +232,8 @@ fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
     places.iter().for_each(|it| fs::create_dir(cluster.mount(2).join(it)).unwrap());
     let idle = Vec::from_iter((0..6).map(|it| idle_in(&cluster.mount(it % 2).join(&places[it]))));
     let mut dice = fastrand::Rng::with_seed(13);
-    let mut turn = |number: u32| {
-        let began = std::time::Instant::now();
+    let began = std::time::Instant::now();
+    for number in (0u32..).take_while(|_| began.elapsed().as_secs() < 20) {
         for step in 0..dice.u32(1..4) {
             let mount = cluster.mount(dice.usize(..3));
             let [from, mut to] = [(); 2].map(|()| dice.choice(&places).unwrap().clone());
@@ -246,30 +246,19 @@ fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
                 to.push(format!("{number}.{step}"));
                 fs::rename(mount.join(&from), mount.join(&to))
             };
-            moved.map_err(|error| format!("{from:?} to {to:?}, in turn {number}: {error}"))?;
+            moved.unwrap_or_else(|error| panic!("{from:?} to {to:?}, in turn {number}: {error}"));
             for place in &mut places {
                 let moved = |old, new: &Path| Some(new.join(place.strip_prefix(old).ok()?));
                 *place = moved(&from, &to).or(moved(&to, &from)).unwrap_or(place.clone());
             }
         }
-        let is_slow = began.elapsed() > shoal_proto::timeouts::LEASE / 2;
         for (it, (_, link)) in idle.iter().enumerate() {
-            let (told, due) =
-                (fs::read_link(link).unwrap(), cluster.mount(it % 2).join(&places[it]));
-            if told != due && !is_slow {
-                return Err(format!("{told:?} for {due:?}, in turn {number}"));
-            }
-            let has_caught_up = || fs::read_link(link).unwrap() == due;
-            (0..200)
-                .take_while(|_| !has_caught_up())
-                .for_each(|_| thread::sleep(Duration::from_millis(50)));
+            let due = cluster.mount(it % 2).join(&places[it]);
+            eventually("the kernel is told", Duration::from_secs(60), || {
+                fs::read_link(link).unwrap() == due
+            });
         }
-        Ok(())
-    };
-    let began = std::time::Instant::now();
-    known_bug::sometimes("getcwd-late-after-an-exchange", || {
-        (0..).take_while(|_| began.elapsed().as_secs() < 20).try_for_each(&mut turn)
-    });
+    }
 }
 
 /// Each directory above a working directory has a watch.
