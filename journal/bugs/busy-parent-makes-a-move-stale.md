@@ -6,13 +6,14 @@ Rank 2. Broke P22. Fixed.
 and `getcwd` was wrong or failed, for as long as the ranks worked.
 
 **Cause.** The daemon has the kernel [follow a move](moved-directory-parent.md) by a lookup. For that `__d_unalias` only *tries* for the old parent's lock, and for the mount's rename lock. Queued creates hand the first from one to the next,
-so it is never free. Queued renames between any two directories do the same with the second.
+so it is never free.
+The guess that queued renames starve the second as badly was wrong: they only delay the move. Beside twenty renaming ranks the first step after each of 20 moves took up to 0.71 s, which is near a watcher's lease, and takes up to 0.16 s with the fix, on a busy machine.
 
 **Fix.** A refused move closes a *gate* (`moved/gates.rs`) until it is done. A path's walk through the old parent waits at it, and so does any walk of a `rename`. A walk holds no lock, so the queues run empty.
 The first trial polled, closed after any kind of failure, and did not know of the rename lock. Its limit of 1 s is now 3 s, since the whole queue has to pass in that time.
 Stopping every walk would need no look at a stack, but one stuck lock would then slow the whole mount. That was not built.
 
-**Test.** `a_directory_follows_its_move_while_creates_queue_for_its_old_parent`, `a_directory_follows_its_move_while_renames_between_other_directories_queue`.
+**Test.** `a_directory_follows_its_move_while_creates_queue_for_its_old_parent`. `a_directory_follows_its_move_while_renames_between_other_directories_queue` passes without the fix too.
 
 **Cost.** No request, and one read of a shared list for each step of a path. While a gate is closed each step reads its thread's stack once more, and those that it stops wait for the calls that had queued before them, 3 s at most.
 On a busy machine `getcwd` and a relative `open` were right within 0.1 s of the rename, beside 20 ranks and beside 128. A queue that takes more than 3 s to pass can still defeat the move.

@@ -15,7 +15,8 @@ A `stat` tells the true one, after an invalidation that has the kernel pass it o
 |---|---|
 | The first guess: that a lookup tells one link where it does not know | Wrong. In the study 25 of 1,250 links failed with that cured, and 24 of 1,505 without |
 | One link more in every lookup and check | None of 1,346 failed in the study. But the count then never reaches none, which loses `IN_DELETE_SELF`, and a `stat` still brings the true one |
-| The same, for files that have had two links | Not built: those files would still lose the event |
+| The fix without the invalidation | The test with a `stat` beside the rename failed |
+| One link more for files that have had two links | Not built: those files would still lose the event |
 
 By reading, a narrow case is left. If *another* node gives a file its second name between this node's lookup and its removal of the first, the kernel counts from one to none. The next lookup mends that.
 
