@@ -7,7 +7,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
@@ -19,19 +19,17 @@ use fuser::{
     KernelConfig, ReplyAttr, ReplyEmpty, ReplyEntry, Request, TimeOrNow,
 };
 use parking_lot::Mutex;
-use rustix::fs::{
-    Access, AtFlags, Mode, OFlags, Statx, StatxFlags, accessat, chownat, openat, renameat, statx,
-    unlinkat,
-};
+use rustix::fs::{Access, AtFlags, Mode, OFlags, accessat, chownat, openat, renameat, unlinkat};
 use rustix::process::fchdir;
 use rustix::thread::{CapabilitySet, capabilities};
 use shoal_proto::{Caller, FileId, Kind};
 
 use super::block::with_own_directories;
 use super::{connection, loop_device};
+use crate::descriptors::held;
 use crate::moved::by_number;
 use crate::threads::{Activity, Procfs, Purpose, Threads, blocked_call};
-use crate::{convert, watchdog};
+use crate::{convert, notify, watchdog};
 
 /// fuser has no name for it.
 pub const FUSE_HAS_SYNCFS: InitFlags = InitFlags::from_bits_retain(1 << 44);
@@ -98,11 +96,12 @@ fn try_mount() -> io::Result<InitFlags> {
     let record = Arc::<Record>::default();
     let (session, root) =
         connection::private(Specimen(record.clone()), &["default_permissions"], Config::default())?;
-    let top = held(&root)?;
+    let (channel, top) = (session.as_fd().try_clone_to_owned()?, held(&root)?);
     let mut watchdog = watchdog::start((top.stx_dev_major, top.stx_dev_minor))?;
     thread::Builder::new().name("self-test".into()).spawn(|| session.run())?;
-    let tried =
-        with_own_directories(|| try_stacks(&root, &record).and_then(|()| try_inodes(&root)));
+    let tried = with_own_directories(|| {
+        try_stacks(&root, &record).and_then(|()| try_inodes(&root, &channel))
+    });
     watchdog.wait().and(tried)?;
     Ok(record.offered.get().copied().unwrap_or(InitFlags::empty()))
 }
@@ -131,14 +130,12 @@ fn try_stacks(root: &OwnedFd, record: &Record) -> io::Result<()> {
     })
 }
 
-fn try_inodes(root: &OwnedFd) -> io::Result<()> {
-    let _held = openat(root, "a", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    require(by_number(root, FILE).is_some(), "this daemon cannot use `open_by_handle_at`")
-}
-
-/// What the kernel holds, without a request.
-fn held(inode: &OwnedFd) -> io::Result<Statx> {
-    Ok(statx(inode, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?)
+fn try_inodes(root: &OwnedFd, channel: &OwnedFd) -> io::Result<()> {
+    const SIZE: u64 = 5000;
+    let file = openat(root, "a", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    require(by_number(root, FILE).is_some(), "this daemon cannot use `open_by_handle_at`")?;
+    notify::lengthen(channel, FILE, SIZE);
+    require(held(&file)?.stx_size == SIZE, "this kernel lengthens no file at `FUSE_NOTIFY_STORE`")
 }
 
 /// What the daemon would conclude from a thread's stack.
