@@ -2,8 +2,9 @@
 
 mod block;
 pub mod connection;
-pub mod loop_device;
+mod loop_device;
 mod self_test;
+mod tripwire;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -136,12 +137,12 @@ impl Mount {
             config.mount_options.push(MountOption::CUSTOM(format!("max_read={}", i32::MAX)));
         }
         let Runtimes { names, bytes } = runtimes.clone();
-        let kernel = Kernel::new(volume.clone(), runtimes);
         let (block, session) = if needs_block_device {
-            let (block, session) = BlockMount::new(kernel, &source, &mountpoint, config)?;
+            let (block, session) =
+                BlockMount::new(volume.clone(), runtimes, &source, &mountpoint, config)?;
             (Some(block), session)
         } else {
-            (None, Session::new(kernel, &mountpoint, &config)?)
+            (None, Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?)
         };
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
@@ -180,8 +181,8 @@ impl Mount {
         client: Client,
         stop: impl Future<Output = Option<PathBuf>>,
     ) -> io::Result<()> {
-        let Self { mountpoint, volume, names, session, block } = self;
-        if let Some(block) = block {
+        let Self { mountpoint, volume, names, session, mut block } = self;
+        if let Some(block) = &mut block {
             block.leave();
         }
         volume.client.get_or_init(|| client);

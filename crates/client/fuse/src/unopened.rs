@@ -15,6 +15,7 @@ use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
 use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -36,13 +37,22 @@ const _: () =
     assert!(fit(&[SWEEP_PERIOD, SWEEP_PERIOD, FORGETTING, OPEN_REPORT_PERIOD], READER_GRACE));
 
 /// Has the kernel drop every name of the mount that nothing holds, by a remount that changes nothing else.
+///
+/// The kernel drops the names first and then syncs the mount. That may wait for a commit, the commit for a
+/// census, and the census for this call. So we do not wait for the remount's end.
 pub async fn drop_unused_names(device: (u32, u32)) -> io::Result<()> {
-    let remount = move || {
+    static REMOUNTING: Mutex<()> = Mutex::const_new(());
+    let pick = move || -> io::Result<_> {
         let (top, _) = own_mounts(device).next().ok_or(io::ErrorKind::NotFound)?;
-        let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
-        Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
+        Ok(fspick(top, "", FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC)?)
     };
-    spawn_blocking(remount).await?
+    let Ok(turn) = REMOUNTING.try_lock() else { return Ok(()) };
+    let mount = spawn_blocking(pick).await??;
+    let remount = spawn_blocking(move || {
+        let _turn = turn;
+        fsconfig_reconfigure(mount)
+    });
+    timeout(FORGETTING / LOOKS, remount).await.map_or(Ok(()), |ended| Ok(ended??))
 }
 
 impl Volume {

@@ -1,4 +1,4 @@
-//! A mount of the type `fuseblk`. A kernel without `FUSE_HAS_SYNCFS` passes `sync` and `syncfs` on to no other.
+//! A mount of the type `fuseblk`. Without `FUSE_HAS_SYNCFS`, the daemon of no other can hear of `sync` and `syncfs`.
 //!
 //! Whoever drops the last reference to such a mount waits for the daemon's answer to `FUSE_DESTROY`, past
 //! any signal. So the daemon holds a clone of the mount until the mount has left its namespace, and no
@@ -10,10 +10,11 @@ use std::io::{self, Read, Seek};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use fuser::{Config, Filesystem, MountOption, Session, SessionACL};
+use fuser::{Config, MountOption, Session, SessionACL};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{CWD, Mode, OFlags, open};
 use rustix::io::retry_on_intr;
@@ -21,7 +22,12 @@ use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
 use rustix::process::{chroot, fchdir};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::{connection, loop_device};
+use super::connection;
+use super::loop_device::{self, LoopDevice};
+use super::tripwire::Tripwire;
+use crate::Runtimes;
+use crate::kernel::Kernel;
+use crate::volume::Volume;
 
 /// Every daemon of a node hears of every mount there, so each reads the table only this often.
 const TABLE_PERIOD: Duration = Duration::from_millis(250);
@@ -30,23 +36,29 @@ const TABLE_PERIOD: Duration = Duration::from_millis(250);
 pub struct BlockMount {
     mountpoint: Option<PathBuf>,
     device: (u32, u32),
+    tripwire: Option<Tripwire>,
 }
 
 impl BlockMount {
     /// As [`Session::new`]. The table of mounts shows `source`, which must be an absolute path.
-    pub fn new<Served: Filesystem>(
-        filesystem: Served,
+    pub fn new(
+        volume: Arc<Volume>,
+        runtimes: Runtimes,
         source: &Path,
         mountpoint: &Path,
         config: Config,
-    ) -> io::Result<(Self, Session<Served>)> {
+    ) -> io::Result<(Self, Session<Kernel>)> {
         let (channel, mut options) = connection::open()?;
         options.extend((config.acl != SessionACL::Owner).then(|| "allow_other".into()));
         options.push(format!("blksize={}", rustix::param::page_size()));
         let flags = translate(&config.mount_options, &mut options)?;
         let options = CString::new(options.join(","))?;
-        let device = with_own_directories(|| mount_as(source, mountpoint, flags, &options))?;
-        let mounted = Self { mountpoint: Some(mountpoint.into()), device };
+        let tripwire = || Tripwire::new(volume.clone(), runtimes.names.clone());
+        let (tripwire, backing) = Tripwire::is_needed().then(tripwire).transpose()?.unzip();
+        let disk = with_own_directories(|| mount_as(source, backing, mountpoint, flags, &options))?;
+        let device = disk.number();
+        let mounted = Self { mountpoint: Some(mountpoint.into()), device, tripwire };
+        mounted.tripwire.as_ref().map_or(Ok(()), |it| it.arm(disk.into_file()))?;
 
         let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
         let (clone, table) =
@@ -57,11 +69,11 @@ impl BlockMount {
             }
         })?;
         // The kernel sends no `FUSE_DESTROY` before this handshake.
-        Ok((mounted, Session::from_fd(filesystem, channel, config.acl, config)?))
+        Ok((mounted, Session::from_fd(Kernel::new(volume, runtimes), channel, config.acl, config)?))
     }
 
     /// From now on the mount stays when its connection ends, so that no program writes beneath it.
-    pub fn leave(mut self) {
+    pub fn leave(&mut self) {
         self.mountpoint = None;
     }
 }
@@ -91,22 +103,23 @@ pub fn with_own_directories<T: Send>(
 }
 
 /// The kernel wants the source to be a block device, and commands want it to be the client's config. So
-/// this thread moves into an empty root, where the config's path leads to a loop device. Returns its number.
+/// this thread moves into an empty root, where the config's path leads to a loop device.
 fn mount_as(
     source: &Path,
+    backing: Option<OwnedFd>,
     mountpoint: &Path,
     flags: MountFlags,
     options: &CString,
-) -> io::Result<(u32, u32)> {
+) -> io::Result<LoopDevice> {
     let target = open(mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let loops = loop_device::Control::open()?;
     fchdir(shoal_mounts::private("tmpfs", [])?)?;
     chroot(".")?;
     source.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let device = loops.take(source)?;
+    let device = loops.take(source, backing)?;
     fchdir(target)?;
     mount(source, ".", "fuseblk", flags, options.as_c_str())?;
-    Ok(device.number())
+    Ok(device)
 }
 
 /// Returns the flags of `mount(2)` for `wanted`, and adds the rest to `options`. fuser mounts only `fuse`.

@@ -1,4 +1,4 @@
-//! An empty block device, which only lends its number to a mount.
+//! A block device for a mount of the type `fuseblk`. Nothing is stored on it.
 
 use std::fs::File;
 use std::io;
@@ -18,7 +18,7 @@ const MOST_TRIES: usize = 10_000;
 /// The kernel frees it when it is neither open nor mounted, so a killed daemon leaks none.
 pub struct LoopDevice {
     minor: u32,
-    _open: File,
+    open: File,
 }
 
 /// What it takes to get a [`LoopDevice`] where neither `/dev` nor `/sys` is in sight.
@@ -33,6 +33,10 @@ impl LoopDevice {
     pub fn number(&self) -> (u32, u32) {
         (MAJOR, self.minor)
     }
+
+    pub fn into_file(self) -> File {
+        self.open
+    }
 }
 
 impl Control {
@@ -44,11 +48,12 @@ impl Control {
     }
 
     /// Takes a free device, and makes its node at `node`. A container's `/dev` gets no new nodes.
-    pub fn take(&self, node: &Path) -> io::Result<LoopDevice> {
-        let empty = memfd_create(label(), MemfdFlags::CLOEXEC)?;
+    /// Without a `backing` file the device is empty.
+    pub fn take(&self, node: &Path, backing: Option<OwnedFd>) -> io::Result<LoopDevice> {
+        let backing = backing.map_or_else(|| memfd_create(label(), MemfdFlags::CLOEXEC), Ok)?;
         // SAFETY: it consists of integers.
         let mut config: loop_config = unsafe { std::mem::zeroed() };
-        (config.fd, config.info.lo_flags) = (empty.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
+        (config.fd, config.info.lo_flags) = (backing.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
         for _ in 0..MOST_TRIES {
             let minor = self.free_minor()?;
             let mode = Mode::RUSR | Mode::WUSR;
@@ -56,7 +61,7 @@ impl Control {
             let taken = File::options().read(true).write(true).open(node).and_then(|device| {
                 // SAFETY: this request reads one `loop_config`.
                 checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) })?;
-                Ok(LoopDevice { minor, _open: device })
+                Ok(LoopDevice { minor, open: device })
             });
             match taken.as_ref().map_err(io::Error::raw_os_error) {
                 // Another program has just taken the device, or has just removed it.

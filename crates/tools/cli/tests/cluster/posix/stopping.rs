@@ -240,3 +240,39 @@ fn umount_waits_for_no_paused_daemon_and_no_end_of_a_daemon_leaks_its_device() {
 fn a_preloaded_syncfs_saves_the_open_files() {
     assert_eq!(kept_after_syncfs(crate::preload::preloaded()), b"unflushed");
 }
+
+/// Each `syncfs` comes while the daemon may still be saving for another.
+#[test]
+fn each_of_many_calls_of_syncfs_at_once_saves_what_was_written_before_it() {
+    let cluster = cluster!(mounts: 2);
+    let paths = ["a", "b", "c", "d"].map(|name| on_both(&cluster, name));
+    with_own_descriptors(|| {
+        let files = paths.each_ref().map(|[here, _]| open(here));
+        let write_and_sync = |mut file: &File| {
+            file.write_all(b"x").unwrap();
+            rustix::fs::syncfs(file).unwrap();
+        };
+        std::thread::scope(|threads| {
+            for file in &files {
+                threads.spawn(|| (0..20).for_each(|_| write_and_sync(file)));
+            }
+        });
+        cluster.kill("mount0");
+    });
+    assert_eq!(paths.map(|[_, there]| fs::read(there).unwrap().len()), [20; 4]);
+}
+
+#[test]
+fn syncfs_fails_if_it_cannot_save_a_file() {
+    let cluster = cluster!(mounts: 2);
+    chmod(&cluster.mount(1), 0o777);
+    let write = || {
+        let mut file = as_user(1000, || open(cluster.mount(0).join("file")));
+        file.write_all(&vec![7; BYTES]).and(Ok(file)).unwrap()
+    };
+    while_open(write, || {
+        run(cluster.tool("setquota -u 1000 -B 1M").arg(cluster.mount(1)));
+        let synced = rustix::fs::syncfs(File::open(cluster.mount(0)).unwrap());
+        assert_eq!(synced, Err(rustix::io::Errno::IO));
+    });
+}

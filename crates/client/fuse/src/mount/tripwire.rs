@@ -1,0 +1,159 @@
+//! Hears of `sync` and `syncfs` before Linux 6.18, which passes them on to no FUSE daemon.
+//!
+//! Both calls write the dirty pages of a mount's block device back, and wait for that. So the daemon keeps
+//! the one page of its loop device dirty, and serves the file behind that device itself. It answers each write
+//! to that file only when it has saved all files. The kernel's own write-back does the same every 30 s.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use fuser::{
+    Config, FileAttr, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, LockOwner,
+    OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request,
+    WriteFlags,
+};
+use parking_lot::Mutex;
+use procfs::KernelVersion;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::param::page_size;
+use shoal_proto::{FileId, Kind};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::connection;
+use crate::volume::Volume;
+use crate::{convert, descriptors, watchdog};
+
+const FILE: INodeNo = INodeNo(2);
+
+pub struct Tripwire(Arc<Wire>);
+
+/// Invariant: while it is armed, the page is dirty, or a write of it has come for which no saving has begun.
+/// Otherwise a `sync` could return on the strength of a saving that began before its program's last write.
+struct Wire {
+    /// The loop device, while the wire is armed.
+    device: Mutex<Option<File>>,
+    disarmed: CancellationToken,
+    volume: Arc<Volume>,
+    runtime: Handle,
+}
+
+impl Tripwire {
+    pub fn is_needed() -> bool {
+        !KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(6, 18, 0))
+    }
+
+    /// Also returns the file that is to be behind the loop device.
+    pub fn new(volume: Arc<Volume>, runtime: Handle) -> io::Result<(Self, OwnedFd)> {
+        let (device, disarmed) = Default::default();
+        let wire = Arc::new(Wire { device, disarmed, volume, runtime });
+        let (session, root) = connection::private(Backing(wire.clone()), &[], Config::default())?;
+        let device = descriptors::held(&root).map(|it| (it.stx_dev_major, it.stx_dev_minor))?;
+        thread::Builder::new().name("tripwire".into()).spawn(move || {
+            let _watchdog = watchdog::start(device)?;
+            session.run()
+        })?;
+        let file = openat(root, "shoal", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+        Ok((Self(wire), file))
+    }
+
+    /// `device` must be mounted by now, as that drops its pages.
+    pub fn arm(&self, device: File) -> io::Result<()> {
+        *self.0.device.lock() = Some(device);
+        self.0.dirty_the_page()
+    }
+}
+
+impl Drop for Tripwire {
+    fn drop(&mut self) {
+        let device = self.0.device.lock().take();
+        self.0.disarmed.cancel();
+        // A page that the daemon left dirty would show as a failed write in the kernel's log.
+        let _only_for_that_log = device.map(|device| device.sync_data());
+    }
+}
+
+impl Wire {
+    fn dirty_the_page(&self) -> io::Result<()> {
+        self.device
+            .lock()
+            .iter()
+            .try_for_each(|device| device.write_all_at(&vec![0; page_size()], 0))
+    }
+
+    /// Returns whether all that was written before is saved.
+    fn trip(&self) -> bool {
+        let is_armed_again = self.dirty_the_page().is_ok();
+        if self.disarmed.is_cancelled() || self.volume.client.get().is_none() {
+            return is_armed_again;
+        }
+        let saved =
+            self.runtime.block_on(self.disarmed.run_until_cancelled(self.volume.sync_all()));
+        is_armed_again && saved == Some(Ok(()))
+    }
+}
+
+/// A file system whose one file is a page of zeros.
+struct Backing(Arc<Wire>);
+
+fn attributes(inode: INodeNo) -> FileAttr {
+    let kind = if inode == FILE { Kind::File } else { Kind::Directory };
+    FileAttr { size: page_size() as u64, ..convert::bare_attributes(FileId(inode.0), kind) }
+}
+
+impl Filesystem for Backing {
+    fn lookup(&self, _: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.entry(&Duration::ZERO, &attributes(FILE), Generation(0));
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        // `losetup` asks, and must not wait for a paused daemon.
+        reply.attr(&Duration::from_secs(u32::MAX.into()), &attributes(inode));
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        reply.data(&vec![0; size as usize]);
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        bytes: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        match self.0.trip() {
+            true => reply.written(bytes.len() as u32),
+            false => reply.error(fuser::Errno::EIO),
+        }
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+}
