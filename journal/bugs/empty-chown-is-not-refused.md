@@ -1,18 +1,19 @@
 # A stranger's `chown(-1, -1)` of a setuid file succeeded
 
-Rank 3. Breaks P24. Partly fixed.
+Rank 3. Breaks P24. Fixed, but for programs outside the daemon's container.
 
 **How it showed.** In a comparison with ext4, which gives `EPERM`, as the call would clear the bit. Here it succeeded and changed nothing.
 
 **Cause.** `fuse_setattr` takes the change of mode out of the call before the kernel checks it, and sends a `SETATTR` with nothing in it. `file_remove_privs` sends the same before a stranger's write, which must succeed.
 
-**Fix.** The two requests are equal, so the daemon reads the number of the thread's system call. If that is a `chown`, the daemon refuses it. Root without `CAP_FOWNER` is a stranger too: it could clear the bits of any file so.
-For a caller that the daemon may not trace, or a 32-bit one, the call still succeeds. A user's changes nothing.
+**Fix.** The two requests are equal, so the daemon reads the thread's kernel stack. If that shows a `chown`, the daemon refuses it. Root without `CAP_FOWNER` is a stranger too: it could clear the bits of any file so.
+At first the daemon went by the call's number, which missed 32-bit programs. A daemon that cannot read stacks [refuses a writable mount](../self-test.md).
+For a caller outside the daemon's namespace of process ids the call still succeeds. A user's changes nothing.
 
-By the kernel's source a cure is possible, and it is not built. Without the two `FUSE_HANDLE_KILLPRIV` flags, `fuse_setattr` puts the change of mode back, so the kernel refuses a stranger's `chown` itself, and forces only the change before a write.
+By the kernel's source a cure for those is possible, and it is not built. Without the two `FUSE_HANDLE_KILLPRIV` flags, `fuse_setattr` puts the change of mode back, so the kernel refuses a stranger's `chown` itself, and forces only the change before a write.
 The daemon would then have to accept that change of mode from a stranger. A setgid bit without group execute would be left out.
 
 **Test.** `a_strangers_empty_chown_of_a_setuid_file_is_refused`, `root_without_capabilities_cannot_clear_anothers_setuid_bit_by_an_empty_chown`.
-Expected to fail: `a_strangers_empty_chown_is_refused_though_the_daemon_may_not_trace_it`.
+`a_strangers_empty_chown_is_refused_in_a_32_bit_program_too`.
 
-**Cost.** One look into `/proc`, only when a stranger changes a setuid or setgid file.
+**Cost.** Two looks into `/proc`, only when a stranger changes a setuid or setgid file.

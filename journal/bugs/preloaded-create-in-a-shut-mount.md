@@ -1,6 +1,6 @@
 # A preloaded create failed if the whole mount was shut in its midst
 
-Rank 3. Breaks P58. Partly fixed.
+Rank 3. Broke P58. Fixed.
 
 **How it showed.** Another mount kept taking a user's right to search both a directory and the mount's root. Of about 4,000 preloaded creates, 421 made their file and then failed. No plain one did.
 
@@ -10,11 +10,9 @@ The kernel let it through neither. The call gave `ECONNABORTED`, which says that
 **Fix.** The library then opens the root with `O_PATH`, which takes no right to it. The daemon looks the file's private name up from that descriptor, and passes back an `O_PATH` descriptor, which the thread opens through `/proc`.
 So the open has the thread's own mount and credentials. The daemon finds nothing but the file that the thread has just made.
 
-A daemon without `CAP_DAC_READ_SEARCH` is shut out like its user, and there the call gives `ECONNABORTED` as before. To show the kernel a wider mode for one thread is no way out, as all threads are checked by the same inode.
-
-A cure is possible, and is not built: such a daemon would leave all creates to the kernel, at a plain create's speed.
+A daemon without `CAP_DAC_READ_SEARCH` is shut out like its user, and so [refuses a writable mount](../self-test.md). To show the kernel a wider mode for one thread is no way out, as all threads are checked by the same inode.
 
 **Test.** `a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shut`.
-Expected to fail: `a_create_succeeds_though_the_whole_mount_is_then_shut_to_its_daemon_too`.
+`a_daemon_that_lacks_a_capability_refuses_a_writable_mount_and_names_it`.
 
 **Cost.** The socket has one more request, which only such a create sends.
