@@ -36,7 +36,7 @@ impl Play {
             let (hold, mut seen) = (client.hold_mapping(file.id(), 0).await.unwrap(), 0);
             for _ in 0..rng.usize(1..40) {
                 seen = self.catch_up(client, &file, seen).await;
-                hold.acknowledge(seen).await;
+                hold.acknowledger().acknowledge(seen).await;
             }
             self.pages.take();
         }
@@ -68,7 +68,7 @@ impl Play {
             self.change(client, &file, &mut rng).await;
             if file.is_beside_pages() {
                 file.save().await.unwrap();
-                file.announce(called).await;
+                file.announce(called).await.unwrap();
             }
             let is_right = self.pages.borrow().as_ref().is_none_or(|it| *it == *self.file.borrow());
             assert!(is_right, "the pages are old");

@@ -58,7 +58,7 @@ pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
 use uses::Uses;
-pub use uses::{MappingHold, RunHold};
+pub use uses::{Acknowledger, MappingHold, RunHold};
 pub use watch::LOOK_PERIOD;
 
 /// How long `statfs` waits for the managers.

@@ -120,11 +120,11 @@ impl Volume {
         let (open, called) = (self.files.get(handle)?, Instant::now());
         let stores = if open.is_writable { open.flush_stores().await } else { Ok(()) };
         let flushed = stores.and(open.file.flush().await).and(open.drop_lost_pages().await);
-        Box::pin(open.file.announce(called)).await;
+        let announced = Box::pin(open.file.announce(called)).await;
         open.has_told.fetch_or(flushed.is_err(), Relaxed);
         let unlocked = open.end_locks_of(process).await;
         self.lock_records.update(handle, Some(&open));
-        flushed.and(unlocked)
+        flushed.and(announced).and(unlocked)
     }
 
     /// Comes after the last `close`, and from the twin after the last `munmap` too. Nobody waits for it.
@@ -155,7 +155,7 @@ impl Volume {
     pub async fn sync_written(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
         let called = Instant::now();
         open.file.sync().await.and(open.drop_lost_pages().await)?;
-        Box::pin(open.file.announce(called)).await;
+        Box::pin(open.file.announce(called)).await?;
         self.refresh(thread, open).await
     }
 
@@ -248,7 +248,7 @@ impl Volume {
         }
         let begin = async || {
             let seen = open.file.attr().version;
-            let called = self.client().caught_up(open.file.id(), Some(seen)).await;
+            let hold = self.client().hold_mapping(open.file.id(), seen).await?;
             // The shard notes where changes are from now on, so no page should be older. No fetch asks the
             // writers, so this waits for one that is silent and has yet to commit.
             if let Ok(attr) = open.file.stat().await
@@ -259,10 +259,10 @@ impl Volume {
             }
             open.mapping.known.store(seen, SeqCst);
             let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
-            tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
-            Ok(())
+            tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, hold.acknowledger()));
+            Ok(hold)
         };
-        open.mapping.notice.get_or_try_init(|| Box::pin(begin())).await.map(drop)
+        open.mapping.hold.get_or_try_init(|| Box::pin(begin())).await.map(drop)
     }
 
     /// The kernel asks for attributes through a descriptor for `SEEK_END`, and before a cached read.
@@ -393,7 +393,7 @@ impl OpenFile {
     pub async fn end_write(&self, called: Instant, flags: i32) -> Result<(), Errno> {
         if flags & libc::O_DSYNC != 0 || self.file.is_beside_pages() {
             self.file.save().await?;
-            Box::pin(self.file.announce(called)).await;
+            Box::pin(self.file.announce(called)).await?;
         } else if self.file.is_near_quota() {
             self.file.save().await?;
         }
@@ -541,9 +541,11 @@ impl OpenFile {
         // Our kernel takes no size from a `stat` until this is answered, and those that we wait for may be
         // waiting for it to grow. It has the inode locked, so no cut of ours comes between.
         let mut announced = Box::pin(self.file.announce(called));
-        while timeout(GROWTH_PERIOD, &mut announced).await.is_err() {
-            self.show_size().await?;
+        loop {
+            match timeout(GROWTH_PERIOD, &mut announced).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.show_size().await?,
+            }
         }
-        Ok(())
     }
 }

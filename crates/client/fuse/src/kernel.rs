@@ -344,7 +344,8 @@ impl Filesystem for Kernel {
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let thread = request.pid();
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.open(&caller, thread, inode, flags.0).await
+            let open = volume.open(&caller, thread, inode, flags.0);
+            volume.running.around_open(volume.client(), volume.file(inode), flags.0, open).await
         });
     }
 
@@ -486,7 +487,10 @@ impl Filesystem for Kernel {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.names.serve(reply, |volume| async move { volume.release(handle).await });
+        self.names.serve(reply, |volume| async move {
+            volume.running.release(handle);
+            volume.release(handle).await
+        });
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {

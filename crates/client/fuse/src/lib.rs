@@ -42,6 +42,7 @@ mod page_cache;
 mod permissions;
 mod prefetch;
 mod removed;
+mod running;
 mod stop;
 mod threads;
 mod twin;

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
+use shoal_client::MappingHold;
 use shoal_proto::{Errno, HashMap, SessionId};
 use tokio::sync::{OnceCell, RwLock};
 
@@ -28,8 +29,8 @@ pub struct Mapping {
     /// Set by the first descriptor that can be mapped to store into.
     pub has_had_storer: AtomicBool,
     /// Set before the first fetch after that. From then on others' syncs wait for us.
-    pub notice: OnceCell<()>,
-    /// With a notice, the version up to which we have caught up with others' changes.
+    pub hold: OnceCell<MappingHold>,
+    /// With a hold, the version up to which we have caught up with others' changes.
     pub known: AtomicU64,
     /// Whether the inode itself, and not its twin, has been given a page.
     pub has_pages: AtomicBool,
@@ -107,7 +108,7 @@ impl Mappings {
                 twin: OnceCell::new(),
                 turn: RwLock::default(),
                 has_had_storer: AtomicBool::new(false),
-                notice: OnceCell::new(),
+                hold: OnceCell::new(),
                 known: AtomicU64::new(0),
                 has_pages: AtomicBool::new(false),
                 losses: Mutex::new(0),
@@ -124,6 +125,12 @@ impl Mappings {
 }
 
 impl Mapping {
+    /// Whether a descriptor that can store has lost only a lock. It can fetch no page, so without its pages its
+    /// next store would kill it before `msync` could tell it why.
+    pub fn has_lost_lock(&self) -> bool {
+        self.storers().iter().any(|it| it.file.is_lost() && !it.file.has_lost_writes())
+    }
+
     pub fn twin(&self) -> Option<&Arc<Twin>> {
         self.twin.get()
     }

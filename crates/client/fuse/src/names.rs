@@ -239,7 +239,7 @@ impl Volume {
         };
         let attr = self.around_change(inode, size, Box::pin(change)).await;
         if let (Some(_), Ok(attr)) = (size, &attr) {
-            Box::pin(self.announce_cut(inode, attr, called)).await;
+            Box::pin(self.announce_cut(inode, attr, called)).await?;
         }
         if size.is_some() || attr != Err(Errno::Stale) {
             let changed = self.inode(&attr?);

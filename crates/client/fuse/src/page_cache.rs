@@ -25,6 +25,7 @@ use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use rustix::param::page_size;
+use shoal_client::Acknowledger;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
@@ -35,7 +36,7 @@ use tokio::time::{sleep, timeout};
 use crate::cached::{Cached, Freshness, Unlanded};
 use crate::descriptors;
 use crate::dispatch::Inode;
-use crate::files::{GROWTH_PERIOD, OpenFile};
+use crate::files::GROWTH_PERIOD;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
@@ -369,15 +370,12 @@ impl Volume {
         inode: INodeNo,
         mapping: Weak<Mapping>,
         mut seen: u64,
-        called: impl Future<Output = ()>,
+        shard: Acknowledger,
     ) {
-        let (client, file) = (self.client(), self.file(inode));
-        // It can fetch no page, so its next store would kill it before `msync` could tell it why.
-        let has_lost_lock = |it: &Arc<OpenFile>| it.file.is_lost() && !it.file.has_lost_writes();
-        let may_drop =
-            || !mapping.upgrade().is_none_or(|it| it.storers().iter().any(has_lost_lock));
+        let client = self.client();
+        let may_drop = || mapping.upgrade().is_some_and(|it| !it.has_lost_lock());
         let known = || mapping.upgrade().map(|it| it.known.load(SeqCst));
-        called.await;
+        shard.acknowledge(seen).await;
         while let Some(known) = known() {
             match self.committed(inode).await {
                 Ok(attr) => {
@@ -393,35 +391,45 @@ impl Volume {
                 }
                 Err(_) => sleep(LONGEST_PAUSE).await,
             }
-            client.caught_up(file, Some(seen)).await.await;
-        }
-        if self.mappings.get(inode).is_none_or(|next| !next.notice.initialized()) {
-            drop(client.caught_up(file, None).await);
+            shard.acknowledge(seen).await;
         }
     }
 
     /// Ends a truncation of ours that has made `cut`: returns once other mounts' pages show it.
     ///
-    /// Our kernel takes no size and writes no page back until it is answered. So we give up if we have
-    /// another's change to catch up with, as that one may be waiting for us.
-    pub async fn announce_cut(&self, inode: INodeNo, cut: &Attr, called: tokio::time::Instant) {
+    /// Our kernel takes no size for the inode until it is answered, so [`Self::keep_up`] cannot go on. But the
+    /// others may be waiting for us. Only the twin's pages take stores, so meanwhile we catch up with those alone.
+    pub async fn announce_cut(
+        &self,
+        inode: INodeNo,
+        cut: &Attr,
+        called: tokio::time::Instant,
+    ) -> Result<(), Errno> {
         let mut announced = Box::pin(self.client().announce(cut.file, cut.version, called));
-        let Some(mapping) = self.mappings.get(inode).filter(|it| it.notice.initialized()) else {
-            let _is_left_to_them = announced.await;
-            return;
+        let mapping = self.mappings.open(inode).await?;
+        let (before, mut acknowledged) = (mapping.known.load(SeqCst), 0);
+        let outcome = loop {
+            if let Ok(outcome) = timeout(GROWTH_PERIOD, &mut announced).await {
+                break outcome;
+            }
+            let Some(hold) = mapping.hold.get() else { continue };
+            let attr = self.committed(inode).await?;
+            if std::mem::replace(&mut acknowledged, attr.version) < attr.version {
+                if let Some(twin) = mapping.twin().filter(|_| !mapping.has_lost_lock()) {
+                    twin.catch_up(self.client(), &mapping, &attr).await?;
+                }
+                hold.acknowledger().report(attr.version).await?;
+            }
         };
         let latest_foreign = async || match self.committed(inode).await {
             Ok(attr) => self.client().own_since(&attr).await,
             Err(_) => u64::MAX,
         };
-        let before = mapping.known.load(SeqCst);
-        while timeout(GROWTH_PERIOD, &mut announced).await.is_err()
-            && latest_foreign().await <= mapping.known.load(SeqCst)
-        {}
         // The reply will undo the size of a later change that we have caught up with, or are about to.
-        if latest_foreign().await > cut.version {
+        if mapping.hold.initialized() && latest_foreign().await > cut.version {
             mapping.known.store(before.min(cut.version).saturating_sub(1), SeqCst);
         }
+        outcome.map(drop)
     }
 
     /// The kernel does not tell which pages it has given up. So once we have more digests than the node has

@@ -22,6 +22,7 @@ use crate::locks::Waits;
 use crate::mappings::Mappings;
 use crate::moved::Moves;
 use crate::page_cache::PageCache;
+use crate::running::RunningPrograms;
 use crate::stop::Unsaved;
 use crate::threads::Threads;
 use crate::twin::Copies;
@@ -56,6 +57,7 @@ pub struct Volume {
     pub lock_records: Arc<LockRecords>,
     pub unsaved: Unsaved,
     pub door: Door,
+    pub running: RunningPrograms,
     pub handoffs: Handoffs,
     pub listed: Listed,
 }
@@ -85,6 +87,7 @@ impl Volume {
             lock_records: Arc::default(),
             unsaved: Unsaved::default(),
             door: Door::default(),
+            running: RunningPrograms::default(),
             handoffs: Handoffs::default(),
             listed: Listed::default(),
         }

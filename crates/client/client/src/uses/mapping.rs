@@ -8,7 +8,7 @@ use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Caller, Errno, FileId, level3};
 use tokio::time::timeout;
 
-use super::{Hold, Use};
+use super::{Hold, HoldId, Use};
 use crate::Client;
 use crate::request::unpack;
 
@@ -16,12 +16,19 @@ use crate::request::unpack;
 /// is evicted.
 pub struct MappingHold(Hold);
 
+/// Speaks for a [`MappingHold`], and does not keep it.
+pub struct Acknowledger {
+    client: Client,
+    file: FileId,
+    hold: HoldId,
+}
+
 impl Client {
     /// To be awaited before the first page is fetched. No page will be older than version `seen`.
     pub async fn hold_mapping(&self, file: FileId, seen: u64) -> Result<MappingHold, Errno> {
         let hold = MappingHold(Hold::new(self, (file, UseMode::Map), seen, Use::default));
         if !self.log_use(hold.0.key).await? {
-            let _repeated = hold.report(seen).await;
+            let _repeated = hold.acknowledger().report(seen).await;
         }
         Ok(hold)
     }
@@ -35,24 +42,31 @@ impl Client {
 }
 
 impl MappingHold {
-    /// Tells the shard that no page is older than version `seen`. Returns when a later version is announced,
-    /// or it is time to look for one: a writer may die between its commit and its announcement.
-    ///
-    /// After an eviction this also has the use logged for the new session.
+    pub fn acknowledger(&self) -> Acknowledger {
+        let Hold { ref client, key: (file, _), id } = self.0;
+        Acknowledger { client: client.clone(), file, hold: id }
+    }
+}
+
+impl Acknowledger {
+    /// As [`Self::report`], and returns when a later version is announced, or it is time to look for one: a writer
+    /// may die between its commit and its announcement.
     pub async fn acknowledge(&self, seen: u64) {
-        let Hold { client, key: (file, _), .. } = &self.0;
+        let Self { client, file, .. } = self;
         let mut announced = client.current().announced.subscribe();
         let _repeated = self.report(seen).await;
         let next = async { while announced.recv().await.is_ok_and(|it| it != *file) {} };
         let _is_time = timeout(RENEWAL_PERIOD, next).await;
     }
 
-    /// The shard hears of the oldest version among all of the client's holds on the file.
-    async fn report(&self, seen: u64) -> Result<(), Errno> {
-        let Hold { ref client, key: key @ (file, _), id } = self.0;
+    /// Says that no page is older than version `seen`. The shard hears of the oldest version among all of the
+    /// client's holds on the file. After an eviction this also has the use logged for the new session.
+    pub async fn report(&self, seen: u64) -> Result<(), Errno> {
+        let Self { ref client, file, hold } = *self;
+        let key = (file, UseMode::Map);
         let mut version = seen;
         client.update_use(key, |Use { holds, .. }| {
-            holds.send_modify(|all| _ = all.insert(id, seen));
+            holds.send_modify(|all| _ = all.entry(hold).and_modify(|it| *it = seen.max(*it)));
             version = holds.borrow().values().copied().fold(seen, u64::min);
         });
         let query = match client.log_use(key).await? {

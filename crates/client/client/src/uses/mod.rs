@@ -8,7 +8,7 @@ mod program;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-pub use mapping::MappingHold;
+pub use mapping::{Acknowledger, MappingHold};
 use parking_lot::Mutex;
 pub use program::RunHold;
 use shoal_proto::level::Level;
@@ -68,8 +68,7 @@ impl Drop for Hold {
 }
 
 impl Client {
-    /// Returns once the shard has logged the use for the present session. `false` if level 4 is not active
-    /// yet, or the use has ended.
+    /// Returns once the shard has logged the use for the present session. `false` if level 4 is not active yet.
     async fn log_use(&self, key @ (file, mode): Key) -> Result<bool, Errno> {
         loop {
             let session = self.session_state().await?.session.clone();
@@ -82,8 +81,7 @@ impl Client {
                 let begin = || send(&session, file, Query::BeginUse { file, mode }).shared();
                 beginning.get_or_insert_with(|| (session.id(), begin())).1.clone()
             });
-            let Some(beginning) = beginning else { return Ok(false) };
-            match beginning.await {
+            match beginning.ok_or(Errno::BadHandle)?.await {
                 Err(Refusal::Evicted) => {}
                 outcome => return outcome.map_err(errno).and(Ok(true)),
             }

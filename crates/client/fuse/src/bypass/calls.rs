@@ -144,6 +144,8 @@ impl Volume {
             Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
                 return Err(Stop::Declined);
             }
+            // The library of release 0.3 cannot decode this errno, so the kernel's open must bring it.
+            Err(Errno::TextBusy) => return Err(Stop::Declined),
             // A directory is `EISDIR` to this call, whatever its mode.
             Err(Errno::Denied) if create.is_some() => return Err(Stop::Declined),
             // The kernel must see the `O_CREAT`, to apply `fs.protected_regular`.

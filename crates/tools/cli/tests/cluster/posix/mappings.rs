@@ -362,31 +362,6 @@ fn every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages
 }
 
 #[test]
-fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_old() {
-    if !can_map_shared() {
-        return;
-    }
-    let cluster = cluster!(mounts: 2);
-    let store = |number: u64| {
-        let [here, there] = on_both(&cluster, &number.to_string());
-        fs::write(&there, [0; PAGE]).unwrap();
-        let mut mapping = map(&open(&here));
-        assert_eq!(mapping[0], 0);
-        cluster.pause("mount0");
-        open(&there).write_all_at(&1u64.to_le_bytes(), 0).unwrap();
-        mapping[..8].copy_from_slice(&number.to_le_bytes());
-        cluster.resume("mount0");
-        let (is_synced, found) = (mapping.flush().is_ok(), number_at(&open(&there), 0));
-        let is_right = found == if is_synced { number } else { 1 };
-        is_right.then_some(()).ok_or(format!("a synced store of {number} over 1 made {found}"))
-    };
-    with_own_descriptors(|| {
-        [2, 256].into_iter().try_for_each(store).unwrap();
-        known_bug::always("store-equal-to-an-old-page", || store(0).and(store(1 << 32)));
-    });
-}
-
-#[test]
 fn a_writers_mapping_shows_what_another_mount_has_written_and_any_store_over_that_is_kept() {
     if !can_map_shared() {
         return;
@@ -494,37 +469,6 @@ fn mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_o
     };
     // One may be the machine's.
     assert!((0..30).filter(stalls).nth(1).is_none(), "two rounds took over 10 s");
-}
-
-#[test]
-fn mounts_that_write_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other() {
-    const LEN: usize = 8 << 20;
-    if !can_map_shared() {
-        return;
-    }
-    let cluster = cluster!(mounts: 2);
-    let paths = ["first", "second"].map(|name| on_both(&cluster, name));
-    paths.iter().for_each(|it| fs::write(&it[0], vec![1; LEN]).unwrap());
-    let copy = |mount: usize| {
-        let (own, mut mapping) = (open(&paths[mount][mount]), map(&open(&paths[1 - mount][mount])));
-        let began = Instant::now();
-        let is_quick = |round| {
-            let called = Instant::now();
-            mapping[LEN - 1] = round;
-            own.write_all_at(&mapping, 0).is_ok() && called.elapsed() < Duration::from_secs(10)
-        };
-        (0..20).take_while(|_| began.elapsed() < Duration::from_secs(5)).all(is_quick)
-    };
-    with_own_descriptors(|| {
-        known_bug::sometimes("mappers-wait-for-each-other", || {
-            let are_quick = thread::scope(|threads| {
-                [0, 1, 0, 1, 0, 1]
-                    .map(|it| threads.spawn(move || copy(it)))
-                    .map(|it| it.join().unwrap())
-            });
-            are_quick.iter().all(|it| *it).then_some(()).ok_or("a write took over 10 s".to_string())
-        })
-    });
 }
 
 #[test]

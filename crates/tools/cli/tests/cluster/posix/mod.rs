@@ -18,6 +18,7 @@ mod stopping;
 pub mod suites;
 mod twins;
 pub mod users;
+pub mod uses;
 mod whole_writes;
 
 use std::ffi::OsStr;

@@ -275,6 +275,11 @@ fn histories_of_preloaded_and_plain_processes_together_are_linearizable() {
 }
 
 #[test]
+fn a_program_that_another_mount_runs_cannot_be_overwritten() {
+    crate::posix::uses::overwrite_a_running_program(&preloaded());
+}
+
+#[test]
 fn pjdfstest_passes() {
     suites::pjdfstest(&preloaded());
 }

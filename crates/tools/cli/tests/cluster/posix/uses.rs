@@ -1,0 +1,100 @@
+//! What writers meet when another mount maps or runs their file.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use shoal_testkit::{chmod, cluster, open, run};
+
+use super::mappings::map;
+use super::page_cache::number_at;
+use super::{Launcher, PAGE, errno, on_both, with_own_descriptors};
+
+pub fn overwrite_a_running_program(launcher: &Launcher) {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    let copy = |source| launcher.command("cp").env("LC_ALL", "C").arg(source).arg(&here).output();
+    assert!(copy("/bin/cat").unwrap().status.success());
+    let mut job = Command::new(&there).stdin(Stdio::piped()).spawn().unwrap();
+
+    let refused = String::from_utf8(copy("/bin/true").unwrap().stderr).unwrap();
+    assert!(refused.contains("Text file busy"), "{refused:?}");
+    assert_eq!(errno(File::options().append(true).open(&here)), libc::ETXTBSY);
+    assert_eq!(nix::unistd::truncate(&here, 0), Err(nix::Error::ETXTBSY));
+    assert!(fs::read(&here).unwrap() == fs::read("/bin/cat").unwrap());
+    chmod(&here, 0o700);
+    assert!(job.wait().unwrap().success());
+
+    // As `make` does: the next build follows each run at once, and the next run each build.
+    for (source, succeeds) in [("/bin/true", true), ("/bin/false", false)].repeat(20) {
+        let built = copy(source).unwrap();
+        assert!(built.status.success(), "{built:?}");
+        for program in [&here, &there] {
+            assert_eq!(Command::new(program).status().unwrap().success(), succeeds);
+        }
+    }
+}
+
+#[test]
+fn a_program_cannot_be_overwritten_while_another_mount_runs_it_and_can_once_it_has_exited() {
+    overwrite_a_running_program(&Launcher::default());
+}
+
+#[test]
+fn a_file_that_another_mount_is_writing_is_not_run_until_it_is_closed() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    with_own_descriptors(|| {
+        let file = open(&here);
+        chmod(&here, 0o755);
+        file.write_all_at(&fs::read("/bin/true").unwrap(), 0).and(file.sync_all()).unwrap();
+        assert_eq!(errno(Command::new(&there).status()), libc::ETXTBSY);
+        drop(file);
+        run(&mut Command::new(&there));
+    });
+}
+
+#[test]
+fn a_write_waits_for_a_paused_mapper_whose_next_store_is_kept_though_it_equals_the_old_page() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&there, [0; PAGE]).unwrap();
+        let (mut mapping, writer) = (map(&open(&here)), open(&there));
+        assert_eq!(mapping[0], 0);
+        let stores = [0u64, 1 << 32, 2, 256];
+        cluster.pause("mount0");
+        thread::scope(|threads| {
+            threads.spawn(|| {
+                writer.write_all_at(&1u64.to_le_bytes().repeat(stores.len()), 0).unwrap();
+                mapping[..32].copy_from_slice(stores.map(u64::to_le_bytes).as_flattened());
+            });
+            thread::sleep(Duration::from_secs(4));
+            cluster.resume("mount0");
+        });
+        mapping.flush().unwrap();
+        assert_eq!([0, 8, 16, 24].map(|offset| number_at(&writer, offset)), stores);
+    });
+}
+
+#[test]
+fn truncations_by_two_mappers_wait_for_a_paused_third_and_not_for_each_other() {
+    let cluster = cluster!(mounts: 3);
+    with_own_descriptors(|| {
+        fs::write(cluster.mount(0).join("file"), [1; 3 * PAGE]).unwrap();
+        let files = [0, 1, 2].map(|number| open(cluster.mount(number).join("file")));
+        let mappings = files.each_ref().map(map);
+        assert!(mappings.iter().all(|it| it[0] == 1));
+        cluster.pause("mount0");
+        thread::scope(|threads| {
+            let cuts = [(&files[1], 100), (&files[2], 200)]
+                .map(|(file, size)| threads.spawn(move || file.set_len(size).unwrap()));
+            thread::sleep(Duration::from_secs(4));
+            let have_returned = cuts.each_ref().map(|it| it.is_finished());
+            cluster.resume("mount0");
+            assert_eq!(have_returned, [false; 2]);
+        });
+    });
+}
