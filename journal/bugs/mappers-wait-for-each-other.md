@@ -15,7 +15,7 @@ The first wait is still there below level 3, for pages that are not yet fetched.
 the kernel holds a page that it drops until it is written back (`fuse_launder_folio`). With three programs on each of two mounts, 4 of 12 writes took over 9 s. With one on each, none of 275 took a second.
 
 **Two attempts** at that were built and taken out. Each ended the wait, and each gave a wrong answer instead: a mapping showed old bytes after another mount's `write` and `fsync` had returned.
-A writer waits only a lease for a mapper's drop, and both put that drop off. The load was three programs on each of two mounts for 25 s, in which 12 of 44 writes took over 9 s without either.
+A writer then waited only a lease for a mapper's drop, and both put that drop off. It now [waits until the drop is done](../file-uses.md), so both may be worth another try. The load was three programs on each of two mounts for 25 s, in which 12 of 44 writes took over 9 s without either.
 
 1. *Write the stores back first,* which locks no page, and only then drop. None of 693 writes took 9 s. But with 32 or 256 MiB of stores elsewhere in the mapping, the changed page stayed old in 7 of 7 tries, for 4 s to 30 s.
    Without the change it was new in 3 of 3. That did not grow with the stores, and why it was so long was not found: the flush opens the file, and an open itself drops old pages. So it may be this build's fault, and not the idea's.
@@ -27,6 +27,6 @@ Not built: a flush of only the changed pages, which would narrow the race and no
 
 **Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
 `a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.
-`mounts_that_write_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other` is expected to fail.
+`benchmarks/crossing-mappers.py` measures the wait that is left.
 
 **Cost.** A fetch does not show what a mount of release 0.2 has yet to commit, until a `stat` or `fsync`. `Announce` has one more field.
