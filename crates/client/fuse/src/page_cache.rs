@@ -23,7 +23,6 @@ use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
 use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
-use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use rustix::param::page_size;
 use shoal_client::Acknowledger;
 use shoal_proto::meta::PAGE_ITEMS;
@@ -40,8 +39,8 @@ use crate::files::GROWTH_PERIOD;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
-use crate::moved::own_mounts;
 use crate::notify::{self, WHOLE_FILE, invalidate};
+use crate::unopened::drop_unused_names;
 use crate::volume::Volume;
 
 /// How long writes pause at most for a try at a size. It doubles whenever it is too short.
@@ -107,15 +106,11 @@ impl PageCache {
 
     /// Has the kernel drop those names of `inodes` that nothing holds. It then forgets all that have no other.
     pub async fn prune(&self, inodes: Vec<INodeNo>) -> io::Result<()> {
-        let Err(refusal) = self.prune_only(inodes).await else { return Ok(()) };
-        // Before Linux 6.18 only a remount does that, for all names at once. This one changes nothing else.
-        let device = self.device;
-        let remount = move || {
-            let (top, _) = own_mounts(device).next().ok_or(refusal)?;
-            let how = FsPickFlags::FSPICK_EMPTY_PATH | FsPickFlags::FSPICK_CLOEXEC;
-            Ok(fsconfig_reconfigure(fspick(top, "", how)?)?)
-        };
-        spawn_blocking(remount).await?
+        match self.prune_only(inodes).await {
+            Ok(()) => Ok(()),
+            // Before Linux 6.18 only a remount does that, for all names at once.
+            Err(_) => drop_unused_names(self.device).await,
+        }
     }
 
     /// As [`Self::prune`], but it fails if it would drop other names too.
