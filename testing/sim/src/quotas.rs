@@ -16,7 +16,6 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
 use shoal_proto::{Caller, Errno, SessionId};
-use shoal_testkit::known_bug;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -564,8 +563,39 @@ fn a_writer_of_two_owners_files_is_refused_by_the_write_that_does_not_fit_their_
             }
             files[0].save().await.and(files[1].save().await)
         });
-        known_bug::always("open-files-share-their-room", || {
-            saves.map_err(|errno| format!("writes that were taken gave {errno:?} when saved"))
+        assert_eq!(saves, Ok(()));
+    });
+}
+
+#[test]
+fn a_user_at_its_own_limit_commits_no_file_of_another_in_its_group() {
+    crate::eviction::tell(|cluster, user, _| {
+        let (refusal, is_unflushed) = user.run(cluster, async |client| {
+            let limits = [(Account::User(1000), 200_000), (Account::Group(70), 1 << 30)];
+            prepare(client, limits.map(|(of, bytes)| (of, Amount::new(bytes, 9))).into()).await;
+            let (flags, mut files) = (OpenFlags::WRITE.create(0o644), Vec::new());
+            for uid in [1000, 1001] {
+                let caller = Caller::new(uid, 70);
+                files.push(client.paths(&caller).open(format!("/0/{uid}"), flags).await.unwrap());
+            }
+            files[1].write(0, b"a").await.and(files[1].write(1, b"b").await).unwrap();
+            let refusal = files[0].write(0, &[1; 200_001]).await;
+            (refusal, files[1].version().is_none())
         });
+        assert_eq!((refusal, is_unflushed), (Err(Errno::OverQuota), true));
+    });
+}
+
+#[test]
+fn an_allocation_is_refused_only_if_the_growth_would_pass_a_quota() {
+    crate::eviction::tell(|cluster, user, _| {
+        let answers = user.run(cluster, async |client| {
+            prepare(client, [(Account::User(1000), Amount::new(1000, 9))].into()).await;
+            let (caller, flags) = (Caller::new(1000, 70), OpenFlags::WRITE.create(0o644));
+            let file = client.paths(&caller).open("/0/file", flags).await.unwrap();
+            file.write(0, &[1; 600]).await.unwrap();
+            join_all([0..1000, 5000..5400, 0..1001].map(|it| file.check_room(it))).await
+        });
+        assert_eq!(answers, [Ok(()), Ok(()), Err(Errno::OverQuota)]);
     });
 }

@@ -30,6 +30,7 @@ fn lower_answer(answer: Answer) -> Result<Answer, Errno> {
             let ahead = if has_mappers { BESIDE_MAPPERS } else { ahead };
             Ok(Answer::LockedAtLevel3 { attr, token, lock, ahead })
         }
+        Answer::CommittedUnderQuota(committed, _) => Ok(Answer::Committed(committed)),
         Answer::HasMappers(has_mappers) => {
             has_mappers.then_some(Answer::Done).ok_or(Errno::NotFound)
         }

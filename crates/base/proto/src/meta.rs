@@ -15,7 +15,7 @@ use crate::lock::{
     Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait, Recall,
     Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
-use crate::quota::{Account, SetLimit, Usage};
+use crate::quota::{Account, BytesLeft, SetLimit, Usage};
 use crate::{
     Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
     Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -520,6 +520,8 @@ pub enum Answer {
     },
     /// Whether another session maps the file.
     HasMappers(bool),
+    /// In place of `Committed`, for a write to a file that is under a limit on bytes.
+    CommittedUnderQuota(Committed, BytesLeft),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -563,6 +565,7 @@ impl Node {
 
 /// What it takes to read or write a regular file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Opened {
     pub capability: Capability,
     /// Segment 0, which for a small file is all its bytes. Left out if it is large, or the file
@@ -572,7 +575,12 @@ pub struct Opened {
     pub room: Option<u64>,
     /// Another session seems to have it open to write, so it is not worth caching. Only a hint.
     pub has_writers: bool,
+    /// From level 4 on, what `room` is the least of.
+    #[serde(skip)]
+    pub bytes_left: Option<Box<BytesLeft>>,
 }
+
+crate::optional_fields!(Opened { bytes_left });
 
 /// The file, just after a commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

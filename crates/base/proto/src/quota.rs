@@ -18,6 +18,22 @@ pub enum Account {
     Project(u32),
 }
 
+/// How many more bytes a shard could take at once for each account of a file that has a limit on them, in
+/// the order of [`Account::all_of`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BytesLeft(pub [Option<u64>; 3]);
+
+impl BytesLeft {
+    /// For an answer of level 3, which tells only the [least](Self::least). That is taken for the owner's.
+    pub fn of_owner(least: Option<u64>) -> Self {
+        Self([least, None, None])
+    }
+
+    pub fn least(self) -> Option<u64> {
+        self.0.into_iter().flatten().min()
+    }
+}
+
 impl Account {
     pub fn all_of(access: &Access) -> [Self; 3] {
         [Self::User(access.uid), Self::Group(access.gid), Self::Project(access.project)]

@@ -47,7 +47,7 @@ use tokio::time::timeout;
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
-pub use file::{Create, File, Kept, LongWrite, Manner, OpenFlags, for_root};
+pub use file::{Author, Create, File, Kept, LongWrite, Manner, OpenFlags, for_author};
 use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
@@ -63,6 +63,8 @@ pub use watch::LOOK_PERIOD;
 
 /// How long `statfs` waits for the managers.
 const SPACE_LIMIT: Duration = Duration::from_secs(2);
+/// How long an `fallocate` goes by free space that is enough for it.
+const SPACE_KEPT_FOR: Duration = Duration::from_secs(10);
 
 /// How a [`Client`] opens each of its sessions, and keeps file data.
 #[derive(Clone, Debug)]
@@ -101,6 +103,7 @@ struct Shared {
     losses: Arc<Losses>,
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
+    space_asked_at: Mutex<Option<tokio::time::Instant>>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
     /// The rounds of questions to a split directory's stripes.
     stripes: SingleFlight<(Caller, FileId), Result<StripeAttrs, Errno>>,
@@ -142,6 +145,7 @@ impl Client {
             uses: Uses::default(),
             losses,
             space: Mutex::default(),
+            space_asked_at: Mutex::default(),
             questions: SingleFlight::default(),
             stripes: SingleFlight::default(),
             first_changes: SingleFlight::default(),
@@ -214,11 +218,21 @@ impl Client {
     pub async fn space(&self) -> Result<Capacity, Errno> {
         let session = self.session_state().await?.session.clone();
         let answer = session.ask_proxy(SPACE_LIMIT, &manager::Request::Space).await;
+        *self.0.space_asked_at.lock() = Some(tokio::time::Instant::now());
         let mut known = self.0.space.lock();
         if let Ok(manager::Answer::Space(space)) = answer {
             *known = Some(space);
         }
         known.ok_or(Errno::TimedOut)
+    }
+
+    /// False if the object servers are known to have fewer `bytes` free.
+    async fn may_have_space(&self, bytes: u64) -> bool {
+        let fits = |space: Capacity| bytes <= space.data.free_bytes || space.data.total_bytes == 0;
+        let is_recent =
+            self.0.space_asked_at.lock().is_some_and(|it| it.elapsed() < SPACE_KEPT_FOR);
+        let known = *self.0.space.lock();
+        is_recent && known.is_none_or(fits) || self.space().await.ok().is_none_or(fits)
     }
 
     /// The state of the latest session, which may have ended.

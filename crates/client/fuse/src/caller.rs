@@ -33,6 +33,14 @@ pub struct Thread {
     pub gid: u32,
 }
 
+impl Thread {
+    pub fn of(request: &fuser::Request) -> Self {
+        // The kernel may have no number for the user or the group.
+        let [uid, gid] = [request.uid(), request.gid()].map(|id| id.unwrap_or(Caller::NOBODY));
+        Self { id: request.pid(), uid, gid }
+    }
+}
+
 /// Completes a [`Thread`] with its supplementary groups and its job.
 #[derive(Default)]
 pub struct Callers(Arc<Mutex<HashMap<Thread, Known>>>);

@@ -89,9 +89,7 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
-        // The kernel may have no number for the user or the group.
-        let [uid, gid] = [request.uid(), request.gid()].map(|id| id.unwrap_or(Caller::NOBODY));
-        let thread = Thread { id: request.pid(), uid, gid };
+        let thread = Thread::of(request);
         let trail = self.volume.walks.take(thread.id);
         self.serve(reply, |volume| async move {
             let caller = volume.callers.identify(&volume.users, thread).await?;

@@ -14,13 +14,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use rustix::thread::CapabilitySet;
-use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought, for_root};
+use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Rights};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cached::{Cached, Freshness};
-use crate::caller::is_confined_root;
+use crate::caller::{Thread, is_confined_root};
 use crate::dispatch::{Inode, Opened};
 use crate::inodes::Place;
 use crate::mappings::{Mapping, Opener, Stage};
@@ -29,7 +29,7 @@ use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::walks::Retry;
-use crate::write_calls::AppendGuard;
+use crate::write_calls::{AppendGuard, Changer};
 use crate::{convert, inodes};
 
 /// How often a change of size that waits for other mounts looks what they have done to the file.
@@ -166,18 +166,9 @@ impl Volume {
         }
     }
 
-    /// A descriptor may be anybody's by now. Returns whether a change by `uid` is root's.
-    pub fn note_author(&self, uid: Option<u32>, handle: FileHandle, is_unprivileged: bool) -> bool {
-        if is_unprivileged || uid.is_some_and(|uid| uid != 0) {
-            self.files.get(handle).iter().for_each(|open| open.file.demote());
-            return false;
-        }
-        uid == Some(0) && !self.client().session().is_root_squashed()
-    }
-
     pub async fn allocate(
         &self,
-        (uid, thread): (Option<u32>, u32),
+        thread: Thread,
         handle: FileHandle,
         offset: u64,
         length: u64,
@@ -185,9 +176,15 @@ impl Volume {
     ) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
         // This request does not say whether its caller may keep the setuid and setgid bits.
-        let is_roots = self.note_author(uid, handle, false)
-            && !is_confined_root(&Caller::root(), thread, CapabilitySet::FSETID);
-        self.unless_fenced(thread, for_root(is_roots, open.allocate(offset, length, mode))).await
+        let is_unprivileged =
+            thread.uid != 0 || is_confined_root(&Caller::root(), thread.id, CapabilitySet::FSETID);
+        let allocate = self.unless_fenced(thread.id, async {
+            if mode == 0 {
+                Box::pin(open.file.check_room(offset..offset + length)).await?;
+            }
+            open.allocate(offset, length, mode).await
+        });
+        Changer { thread, is_unprivileged }.change(self, open.file.id(), allocate).await.map(drop)
     }
 
     pub async fn seek(

@@ -15,19 +15,20 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_client::{Sought, for_call, for_root};
+use shoal_client::{Sought, for_call};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind};
 use tokio::time::Instant;
 
 use crate::backlog::Payload;
+use crate::caller::Thread;
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
 use crate::removed::{Walker, unless_gone};
 use crate::volume::Volume;
-use crate::write_calls::{Call, Sequel, WriteRequest, is_barrier};
+use crate::write_calls::{Call, Changer, Sequel, WriteRequest, is_barrier};
 use crate::{Runtimes, acl, inodes, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
@@ -408,11 +409,8 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let is_roots = self.bytes.volume.note_author(
-            request.uid(),
-            handle,
-            origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
-        );
+        let is_unprivileged = origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let changer = Changer { thread: Thread::of(request), is_unprivileged };
         let (volume, thread) = (&self.bytes.volume, request.pid());
         let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
         let flags = flags.0;
@@ -426,8 +424,8 @@ impl Filesystem for Kernel {
             let (volume, open, bytes) = (&volume, &*open, &*bytes);
             let request =
                 WriteRequest { volume, handle, open, user, thread, called, offset, bytes, flags };
-            let write = for_call(called, for_root(is_roots, request.serve(earlier)));
-            volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
+            let write = volume.unless_fenced(thread, for_call(called, request.serve(earlier)));
+            changer.write(volume, open.file.id(), write).await.and(Ok(bytes.len() as u32))
         });
     }
 
@@ -441,9 +439,9 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
-        let author = (request.uid(), request.pid());
+        let thread = Thread::of(request);
         self.names.serve(reply, |volume| async move {
-            volume.allocate(author, handle, offset, length, mode).await
+            volume.allocate(thread, handle, offset, length, mode).await
         });
     }
 

@@ -36,6 +36,9 @@ const MOST_TABLE_BYTES: u64 = 32 << 10;
 const TABLE_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_SUBMITTED: u64 = 128;
 
+/// The kernel calls the first through a pointer, so no compiler can inline it. It may end by a jump to the second.
+pub const WRITE_FRAMES: [&str; 2] = [" fuse_file_write_iter", " fuse_direct_write_iter"];
+
 /// The number and the arguments of a system call.
 pub type Registers = (i64, [u64; 6]);
 
@@ -76,6 +79,8 @@ pub enum Activity {
     Removal,
     /// Any of the calls that set an owner.
     Chown,
+    /// Any write to one of our files.
+    Write,
 }
 
 /// A system call that takes a path. Its program may say anything here, so this is good only for hints.
@@ -272,6 +277,7 @@ impl Threads for Procfs {
             Activity::Rename => &["_sys_rename", " io_renameat"],
             Activity::Removal => &[" fuse_unlink", " fuse_rename"],
             Activity::Chown => &["chown"],
+            Activity::Write => &WRITE_FRAMES,
         };
         (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
     }

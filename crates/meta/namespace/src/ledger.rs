@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::Extent;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::{Commit, CommitMode};
-use shoal_proto::quota::{Account, Amount, Usage};
+use shoal_proto::quota::{Account, Amount, BytesLeft, Usage};
 use shoal_proto::{Access, Attr, HashMap, ShardId};
 use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
@@ -137,9 +137,16 @@ impl Ledger {
 
     /// The bytes that a file of these owners could gain at once, if they are limited.
     pub fn room(&self, access: &Access) -> Option<u64> {
-        let allowances = Account::all_of(access).map(|account| self.allowances.get(&account));
-        let limited = allowances.into_iter().flatten().filter(|it| it.limit.bytes < i64::MAX);
-        limited.map(|allowance| allowance.left.bytes.unsigned_abs()).min()
+        self.bytes_left(access)?.least()
+    }
+
+    /// The same for each of the file's accounts.
+    pub fn bytes_left(&self, access: &Access) -> Option<BytesLeft> {
+        let left = Account::all_of(access).map(|account| {
+            let limited = self.allowances.get(&account).filter(|it| it.limit.bytes < i64::MAX);
+            limited.map(|allowance| allowance.left.bytes.unsigned_abs())
+        });
+        left.iter().any(Option::is_some).then_some(BytesLeft(left))
     }
 
     /// That of each `wanted` account that uses anything or has a limit.

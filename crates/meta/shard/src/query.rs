@@ -509,6 +509,7 @@ impl Turn<'_, '_> {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
                 room: self.namespace.ledger().room(&attr.access),
+                bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
                 has_writers: self.is_open_to_other_writers(&inode, session)
                     || riders().any(|it| self.leader.openers.has_other(file, it)),
             }

@@ -140,7 +140,9 @@ impl Topic {
             (_, Answer::Attrs(attrs)) => {
                 facts.extend(attrs.iter().map(Fact::of_attr));
             }
-            (_, Answer::Committed(committed)) => facts.push(Fact::of_attr(&committed.attr)),
+            (_, Answer::Committed(committed) | Answer::CommittedUnderQuota(committed, _)) => {
+                facts.push(Fact::of_attr(&committed.attr))
+            }
             _ => {}
         }
         facts

@@ -15,6 +15,7 @@ use rangemap::RangeSet;
 use shoal_file_data::FileData;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::{Answer, Query};
+use shoal_proto::quota::BytesLeft;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Caller, Errno, FileId, Time, Timestamp, level3};
 use shoal_session::Session;
@@ -26,7 +27,7 @@ use super::held::HeldLocks;
 use super::long_write::LongWrites;
 use super::loss::{Loss, LossHistory};
 use super::permit::Permit;
-use super::room::Room;
+use super::room::{Known, Room};
 use super::write_lock::HeldBytes;
 use crate::request::unpack;
 use crate::session_state::SessionState;
@@ -62,7 +63,7 @@ pub struct OpenInode {
 
 struct Writing {
     held: HeldBytes,
-    /// That of any handle that is open to write, but not root's while another user's write is unflushed.
+    /// That of any handle that is open to write, or of the author of an unflushed write that clears more.
     permit: Option<Permit>,
     /// How many writes have begun.
     writes: u64,
@@ -147,7 +148,7 @@ impl OpenInode {
             requests: 0..0,
             wanted: RangeSet::new(),
             commits: 0,
-            room: session_state.files.tallies.new_room(attr.access.uid),
+            room: session_state.files.tallies.new_room(&attr.access),
             coming: 0,
             has_asked_room: false,
             is_recalled: false,
@@ -189,11 +190,11 @@ impl OpenInode {
         self.writing.lock().held.token()
     }
 
-    pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool, room: Option<u64>) {
+    pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool, left: BytesLeft) {
         let mut writing = self.writing.lock();
         if writing.permit.is_none() || !writing.room.is_limited() {
             let known = writing.room.settled();
-            writing.room.tell(room, known);
+            writing.room.tell(left, known);
         }
         writing.permit.get_or_insert_with(|| permit.clone());
         if is_creator {
@@ -251,15 +252,14 @@ impl OpenInode {
     }
 
     /// For [`Self::set_room`], before a commit is sent. Another file's may cross it.
-    pub(super) fn settled(&self) -> u64 {
+    pub(super) fn settled(&self) -> Known {
         self.writing.lock().room.settled()
     }
 
     /// Takes what a commit's answer says. Writes that wait behind that commit are not counted in it.
-    pub(super) fn set_room(&self, left: Option<u64>, settled: u64) {
+    pub(super) fn set_room(&self, left: BytesLeft, settled: Known) {
         let Writing { room, coming, has_asked_room, .. } = &mut *self.writing.lock();
-        let known = settled + room.settle(*coming);
-        room.tell(left, known);
+        room.settle_commit(*coming, left, settled);
         *has_asked_room = false;
     }
 
@@ -281,17 +281,15 @@ impl OpenInode {
         })
     }
 
-    /// Commits the other files that share our room, before a write that has none could take theirs. Not one
+    /// Commits the other files that draw on an account in which `len` bytes would take their room. Not one
     /// in a long write, which may be waiting for ours. Tasks do it, since a commit that is dropped loses its writes.
-    async fn commit_sharers(&self, session_state: &SessionState) {
-        let ours = self.writing.lock().room.sharers();
+    async fn commit_sharers(&self, session_state: &SessionState, len: u64) {
+        let short = self.writing.lock().room.short_of(len);
         let shares = |other: &Arc<Self>| {
             // A commit that only gives up would still put off the file's periodic one.
-            if other.has_long_writes() {
-                return false;
-            }
-            let room = &other.writing.lock().room;
-            other.file != self.file && room.sharers() == ours && room.is_limited() && room.taken > 0
+            other.file != self.file
+                && !other.has_long_writes()
+                && other.writing.lock().room.draws_on(&short)
         };
         let commit = |other: Arc<Self>| {
             let commit = async move { other.commit_with(false, || other.has_long_writes()).await };
@@ -304,20 +302,29 @@ impl OpenInode {
         }
     }
 
+    /// What the quotas leave after the unflushed bytes and `len` more up to `end`, or else `EDQUOT`.
+    pub(super) async fn room_after(
+        &self,
+        by: &Permit,
+        len: u64,
+        end: u64,
+    ) -> Result<Option<u64>, Errno> {
+        let end = self.data.size().max(end);
+        let bytes = self.writing.lock().room.taken() + len;
+        let answer = by.query(Query::Room { capability: by.capability, bytes, end }).await?;
+        unpack!(answer, Room(room) => room)
+    }
+
     /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
     async fn ask_room(&self, by: &Permit, len: u64, end: u64) -> Result<Option<Coming<'_>>, Errno> {
-        let end = self.data.size().max(end);
-        let (bytes, known) = {
-            let room = &self.writing.lock().room;
-            (room.taken + len, room.settled_and_own() + len)
-        };
-        match by.query(Query::Room { capability: by.capability, bytes, end }).await {
+        let known = self.writing.lock().room.settled_and_own(len);
+        match self.room_after(by, len, end).await {
             Err(Errno::OverQuota) => Ok(None),
             answer => {
-                let left = unpack!(answer?, Room(room) => room)?;
+                let left = answer?;
                 let Writing { room, coming, has_asked_room, .. } = &mut *self.writing.lock();
                 room.take(len);
-                room.tell(left, known);
+                room.raise(left, known);
                 (*coming, *has_asked_room) = (*coming + len, true);
                 Ok(Some(Coming(&self.writing, len)))
             }
@@ -337,7 +344,7 @@ impl OpenInode {
         let len = bytes.len() as u64;
         if !has_room {
             // With the gate, or a long write that waits here would be taken for abandoned.
-            Box::pin(self.commit_sharers(&by.session_state)).await;
+            Box::pin(self.commit_sharers(&by.session_state, len)).await;
         }
         let asked = match !has_room && self.has_long_writes() {
             true => Box::pin(self.ask_room(by, len, offset + len)).await?,
@@ -507,9 +514,8 @@ impl OpenInode {
             self.gate.available_permits() + gate.num_permits() == ALONE as usize
                 && !self.is_unsettled_by(&writing)
         };
-        let is_anothers =
-            writing.permit.as_ref().is_some_and(|it| it.caller.is_root() != by.caller.is_root());
-        if is_anothers && (!by.caller.is_root() || is_first()) {
+        let so_far = writing.permit.as_ref().map(|it| it.clearing);
+        if so_far.is_some_and(|it| it < by.clearing || it > by.clearing && is_first()) {
             writing.permit = Some(by.clone());
         }
     }

@@ -1,6 +1,8 @@
 //! Open files.
 
+mod allocate;
 mod announce;
+mod author;
 mod closed;
 mod eviction;
 mod held;
@@ -20,9 +22,8 @@ mod sightings;
 mod table;
 mod write_lock;
 
-use std::borrow::Cow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use shoal_proto::data::MAX_FILE_BYTES;
@@ -32,6 +33,7 @@ use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
 
 use crate::session_state::SessionState;
 use crate::{Budget, Client};
+pub use author::{Author, for_author};
 use eviction::Standing;
 use inode::Span;
 pub use long_write::LongWrite;
@@ -56,7 +58,6 @@ pub struct File {
     flags: OpenFlags,
     attr: Attr,
     is_new: bool,
-    is_demoted: AtomicBool,
     lock_budget: Option<Budget>,
     standing: Standing,
     pattern: Mutex<Pattern>,
@@ -73,15 +74,6 @@ pub enum Manner<'a> {
     PieceOf(&'a LongWrite),
     /// It gives `EAGAIN`, and does nothing, unless [`File::own_end`] still has an answer.
     IfAlone,
-}
-
-tokio::task_local! {
-    static IS_ROOTS: bool;
-}
-
-/// If `is_roots`, the writes of `work` leave the setuid and setgid bits, whoever has opened their file.
-pub fn for_root<F: Future>(is_roots: bool, work: F) -> impl Future<Output = F::Output> {
-    IS_ROOTS.scope(is_roots, work)
 }
 
 enum Edit<'a> {
@@ -127,7 +119,6 @@ impl Client {
             flags,
             attr,
             is_new,
-            is_demoted: false.into(),
             lock_budget: None,
             standing: Standing::new(binding),
             pattern: Mutex::default(),
@@ -172,22 +163,6 @@ impl File {
     /// Whether the client holds a lock on the file, through any handle.
     pub fn has_locks(&self) -> bool {
         !self.latest_inode().locks.is_empty()
-    }
-
-    /// It is used by someone without root's privileges. If root opened it, its writes from now on
-    /// are nobody's, and so clear the setuid and setgid bits, but for those [`for_root`].
-    pub fn demote(&self) {
-        self.is_demoted.store(true, Relaxed);
-    }
-
-    fn author<'a>(&self, permit: &'a Permit) -> Cow<'a, Permit> {
-        let opener = &permit.caller;
-        let caller = match (opener.is_root(), IS_ROOTS.try_get().unwrap_or(false)) {
-            (true, false) if self.is_demoted.load(Relaxed) => opener.clone().squashed(),
-            (false, true) => Caller { uid: 0, ..opener.clone() },
-            _ => return Cow::Borrowed(permit),
-        };
-        Cow::Owned(Permit { caller, ..permit.clone() })
     }
 
     /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
@@ -320,7 +295,11 @@ impl File {
         let awaits_long_writes = !is_piece && !matches!(edit, Edit::Merge { .. });
         loop {
             let binding = self.binding().await?;
-            let (data, link) = (&binding.inode.data, &*self.author(&binding.permit));
+            let author = match edit {
+                Edit::Merge { .. } => binding.permit.of_stores(),
+                _ => binding.permit.of_author(),
+            };
+            let (data, link) = (&binding.inode.data, &*author);
             if awaits_long_writes {
                 binding.inode.commit_if_scattered().await?;
             }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use shoal_file_data::{Link, SegmentPage};
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
+use shoal_proto::quota::BytesLeft;
 use shoal_proto::{Caller, Capability, Errno, Rights};
 
+use super::author::Clearing;
 use crate::request::{errno, unpack};
 use crate::session_state::SessionState;
 
@@ -15,6 +17,8 @@ use crate::session_state::SessionState;
 pub struct Permit {
     pub session_state: Arc<SessionState>,
     pub caller: Caller,
+    /// What a commit in the name of `caller` does to the setuid and setgid bits.
+    pub(super) clearing: Clearing,
     pub capability: Capability,
     /// Set in the copy with which a close commits, which then deregisters the session as well.
     pub is_closing: bool,
@@ -22,7 +26,8 @@ pub struct Permit {
 
 impl Permit {
     pub fn new(session_state: Arc<SessionState>, caller: Caller, capability: Capability) -> Self {
-        Self { session_state, caller, capability, is_closing: false }
+        let clearing = if caller.is_root() { Clearing::Nothing } else { Clearing::AsOpener };
+        Self { session_state, caller, clearing, capability, is_closing: false }
     }
 
     /// What opens the file again with these rights, in any session of the client's.
@@ -83,15 +88,19 @@ impl Link for Permit {
         let open = self.session_state.files.get(self.capability.file);
         let token = open.as_ref().map(|open| open.token()).unwrap_or_default();
         // A compaction may come before the writes, to make room for them.
-        let is_last = self.is_closing && commit.writes();
+        let (writes, is_last) = (commit.writes(), self.is_closing && commit.writes());
         let change = Change::Commit { capability: self.capability, commit, token, is_last };
         // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
-        let writer = open.as_ref().filter(|_| self.caller.is_root()).and_then(|open| open.writer());
-        let author = writer.as_ref().unwrap_or(self);
-        let settled = open.as_ref().map_or(0, |open| open.settled());
-        let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
+        let writer = open.as_ref().and_then(|open| open.writer());
+        let author = writer.as_ref().filter(|it| it.clearing > self.clearing).unwrap_or(self);
+        let settled = open.as_ref().map(|open| open.settled()).unwrap_or_default();
+        let (left, committed) = match author.change(change).await? {
+            Answer::CommittedUnderQuota(committed, left) => (left, committed),
+            Answer::Committed(committed) => (BytesLeft::of_owner(committed.room), committed),
+            _ => return Err(Errno::Io),
+        };
         self.session_state.files.note(self.session_state.now(), &committed.attr);
-        open.iter().for_each(|open| open.set_room(committed.room, settled));
+        open.iter().filter(|_| writes).for_each(|open| open.set_room(left, settled));
         // At once, since the close may be cancelled while it compacts.
         if let Some(open) = open.filter(|_| is_last) {
             open.deregister(&self.session_state);

@@ -1,14 +1,15 @@
 //! How many bytes may be left unflushed under a quota. Nothing here waits or sends.
 //!
-//! A shard tells each file all that it has left, and sets nothing aside. So what a session writes to any
-//! file under a quota counts against the room of all its open files that have that owner.
+//! A shard tells each file all that its accounts have left, and sets nothing aside. So what a session writes
+//! to any file counts against the room of all its open files that share a limited account with that one.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::HashMap;
+use shoal_proto::quota::{Account, BytesLeft};
+use shoal_proto::{Access, HashMap};
 
-/// What has been written under a quota to one owner's files.
+/// What has been written to one account's files while it had a limit.
 #[derive(Default)]
 struct Tally {
     written: u64,
@@ -16,74 +17,121 @@ struct Tally {
     settled: u64,
 }
 
-/// A session's, by owner.
+/// A session's.
 #[derive(Default)]
-pub struct Tallies(Mutex<HashMap<u32, Arc<Mutex<Tally>>>>);
+pub struct Tallies(Mutex<HashMap<Account, Arc<Mutex<Tally>>>>);
 
 impl Tallies {
-    pub fn new_room(&self, owner: u32) -> Room {
+    pub fn new_room(&self, access: &Access) -> Room {
         let mut all = self.0.lock();
-        if !all.contains_key(&owner) {
-            all.retain(|_, tally| Arc::strong_count(tally) > 1);
-        }
-        Room { tally: all.entry(owner).or_default().clone(), limit: None, taken: 0, counted: 0 }
+        let share = |account| {
+            if !all.contains_key(&account) {
+                all.retain(|_, tally| Arc::strong_count(tally) > 1);
+            }
+            let tally = all.entry(account).or_default().clone();
+            Share { account, tally, limit: None, counted: 0 }
+        };
+        Room { shares: Account::all_of(access).map(share), taken: 0 }
     }
 }
 
 /// One file's.
 pub struct Room {
+    shares: [Share; 3],
+    taken: u64,
+}
+
+/// A file's part in one of its accounts.
+struct Share {
+    account: Account,
     tally: Arc<Mutex<Tally>>,
     /// Under a quota, how far [`Tally::written`] may go. A commit of more might be refused.
     limit: Option<u64>,
-    /// How many bytes have been written since the last commit.
-    pub taken: u64,
-    /// How many of those are in the tally.
+    /// How many of the file's unflushed bytes are in the tally.
     counted: u64,
+}
+
+/// How much of each of a file's tallies a shard's answer has taken into account.
+#[derive(Clone, Copy, Default)]
+pub struct Known([u64; 3]);
+
+impl Share {
+    fn fits(&self, bytes: u64) -> bool {
+        self.limit.is_none_or(|limit| bytes <= limit.saturating_sub(self.tally.lock().written))
+    }
 }
 
 impl Room {
     pub fn is_limited(&self) -> bool {
-        self.limit.is_some()
+        self.shares.iter().any(|it| it.limit.is_some())
     }
 
-    /// Equal for the files that share a tally.
-    pub fn sharers(&self) -> usize {
-        Arc::as_ptr(&self.tally).addr()
-    }
-
-    /// The bytes that a shard knows of, if it is asked now.
-    pub fn settled(&self) -> u64 {
-        self.tally.lock().settled
-    }
-
-    /// Those, and this file's own.
-    pub fn settled_and_own(&self) -> u64 {
-        self.settled() + self.counted
-    }
-
-    /// Takes in what a shard has `left` after the `known` bytes of the tally.
-    pub fn tell(&mut self, left: Option<u64>, known: u64) {
-        self.limit = left.map(|left| left.saturating_add(known));
+    /// How many bytes have been written since the last commit.
+    pub fn taken(&self) -> u64 {
+        self.taken
     }
 
     pub fn fits(&self, bytes: u64) -> bool {
-        self.limit.is_none_or(|limit| bytes <= limit.saturating_sub(self.tally.lock().written))
+        self.shares.iter().all(|it| it.fits(bytes))
+    }
+
+    /// The accounts in which so many bytes do not fit.
+    pub fn short_of(&self, bytes: u64) -> Vec<Account> {
+        self.shares.iter().filter(|it| !it.fits(bytes)).map(|it| it.account).collect()
+    }
+
+    /// Whether its unflushed bytes need room in any of `accounts`.
+    pub fn draws_on(&self, accounts: &[Account]) -> bool {
+        self.taken > 0 && self.shares.iter().any(|it| accounts.contains(&it.account))
+    }
+
+    /// What a shard knows of, if it is asked now.
+    pub fn settled(&self) -> Known {
+        Known(self.shares.each_ref().map(|it| it.tally.lock().settled))
+    }
+
+    /// That, this file's unflushed bytes, and so many `more`.
+    pub fn settled_and_own(&self, more: u64) -> Known {
+        Known(self.shares.each_ref().map(|it| it.tally.lock().settled + it.counted + more))
+    }
+
+    /// Takes in what a shard has `left` of each account.
+    pub fn tell(&mut self, left: BytesLeft, known: Known) {
+        for ((share, left), known) in self.shares.iter_mut().zip(left.0).zip(known.0) {
+            share.limit = left.map(|left| left.saturating_add(known));
+        }
+    }
+
+    /// Takes in that a shard has at least so much `left` of every account.
+    pub fn raise(&mut self, left: Option<u64>, known: Known) {
+        for (share, known) in self.shares.iter_mut().zip(known.0) {
+            share.limit = share.limit.zip(left).map(|(old, it)| old.max(it.saturating_add(known)));
+        }
     }
 
     pub fn take(&mut self, bytes: u64) {
         self.taken += bytes;
-        if self.is_limited() {
-            self.counted += bytes;
-            self.tally.lock().written += bytes;
+        for share in self.shares.iter_mut().filter(|it| it.limit.is_some()) {
+            share.counted += bytes;
+            share.tally.lock().written += bytes;
         }
     }
 
     /// All that was taken is committed or dropped, but for the bytes that are still `coming`.
-    /// Returns how much of the tally that is.
-    pub fn settle(&mut self, coming: u64) -> u64 {
-        let ended = self.counted.saturating_sub(coming);
-        (self.taken, self.counted) = (coming, self.counted - ended);
-        self.tally.lock().settled += ended;
-        ended
+    pub fn settle(&mut self, coming: u64) {
+        self.taken = coming;
+        for share in &mut self.shares {
+            share.tally.lock().settled += share.counted.saturating_sub(coming);
+            share.counted = share.counted.min(coming);
+        }
+    }
+
+    /// As [`Self::settle`] for a commit that has `left` so much. The shard knew of `before` when it was sent.
+    pub fn settle_commit(&mut self, coming: u64, left: BytesLeft, mut before: Known) {
+        for (known, share) in before.0.iter_mut().zip(&self.shares) {
+            *known += share.counted.saturating_sub(coming);
+        }
+        self.settle(coming);
+        self.tell(left, before);
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::Opened;
+use shoal_proto::quota::BytesLeft;
 use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
 
 use super::closed::Closed;
@@ -210,7 +211,8 @@ impl Binding {
         row.handles += 1;
         if permit.may_write() {
             row.writers += 1;
-            row.inode.admit_writer(&permit, is_new, opened.room);
+            let left = opened.bytes_left.map_or(BytesLeft::of_owner(opened.room), |it| *it);
+            row.inode.admit_writer(&permit, is_new, left);
         }
         let inode = row.inode.clone();
         if !std::mem::replace(&mut table.has_keeper, true) {

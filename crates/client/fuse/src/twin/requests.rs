@@ -21,6 +21,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::node::{Nodes, UNUSED_SIZE};
 use super::{Span, Twin};
+use crate::caller::Thread;
 use crate::dispatch::{Dispatcher, Inode, Opened, Reply};
 use crate::files::OpenFile;
 use crate::kernel::agree;
@@ -189,9 +190,9 @@ impl Filesystem for Requests {
         mode: i32,
         reply: ReplyEmpty,
     ) {
-        let author = (request.uid(), request.pid());
+        let thread = Thread::of(request);
         self.serve((node, handle), reply, |volume, twin, _| async move {
-            twin.node.while_locked(volume.allocate(author, handle, offset, length, mode)).await
+            twin.node.while_locked(volume.allocate(thread, handle, offset, length, mode)).await
         });
     }
 

@@ -3,21 +3,50 @@
 //! The kernel sends it as a plain write at the size that it holds, which others' writes may have outdated. So an
 //! unseen write at that size is refused if it meets data, and the kernel is given the true size. A second try
 //! then lands right, whichever of the two it is.
+//!
+//! When an asynchronous write past that size fails, for any reason, `fuse_direct_IO` goes on to truncate the file
+//! to that size. That would cut other clients' bytes off, so it is refused too.
 
-use fuser::INodeNo;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_proto::Errno;
 
 use super::WriteRequest;
 use crate::descriptors;
+use crate::threads::Activity;
+use crate::volume::Volume;
 
 /// What one descriptor's refusals have shown of it.
 #[derive(Default)]
 pub struct AppendGuard {
     refused_at: Mutex<Option<u64>>,
+    /// Whether the latest write of a thread outside our namespace of process ids has failed.
+    has_failed_blindly: AtomicBool,
+}
+
+/// Gives `EAGAIN` if `thread`'s truncation through `handle` is the kernel's own, after a write that has failed.
+pub async fn check_truncation(
+    volume: &Volume,
+    thread: u32,
+    handle: FileHandle,
+) -> Result<(), Errno> {
+    let is_after_write = match thread {
+        0 => volume.files.get(handle)?.appends.has_failed_blindly.swap(false, Relaxed),
+        _ => volume.waits_in(thread, Activity::Write).await,
+    };
+    if is_after_write { Err(Errno::WouldBlock) } else { Ok(()) }
 }
 
 impl AppendGuard {
+    /// Before the answer to each request of a write.
+    pub(super) fn note_outcome(&self, thread: u32, outcome: Result<(), Errno>) {
+        if thread == 0 {
+            self.has_failed_blindly.store(outcome.is_err(), Relaxed);
+        }
+    }
+
     /// Whether a write at `offset` comes from a descriptor that is known to append. The second try of a write
     /// that names its offset comes back to that offset, and an append's moves on.
     fn has_moved_on(&self, offset: u64) -> bool {

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use procfs::process::Process;
 
+use crate::threads::WRITE_FRAMES;
+
 /// The barrier removes this attribute, which no file has. That takes no open, and so breaks no lease.
 const BARRIER: &str = "system.shoal.write-barrier";
 /// A thread that has run this long since its last request is not merely on its way to the next.
@@ -65,9 +67,9 @@ fn stack(thread: u32) -> Option<String> {
     fs::read_to_string(format!("/proc/{thread}/stack")).ok()
 }
 
-/// The kernel calls the first through a pointer, so no compiler can inline it. It may end by a jump to the second.
+/// Not one that still waits for the inode's lock, which is the thread's next.
 fn shows_write(frames: &str) -> bool {
-    frames.contains(" fuse_file_write_iter") || frames.contains(" fuse_direct_write_iter")
+    frames.contains(" fuse_direct_io") && WRITE_FRAMES.iter().any(|it| frames.contains(it))
 }
 
 /// `None` if the thread has ended.

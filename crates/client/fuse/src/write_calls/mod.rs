@@ -6,6 +6,7 @@
 //! io_uring and of 32-bit programs. For those, [`ending`] finds the end, and [`append`] guards others' bytes.
 
 mod append;
+mod author;
 mod ending;
 mod seen;
 
@@ -26,7 +27,8 @@ use crate::files::OpenFile;
 use crate::threads::writes_one_buffer;
 use crate::users::User;
 use crate::volume::Volume;
-pub use append::AppendGuard;
+pub use append::{AppendGuard, check_truncation};
+pub use author::Changer;
 use ending::Writer;
 pub use ending::is_barrier;
 use seen::Seen;
@@ -117,6 +119,12 @@ pub struct WriteRequest<'a> {
 impl WriteRequest<'_> {
     /// `earlier` is the call, if this is not its first request.
     pub async fn serve(&self, earlier: Option<Call>) -> Result<(), Errno> {
+        let outcome = self.write_piece(earlier).await;
+        self.open.appends.note_outcome(self.thread, outcome);
+        outcome
+    }
+
+    async fn write_piece(&self, earlier: Option<Call>) -> Result<(), Errno> {
         let unfinished = match earlier {
             Some(call) => Box::pin(self.go_on(call)).await?,
             None if self.write_alone().await? => None,

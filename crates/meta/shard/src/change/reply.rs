@@ -84,6 +84,7 @@ impl Turn<'_, '_> {
                     capability: self.config.capability_key.issue(asker.session, file, rights),
                     head: Some(Default::default()),
                     room: self.namespace.ledger().room(&attr.access),
+                    bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
                     has_writers: false,
                 });
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
@@ -100,11 +101,16 @@ impl Turn<'_, '_> {
             (Outcome::Updated(attr, _), _) => {
                 (Ok(Answer::Node(Node::new(attr, Bytes::new()))), smallvec![])
             }
-            (Outcome::Committed(committed), Task::Request { asker, .. }) => {
+            (Outcome::Committed(committed), Task::Request { asker, change, .. }) => {
                 let inode = self.view().inode(committed.attr.file);
                 let unshared = inode.filter(|inode| !self.has_other_writers(inode, asker.session));
                 let locks = unshared.iter().map(|inode| LockKey::Inode(inode.attr.file)).collect();
-                (Ok(Answer::Committed(committed)), locks)
+                let writes = matches!(change, Change::Commit { commit, .. } if commit.writes());
+                let left = self.namespace.ledger().bytes_left(&committed.attr.access);
+                match left.filter(|_| writes) {
+                    Some(left) => (Ok(Answer::CommittedUnderQuota(committed, left)), locks),
+                    None => (Ok(Answer::Committed(committed)), locks),
+                }
             }
             (Outcome::Done, Task::Request { change: Change::Lock { .. }, .. }) => {
                 (Ok(Answer::Barrier(self.namespace.barrier())), smallvec![])

@@ -113,7 +113,7 @@ fn a_directory_cannot_move_so_deep_that_its_ancestors_would_not_fit_in_the_log()
 pub fn write_block(world: &mut World, file: Capability, block: u64) -> Result<Committed, Refusal> {
     let inline = Extent { offset: block << 12, source: Source::Inline(vec![1; 4096].into()) };
     match world.change(commit(file, Vec::new(), vec![inline]))? {
-        Answer::Committed(committed) => Ok(committed),
+        Answer::Committed(committed) | Answer::CommittedUnderQuota(committed, _) => Ok(committed),
         other => panic!("{other:?}"),
     }
 }

@@ -158,12 +158,9 @@ fn fallocate_promises_no_more_space_than_there_is() {
     let df = nix::sys::statvfs::statvfs(&cluster.mount(0)).unwrap();
     let (file, all) = (File::create(cluster.mount(0).join("file")).unwrap(), df.blocks());
     let len = 2 * (all * df.fragment_size()).max(1 << 40) as i64;
-    shoal_testkit::known_bug::always("fallocate-reserves-nothing", || {
-        match fallocate(&file, FallocateFlags::empty(), 0, len) {
-            Err(nix::Error::ENOSPC) => Ok(()),
-            answer => Err(format!("{len} bytes gave {answer:?}")),
-        }
-    });
+    assert_eq!(fallocate(&file, FallocateFlags::empty(), 0, len), Err(Errno::ENOSPC));
+    assert_eq!(file.metadata().unwrap().len(), 0);
+    fallocate(&file, FallocateFlags::empty(), len, 1).unwrap();
 }
 
 #[test]

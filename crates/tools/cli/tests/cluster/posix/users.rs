@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, path_of, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
 
 use super::{errno, on_both, remount, with_own_descriptors};
 use crate::library::Counts;
@@ -684,9 +684,8 @@ fn a_stranger_may_link_a_descriptors_file_whose_setgid_bit_its_write_has_cleared
         file.write_all_at(b"x", 0).unwrap();
         rustix::fs::linkat(CWD, path_of(&file), CWD, &link, rustix::fs::AtFlags::SYMLINK_FOLLOW)
     });
-    assert!(matches!(linked, Ok(()) | Err(rustix::io::Errno::PERM)), "{linked:?}");
-    // It takes `fs.protected_hardlinks`.
-    known_bug::sometimes("stale-owner-and-acl", || linked.map_err(|it| format!("link: {it}")));
+    // Only `fs.protected_hardlinks` would refuse it.
+    assert_eq!(linked, Ok(()));
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -730,13 +729,38 @@ fn a_write_through_anothers_descriptor_goes_by_the_writers_groups() {
     let cluster = cluster!(mounts: 1);
     let tool = cluster.mount(0).join("tool");
     fs::write(&tool, "").unwrap();
-    give(&tool, USER, USER, 0o2666);
-    let members = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
-    as_user(STRANGER, || members.write_all_at(b"x", 0)).and(members.sync_all()).unwrap();
-    let mode = members.metadata().unwrap().mode() & 0o7777;
-    known_bug::always("setgid-goes-by-the-opener", || {
-        (mode == 0o666).then_some(()).ok_or(format!("its mode is {mode:o}"))
-    });
+    let mode_after = |opener, writers: &[u32]| {
+        give(&tool, USER, USER, 0o2666);
+        let file = as_user(opener, || File::options().write(true).open(&tool)).unwrap();
+        writers.iter().for_each(|it| as_user(*it, || file.write_all_at(b"x", 0)).unwrap());
+        file.sync_all().unwrap();
+        file.metadata().unwrap().mode() & 0o7777
+    };
+    assert_eq!(mode_after(USER, &[STRANGER]), 0o666);
+    assert_eq!(mode_after(USER, &[USER, STRANGER, USER]), 0o666);
+    assert_eq!(mode_after(STRANGER, &[USER]), 0o2666);
+}
+
+#[test]
+fn a_users_store_into_a_mapping_leaves_setuid_unless_a_write_goes_with_it() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    fs::write(&tool, "...").unwrap();
+    give(&tool, 0, 0, 0o6777);
+    let file = as_user(USER, || File::options().read(true).write(true).open(&tool)).unwrap();
+    // SAFETY: nobody cuts the file while it is mapped.
+    let mut bytes = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    let mut mode_after_store = |at: usize| {
+        bytes[at] = b's';
+        bytes.flush().unwrap();
+        file.metadata().unwrap().mode() & 0o7777
+    };
+    assert_eq!(mode_after_store(0), 0o6777);
+    as_user(USER, || file.write_all_at(b"w", 1)).unwrap();
+    assert_eq!(mode_after_store(2), 0o777);
 }
 
 #[test]

@@ -218,9 +218,10 @@ struct StalledWrite<'a>(&'a TestCluster, Child);
 impl<'a> StalledWrite<'a> {
     const PROGRAM: &'static str = "
 import mmap, os, sys
-zeros = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+zeros = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE)
 target = os.open(sys.argv[2], os.O_WRONLY | int(sys.argv[3]))
-os.write(1, zeros[: 2 << 20][-1:])
+zeros[: 2 << 20] = bytes(2 << 20)
+os.write(1, b'.')
 sys.stdin.read()
 assert os.write(target, zeros) == len(zeros)
 ";
@@ -251,7 +252,7 @@ fn a_large_synchronous_write_is_committed_whole() {
     let stalled = StalledWrite::begin(&cluster, &path, libc::O_SYNC);
     let committed = runtime.block_on(client.committed(&Caller::root(), id)).unwrap().size;
     stalled.finish();
-    known_bug::sometimes("large-write-in-part", || {
+    known_bug::always("large-write-in-part", || {
         (committed == 0).then_some(()).ok_or(format!("{committed} bytes were committed"))
     });
 }
@@ -287,7 +288,7 @@ fn spawn_traced<'a>(threads: &'a thread::Scope<'a, '_>, work: impl FnOnce() + Se
 
 /// Waits until `thread` sleeps under these functions of the kernel's, or has ended.
 fn await_frames(thread: i32, functions: &[&str]) {
-    let stack = || fs::read_to_string(format!("/proc/self/task/{thread}/stack")).ok();
+    let stack = || fs::read_to_string(format!("/proc/{thread}/stack")).ok();
     let shows_all = |stack: String| functions.iter().all(|it| stack.contains(it));
     eventually("the write waits", PATIENCE, || stack().is_none_or(shows_all));
 }

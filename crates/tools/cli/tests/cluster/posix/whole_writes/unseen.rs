@@ -1,7 +1,7 @@
 //! Writes through io_uring, whose length and flags the daemon cannot see.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -31,6 +31,56 @@ fn an_append_by_flag_through_io_uring_overwrites_nothing() {
         assert_eq!(append(&ring, &file, &record), 1);
         assert!(fs::read(here).unwrap() == [b"a", &record[..]].concat());
     }
+}
+
+#[test]
+fn racing_appends_by_flag_through_io_uring_are_all_kept_though_others_look_at_the_size() {
+    const RECORDS: usize = 300;
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    race(|side, letter, barrier| {
+        let (ring, file) = (Ring::new().unwrap(), open(&paths[side]));
+        for turn in 0..4 {
+            barrier.wait();
+            if turn % 2 == side {
+                append(&ring, &file, &[letter; 10]);
+            }
+        }
+        barrier.wait();
+        thread::scope(|threads| {
+            let appends = (2..RECORDS).map(|_| append(&ring, &file, &[letter; 10]));
+            let appender = threads.spawn(|| appends.sum::<usize>());
+            while !appender.is_finished() {
+                file.metadata().and(paths[side].metadata()).unwrap();
+            }
+        });
+    });
+    let log = fs::read(&paths[0]).unwrap();
+    assert_eq!(
+        b"ab".map(|letter| log.iter().filter(|it| **it == letter).count()),
+        [10 * RECORDS; 2]
+    );
+}
+
+#[test]
+fn a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let file = File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(here);
+    let (file, unreadable) = (file.unwrap(), memmap2::MmapMut::map_anon(4096).unwrap());
+    fs::write(&there, "saved").unwrap();
+    // SAFETY: only the kernel looks at the mapping.
+    let hidden =
+        unsafe { libc::mprotect(unreadable.as_ptr().cast_mut().cast(), 4096, libc::PROT_NONE) };
+    assert_eq!(hidden, 0);
+    assert_eq!(ring.write(0, &file, &unreadable, 100), -libc::EFAULT);
+    assert_eq!(fs::read_to_string(&there).unwrap(), "saved");
+    file.set_len(0).unwrap();
+    assert_eq!(fs::read_to_string(there).unwrap(), "");
 }
 
 #[test]
@@ -114,4 +164,22 @@ fn two_large_writes_through_io_uring_to_the_same_bytes_neither_mix_nor_stall() {
         }
     });
     assert!(!is_mixed.into_inner());
+}
+
+/// The same for an `fsync` that waits for a write whose thread is already in its next, behind that `fsync`.
+#[test]
+fn syncs_beside_a_stream_of_writes_through_io_uring_do_not_stall() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 1);
+    let (file, bytes) = (open(cluster.mount(0).join("file")), memmap2::MmapMut::map_anon(MIB));
+    let (bytes, (tell, told)) = (bytes.unwrap(), std::sync::mpsc::sync_channel(0));
+    thread::scope(|threads| {
+        let syncer =
+            threads.spawn(|| told.into_iter().take(100).try_for_each(|()| file.sync_all()));
+        while !syncer.is_finished() {
+            write(&ring, &file, &bytes, 0);
+            let _unless_it_is_busy = tell.try_send(());
+        }
+        syncer.join().unwrap().unwrap();
+    });
 }
