@@ -1,6 +1,6 @@
 # Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore
 
-Rank 3. Breaks P27, P29. Given up where the daemon cannot see the call. The rest is fixed.
+Rank 3. Breaks P27, P29. Fixed where the daemon sees the call, and loud where it cannot.
 
 **How it showed.** Two mounts took turns to append by `pwritev2`, and 100 of 200 synced lines were overwritten. Appends of 1,201 bytes in
 301 pieces were torn. A write with `RWF_NOAPPEND` appended.
@@ -12,11 +12,24 @@ most 256 pieces.
 no other has changed the file, and makes sure of that again as it writes. A first cure looked only where it took the kernel's size to be the offset, and lost a record in 162.
 An append's parts are kept together as [a large write's](large-write-in-part.md) are.
 
-What is left: io_uring, and a batch of `io_submit` that has over 128 requests or mixes flags. By then the ring's entry is consumed, and `/proc` shows nothing of it. The request is the same to the byte as that of a `pwrite`
-at the kernel's old size, which must overwrite.
+**Unseen calls.** `/proc` shows nothing of a write by io_uring, by a 32-bit program, or in an `io_submit` of over 128 requests. Its request is the same to the byte as that of a `pwrite`
+at the kernel's old size. So no FUSE server can place it right, but it need not overwrite. If an unseen write begins at the kernel's size, the daemon takes the write lock and looks for data in its range.
+If there is any, the daemon gives the kernel the true size and answers `EAGAIN`. The next try of a positioned write then passes. That of an append passes unless another node has appended again: beside
+a node that appended without a pause, one record took over 18 tries. Writers of disjoint slices meet a hole, and are not refused. Within an `io_submit`, the request's offset picks out its entry, so a batch may mix lengths.
+
+A `stat` on the same node can give the kernel a new size while an append is on its way. So once a descriptor has been refused and has not come back to the same offset, it counts as an appender, and each of its writes is checked.
+
+**What failed.** The first form lost 310 of 2,000 racing records. The guesses were a size that the kernel had discarded, a fault in the test's ring, and two holders of one lock. All were wrong: the kernel
+answered each refusal with [a truncation](failed-asynchronous-write-truncates.md). To remember every size that the kernel has lately held was considered and not built. It would refuse a program that takes a lock and then overwrites the page that another node has just appended.
+
+**What is left.** An unseen append lands short of the end if the kernel's size lies in a hole, and past it after another node's truncation. Neither overwrites anything.
+By reading, a descriptor's first colliding append can still overwrite, if a `stat` on its node raises the kernel's size between the kernel's choice of the offset and the daemon's look.
 
 **Test.** `appends_by_flag_from_two_mounts_overwrite_nothing`, `an_asynchronous_append_by_flag_overwrites_nothing`, `a_write_that_declines_to_append_goes_to_its_offset`,
-`an_append_of_more_pieces_than_fit_in_a_request_is_not_torn`, `a_write_for_a_sole_writer_is_refused_once_another_has_appended`. `an_append_by_flag_through_io_uring_overwrites_nothing` is expected to fail.
+`an_append_of_more_pieces_than_fit_in_a_request_is_not_torn`, `a_write_for_a_sole_writer_is_refused_once_another_has_appended`. For unseen calls
+`an_append_by_flag_through_io_uring_overwrites_nothing`, `racing_appends_by_flag_through_io_uring_are_all_kept_though_others_look_at_the_size` and
+`no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_node_knows_of`.
 
 **Cost.** In a file that another client writes too, or has changed while it was open, every write takes a look into `/proc`. So does every append of 256 bytes or more. A write of 4 KiB there
 took 28 µs in a development build, and 11 µs in a file with one writer.
+An unseen write at an outdated size takes a query for the extents there. A positioned one that overwrites another node's bytes at exactly that size gets one `EAGAIN`, unless an `fstat`, `fsync` or lock came first.
