@@ -249,6 +249,7 @@ impl OpenInode {
                 break;
             }
         }
+        tracing::warn!(file = %self.file, "a long write has stalled, and may be committed in part");
         all.state.lock().ranges.clear();
         all.changed.notify_waiters();
         between

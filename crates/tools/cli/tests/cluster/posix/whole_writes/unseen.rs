@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use shoal_testkit::{cluster, open};
+use shoal_testkit::{TestCluster, cluster, open};
 
 use super::{LARGE, MIB, Ring, first_committed, on_both, race};
 
@@ -18,6 +18,11 @@ fn append(ring: &Ring, file: &File, bytes: &[u8]) -> usize {
 
 fn write(ring: &Ring, file: &File, bytes: &[u8], offset: usize) {
     assert_eq!(ring.write(0, file, bytes, offset as u64), bytes.len() as i32);
+}
+
+/// Whether the first mount has given up its wait for the end of a long write.
+fn has_stalled(cluster: &TestCluster) -> bool {
+    cluster.local().log_tail(cluster.node("mount0"), 1000).contains("a long write has stalled")
 }
 
 #[test]
@@ -140,7 +145,7 @@ fn a_stat_from_elsewhere_finds_a_stream_of_large_writes_through_io_uring_between
 }
 
 /// Each write and `fsync` here waits for the other thread's write with the inode locked, so that no barrier
-/// can pass. If each such wait ran into its limit, the cluster's watchdog would end the test.
+/// can pass.
 #[test]
 fn two_large_writes_through_io_uring_to_the_same_bytes_neither_mix_nor_stall() {
     const BYTES: usize = 4 * MIB;
@@ -164,6 +169,7 @@ fn two_large_writes_through_io_uring_to_the_same_bytes_neither_mix_nor_stall() {
         }
     });
     assert!(!is_mixed.into_inner());
+    assert!(!has_stalled(&cluster));
 }
 
 /// The same for an `fsync` that waits for a write whose thread is already in its next, behind that `fsync`.
@@ -174,12 +180,17 @@ fn syncs_beside_a_stream_of_writes_through_io_uring_do_not_stall() {
     let (file, bytes) = (open(cluster.mount(0).join("file")), memmap2::MmapMut::map_anon(MIB));
     let (bytes, (tell, told)) = (bytes.unwrap(), std::sync::mpsc::sync_channel(0));
     thread::scope(|threads| {
-        let syncer =
-            threads.spawn(|| told.into_iter().take(100).try_for_each(|()| file.sync_all()));
+        let syncer = threads.spawn(|| {
+            told.into_iter()
+                .take(100)
+                .take_while(|()| !has_stalled(&cluster))
+                .try_for_each(|()| file.sync_all())
+        });
         while !syncer.is_finished() {
             write(&ring, &file, &bytes, 0);
             let _unless_it_is_busy = tell.try_send(());
         }
         syncer.join().unwrap().unwrap();
     });
+    assert!(!has_stalled(&cluster));
 }
