@@ -1,27 +1,56 @@
 # The journal
 
-One page for each design decision: the problem, what was tried, the figures, and the mistakes. Pages
-tell of the code as it was at the time. [docs/](../docs/design/architecture.md) tells how it is now.
+Each page records one design decision: the problem, the options that were tried, their figures, and the mistakes. A page describes the code as it was at the time. [The design pages](../docs/design/architecture.md) describe the code as it is now.
 
-Two designs have since been replaced whole. The rules by which a reader found a live writer, in [locks and leases](locks.md), gave way to
-[write locks](write-locks.md). [Invitations](invitations.md) and [passes](crowds.md) gave way to [credit](credit.md). Older pages also have the
-names of their time: a *deputy* is now a manager proxy, the *pulse* the heartbeat thread, *upkeep* the renewal of leases, a Raft group's *burst* a surge,
-an object server's *segment* a log file, and `shoal check` is `shoal-check`. 906e34e renamed the types.
+[Bugs](bugs/README.md) has one page for each bug, the worst first.
 
-| about | pages |
+## Decisions
+
+| subject | in force | replaced |
+|---|---|---|
+| Starting points | [Prior art](prior-art.md), [the baseline](baseline.md), [four settings](sizing.md), [corner cases](corner-cases.md) | |
+| A checkpoint's creates | [Splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md) | |
+| A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
+| Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
+| Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
+| Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [eviction](eviction.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
+| The mount | [The preload library](preload.md), [`sync` and `syncfs`](sync.md), [the self-test](self-test.md), [departures in names](departures.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |
+| Replicas | [The log and the table](store.md), [rejoining on an old disk](rejoin.md), [the hosts' marks](host-marks.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
+| Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [the cost of a silent death](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md) | |
+| Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
+| File data | [Writing and reading](data-path.md), [extents](extents.md), [slow object servers](slow-servers.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | |
+| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [removing and purging](purge.md), [quotas](quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
+| Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md) | |
+| Testing | [The simulator](simulator.md), [its checkpoint](main-job.md), [its old leases](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | |
+
+## Reviews
+
+[The first code review](review.md), [the second](second-reading.md), [the check of write locks and credit](final-check.md), [its loose ends](loose-ends.md), [the check of packs, quotas and upgrades](last-round-check.md),
+[bugs planted and found](bugs-found.md), [open leads](leads.md), [the first leads](first-leads.md), and [limits that were documented in place of a cure](limits.md).
+
+## Past results
+
+Each page names its commit. [docs/results](../docs/results/README.md) has the latest figures.
+
+| | speed | reliability |
+|---|---|---|
+| Release 0.3 | [What its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |
+| Release 0.2 | [The checkpoint at full scale](results/checkpoint.md), [hard cases](results/hard-cases.md), [one machine](results/one-machine.md), [a short IO500](results/io500.md) | [At 6a5fffc](reliability-at-6a5fffc.md) |
+| Earlier commits | [Performance runs](performance-runs.md), [full scale before write locks](full-scale-first.md), [the cost of write locks and credit](full-scale-again.md), [full scale before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md) | [Fault runs](fault-runs.md), [xfstests](xfstests.md), [other projects' suites](outside-suites.md) |
+
+## Older words
+
+[The glossary](../docs/reference/glossary.md) has today's words.
+
+| a page may say | today |
 |---|---|
-| Bugs | [one page for each, the worst first](bugs/README.md), [leads](leads.md), [those that came with the first bugs](first-leads.md), [limits that were written down in place of a cure](limits.md) |
-| Where we began | [what others have built](prior-art.md), [the baseline](baseline.md), [the load generator](load-generator.md) |
-| The checkpoint's creates | [splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred](tail.md), [a mount's](serial-creates.md), [19,200 mounts'](like-mount.md), [those at full scale](mounts-at-scale.md), [the late ones](stragglers.md), [four settings](sizing.md) |
-| Its closes | [what one costs](closes.md), [data waits for an invitation](invitations.md), [turns at the object servers](crowds.md), [bytes off the metadata servers](packing.md), [packs after all](packs.md) |
-| Load | [classes, fair queueing and credit](credit.md), [floods of changes](floods.md) |
-| Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [write locks](write-locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [known answers and shared questions](known-answers.md), [what an eviction takes](eviction.md), [file locks by the hundred thousand](file-locks.md) |
-| Ways in | [the mount](mount.md), [its departures in names](departures.md), [the page cache and old kernels](old-kernels.md), [readers in the page cache](readers.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md), [local users](local-users.md), [ACLs](acls.md) |
-| Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md), [comparing digests](divergence.md), [a full disk](full-metadata.md) |
-| Failover | [noticing the dead](connections.md), [timeouts](timeouts.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [links that half work](partial-faults.md), [slow metadata servers](slow-metadata-servers.md) |
-| Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |
-| File data | [writing and reading](data-path.md), [storing extents](extents.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md), [more losses than the redundancy covers](outages.md), [a loss of power in a checkpoint](power-loss.md), [7,200 disks](petabytes.md), [as fast as the disk](disk-speed.md) |
-| Running it | [installing and watching](operations.md), [upgrades](upgrades.md), [removing and purging](purge.md), [quotas](quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) |
-| Finding bugs | [the simulator](simulator.md), [its main job](main-job.md), [checks that can fail](checks-that-can-fail.md), [shared files against their contract](model-check.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md), [and again](second-reading.md), [other people's suites](outside-suites.md), [the soak](soak.md), [the check of write locks and credit](final-check.md), [its loose ends](loose-ends.md), [the last check](last-round-check.md) |
-| The sum | [what it all cost the checkpoint](full-scale-again.md) |
-| Earlier results | [performance](performance-runs.md), [full scale before write locks](full-scale-first.md), [and before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md), [xfstests](xfstests.md), [fault runs](fault-runs.md), [reliability at 6a5fffc](reliability-at-6a5fffc.md), [and at 269e184](reliability-at-269e184.md), [10,000 seeds at b33fa286](seeds-at-b33fa286.md), [bugs planted and found](bugs-found.md) |
+| census, reader | open-file report, registered session |
+| challenge | validation of a session's file locks |
+| deputy | manager proxy |
+| pulse, upkeep | heartbeat thread, renewal of leases |
+| rider | coalesced request |
+| a Raft group's burst | surge |
+| an object server's segment | log file |
+| pledge | version marker |
+| stand-in, barred, exiled, exposed | replaced disk, quarantined, misplaced, under-protected |
+| `shoal check` | `shoal-check` |

@@ -1,6 +1,6 @@
 # Bugs planted, and bugs found
 
-Two lists: the bugs that we planted to see whether the [checks](../docs/design/checking.md) can fail, and the real ones that were found up to
+Two lists: the bugs that we planted to see whether the [checks](../testing/README.md) can fail, and the real ones that were found up to
 80c1e88. Later ones are told with their cures: [write locks](write-locks.md), [their check](model-check.md), [eviction](eviction.md), [extents](extents.md),
 [outages](outages.md), [frames](frames.md), [divergence](divergence.md), [full disks](full-metadata.md), [local users](local-users.md),
 [old kernels](old-kernels.md), [partial faults](partial-faults.md) and [a second reading](second-reading.md).

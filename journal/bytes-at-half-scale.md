@@ -40,4 +40,4 @@ was back in 7 s, from its leaders' logs alone. The closes take 1.7 to 2.6 times 
 | The managers' longest turn with 7,200 servers † | 78 ms | 1 s |
 | What a restart of one of those sends each other † | 1,605 bytes | only what changed |
 
-[The extrapolation to 300 servers](../docs/results/hard-cases.md#300-object-servers-an-extrapolation) rests on these.
+[The extrapolation to 300 servers](results/hard-cases.md#300-object-servers-an-extrapolation) rests on these.

@@ -1,8 +1,8 @@
 # Fault runs, up to 80c1e88
 
 Every run of the fault harness and the simulator that was recorded before writes were [locked by range](write-locks.md), the
-failures too, as it was written down then. "The latest check" is that of 80c1e88. [How the checks work](../docs/design/checking.md),
-[the bugs that they found](bugs-found.md) and [the present results](../docs/results/reliability.md) have pages of their own.
+failures too, as it was written down then. "The latest check" is that of 80c1e88. [How the checks work](../testing/README.md),
+[the bugs that they found](bugs-found.md) and [the present results](results/reliability.md) have pages of their own.
 
 The harness was written from the promises, by people who wrote none of the file system; those who added the later scenarios had read it.
 
@@ -193,7 +193,7 @@ Its [journal](simulator.md) has the runs of earlier commits: 30,000 seeds, with 
   core (`benchmarks/crowded-cores.sh`) that no longer happens in our runs, though the job is often not done in the script's 200 s. That thread has waited up to 1.2 s for a lock ([journal](starving.md#the-locks)).
 - The simulator has no threads, and `shared-files` has faults one at a time, none of which strikes a mount. It does not
   `write` into a mapped page, which was tried by hand. `overlapping-writes` has faults one at a time too.
-- On [kernels before 6.6](../docs/use/semantics.md#kernels), `shared-files` opens half of its files with `O_DIRECT`, and judges those in full. Of the
+- On [kernels before 6.6](../docs/admin/sizing.md#kernels), `shared-files` opens half of its files with `O_DIRECT`, and judges those in full. Of the
   others it lets a read show part of a write that it overlaps in time. Linux 5.14 has not been run.
 - `rush` runs on one machine, so its managers are short of CPU but not of network. `thin-link.sh` counts evictions on a
   crowded link ([journal](crowds.md)). No server fails during `rush`; that was tried only by hand, with half the clients.

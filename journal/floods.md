@@ -83,7 +83,7 @@ One cluster, in turns: 314e900 with the trial of the next section, and the same 
   against 233 to 256, higher in each of three pairs. We have not found why. RocksDB's threads and the heartbeats, which are unchanged, rose as much as the shards', and only the new build had tracing in it.
   The buckets are the first suspect.
 
-At full scale it is worse: [2.67 s beside creates and up to 2.70 beside unlinks](../docs/results/checkpoint.md#beside-a-flood), six times the quiet figure. We did not trace that.
+At full scale it is worse: [2.67 s beside creates and up to 2.70 beside unlinks](results/checkpoint.md#beside-a-flood), six times the quiet figure. We did not trace that.
 A first try there, with cleaners as well, did not finish its 13 rounds in the 120 s that we had allowed: a round took 10 to 15 s.
 
 ## Analysis during a checkpoint is not cured

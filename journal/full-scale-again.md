@@ -82,7 +82,7 @@ over 7 minutes on that machine, and it would speed up the old build too. Thin LT
 
 ## At the end
 
-[6a5fffc](../docs/results/one-machine.md#the-checkpoint-in-turns-with-c160246) was 7 to 11% slower than c160246, but only its generator warms itself up. So we timed 54f9704 with that
+[6a5fffc](results/one-machine.md#the-checkpoint-in-turns-with-c160246) was 7 to 11% slower than c160246, but only its generator warms itself up. So we timed 54f9704 with that
 taken out, in the same way. Medians (and ranges) of nine rounds, in seconds:
 
 | | c160246 | 54f9704, with no warming up |

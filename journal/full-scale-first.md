@@ -6,7 +6,7 @@ down. Another page has
 
 Syncing, authentication and default timeouts were on, and nobody tuned the directory. Every client had its own session and socket, was
 connected before the barrier, and got no other warm-up. Another client read every file back, and no finished run had an error or a wrong byte.
-[benchmarks.md](../docs/use/benchmarks.md) explains the load generator.
+[benchmarks.md](../docs/reference/bench.md) explains the load generator.
 
 ## Against the targets
 

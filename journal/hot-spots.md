@@ -168,7 +168,7 @@ Our own, one round at 57fd270: `pointer` 0.15 s, `last-one-out` 0.72, `overwrite
 **Saturated creates still do not scale.** 4 servers made 203,000 a second. 32 made 484,000, which is 30% of linear, on the other machines and with the clients of an abandoned run still knocking; a clean run failed to start.
 In its samples the slowest machine was 86% busy and had the rest stolen by its host, and 400 times the median server's queueing was there. The median one was 76% busy, and only half of that was our process:
 the rest is the kernel and the virtual network's tunnels. Among 4 servers, the busiest spent 72% of its time in our process. That points at the machines, and does not prove it.
-A later, clean run on one set of machines [gave 85%](../docs/results/checkpoint.md#saturated-creates), and `slabs` 0.7 to 2.0 s. We had changed nothing for either, so the machines it probably was.
+A later, clean run on one set of machines [gave 85%](results/checkpoint.md#saturated-creates), and `slabs` 0.7 to 2.0 s. We had changed nothing for either, so the machines it probably was.
 
 ## Left as it was
 

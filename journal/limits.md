@@ -1,6 +1,6 @@
 # Limits that were written down in place of a cure
 
-Fourteen commits answered a failing run with a sentence in the documents. This is what has become of each. One that stays is a [known issue](../README.md#known-issues), and narrows no promise.
+Fourteen commits answered a failing run with a sentence in the documents. This is what has become of each. One that stays is a [known issue](../docs/known-issues.md), and narrows no promise.
 
 | commit | the limit | now |
 |---|---|---|

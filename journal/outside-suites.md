@@ -20,7 +20,7 @@ wording from ROMIO, and an error that OMPIO does not give.
 
 At c160246 these failed as well: `testphdf5`, `t_mpi` and `t_filters_parallel` on both; `alignment_test` and `flexible` on ROMIO; and `shared_fp` on OMPIO.
 
-With every descriptor that can read forced through the page cache, as [before Linux 6.6](../docs/use/semantics.md#kernels), the results were the same.
+With every descriptor that can read forced through the page cache, as [before Linux 6.6](../docs/admin/sizing.md#kernels), the results were the same.
 
 **Not run:** HDF5's other parallel programs; PnetCDF's that are in Fortran, C++ or m4, or in other directories; ROMIO's benchmarks, tests of
 large files, Fortran programs, and its four `noncontig` programs, which use `MPI_LB` and no longer compile. Nothing ran under faults, or on separate machines.

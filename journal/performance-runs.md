@@ -6,7 +6,7 @@ with the targets of that time. [docs/results](../docs/results/README.md) has the
 Syncing, authentication and default timeouts are always on, and nobody tunes the directory. Every
 client has its own session and socket. Clients are connected before the barrier, and get no other
 warm-up. Names and bytes are new each run, and another client reads every file back: no finished run on this
-page had an error or a wrong byte. [benchmarks.md](../docs/use/benchmarks.md) explains the load generator.
+page had an error or a wrong byte. [benchmarks.md](../docs/reference/bench.md) explains the load generator.
 
 ## Against the targets
 

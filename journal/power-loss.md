@@ -65,7 +65,7 @@ back after 5 s. One run each, and each row on other machines of the same kind. I
 
 Without a fault the close took 4.6 to 5.8 s. Reading back accounts for some 140,000 gets.
 The second row still took a silent server for having everything. f17c8d1 then passed both tests [at half scale](bytes-at-half-scale.md), where each object server has as many clients as at full scale.
-At full scale, where it had failed, 6a5fffc then [closed in 13.6 s](../docs/results/hard-cases.md#68-kib-a-rank), and `fsck` took 9 s.
+At full scale, where it had failed, 6a5fffc then [closed in 13.6 s](results/hard-cases.md#68-kib-a-rank), and `fsck` took 9 s.
 
 ## Every promise, with losses of power and partitions
 

@@ -1,6 +1,6 @@
 # The recorder's runs up to 269e184
 
-These came before [the present results](../docs/results/reliability.md), which tell of the recorder. The builds were optimised debug ones.
+These came before [the present results](results/reliability.md), which tell of the recorder. The builds were optimised debug ones.
 
 In their order, from before the fixes on. *All* has every load and draws from every fault, and *kills* only kills. *Starved* has starved threads and four loads on shared files.
 *Evictions* has evictions, kills and pauses, and six loads on locks and shared files.

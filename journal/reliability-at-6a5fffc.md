@@ -1,10 +1,10 @@
 # Reliability at 6a5fffc
 
 This was the page of results until [95 bugs](bugs/README.md) were found in ff69997. It began with "No run lost data". **We take that back as a claim about Shoal:** these runs
-saw no loss, but many of those bugs lose saved data, and these checks missed them. [The present results](../docs/results/reliability.md) have their own page.
+saw no loss, but many of those bugs lose saved data, and these checks missed them. [The present results](results/reliability.md) have their own page.
 
 Every run of 6a5fffc by somebody who wrote none of the file system but [the fixes](last-round-check.md) that this check led to.
-[design/checking.md](../docs/design/checking.md) tells how the promises are checked, and what no check covers.
+[design/checking.md](../testing/README.md) tells how the promises are checked, and what no check covers.
 
 **Two runs gave a wrong answer.** Both have had cures, but with a starved appender [the first can still happen](last-round-check.md#zeros-after-an-append), in another form. The runs marked *after* had the first cure, and a change to RocksDB's cache.
 The second cure has had only its own seed and 800 new ones, which all passed.
@@ -76,6 +76,6 @@ It caught a lock that is not called back and a late commit laid on top, and miss
 ## By the authors
 
 After the first cure, `make test-kernel` passed on Linux 6.1, and no promise was broken by [six losses of power and four partitions](power-loss.md#every-promise-with-losses-of-power-and-partitions) on separate machines.
-[hard-cases.md](../docs/results/hard-cases.md) has losses of power at full scale.
+[hard-cases.md](results/hard-cases.md) has losses of power at full scale.
 
 The journal also has [the check before this one](final-check.md#2b759f7), [older runs](fault-runs.md), and [the bugs that they found](bugs-found.md).

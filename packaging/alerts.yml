@@ -1,4 +1,4 @@
-# Prometheus rules. docs/use/operating.md has the remedy for each alert, under its name.
+# Prometheus rules. docs/admin/monitoring.md has the remedy for each alert, under its name.
 #
 # A manager that stops leading keeps its last figures, hence `and on (instance) … == 1`.
 groups:

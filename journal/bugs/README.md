@@ -1,7 +1,9 @@
 # Bugs
 
-One page for each bug that was found in ff69997 or in its fixes: how it showed, its cause, its fix, its test and what the fix cost. The worst come first. Those that are not wholly fixed are also under
-[the known issues](../../README.md#known-issues). The ids are those of [the promises](../../docs/use/promises.md).
+One page for each bug that has been found since release 0.2: how the bug showed, its cause, its cure, its test, and the cure's cost. The worst come first.
+[The known issues](../../docs/known-issues.md) tell users what is left of the bugs that are not wholly fixed. The ids are those of [the promises](../../testing/promises.md).
+
+† marks a page that is new or changed in release 0.4.
 
 ## Rank 1
 
@@ -9,11 +11,15 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
+| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) † | P2, P58 | **partly fixed** |
+| [A server's open files grew with its age](table-files-outgrow-the-limit.md) † | P11, P54 | **partly fixed** |
 | [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
-| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | **partly fixed** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
-| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | **partly fixed** |
+| [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) † | P13 | fixed |
+| [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
+| [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
+| [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) † | P11, P27, P34 | fixed |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
 | [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
@@ -64,17 +70,22 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 
 | bug | breaks | state |
 |---|---|---|
+| [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) † | P28, P30 | **open** |
+| [Two mappings of one file were different memory](hard-link-mappings.md) † | P32, P34 | **partly fixed** |
+| [A reader on another node never saw new bytes](reader-never-sees-more.md) † | P30, P36 | **partly fixed** |
+| [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
 | [A first `sendfile` beside its own node's truncation can give zeros](first-sendfile-gives-zeros.md) | P40 | **open** |
-| [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
 | [A read of over 1 MiB can mix two writes](long-read-is-torn.md) | P39 | **open** |
-| [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) | P6, P13 | **given up** |
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **given up** |
-| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | **partly fixed** |
-| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | **partly fixed** |
-| [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **given up** |
-| [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **given up** |
-| [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **given up** |
+| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
+| [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
+| [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
+| [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
+| [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
+| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) † | P24 | fixed |
+| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) † | P30 | fixed |
+| [Two members on old disks elected a third that was behind](two-old-disks.md) † | P12, P13 | fixed |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
 | [A call that begins before its mount has heard of its eviction fails](call-before-eviction-is-heard.md) | P44 | fixed |
@@ -159,26 +170,26 @@ Rare and of little harm, or the kernel may allow no cure.
 
 | bug | breaks | state |
 |---|---|---|
+| [An open that may create gave `ESTALE`](create-meets-symlink.md) † | P2, P24 | **partly fixed** |
+| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) † | P24 | **partly fixed** |
+| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) † | P2 | **open** |
+| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) † | P19 | **given up** |
+| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) † | P48 | **partly fixed** |
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **given up** |
-| [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | **partly fixed** |
-| [A deadlock among `fcntl` locks is not detected](deadlocks-go-unnoticed.md) | P41 | **open** |
-| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | **partly fixed** |
 | [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **open** |
-| [`getcwd` misses a move if `/proc` hides the working directory](getcwd-hidden-from-proc.md) | P2 | **partly fixed** |
-| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) | P2 | **open** |
 | [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
-| [`link` gives `ENOENT` while its own node replaces a source that has another name](link-beside-its-own-nodes-rename.md) | P2 | **open** |
-| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
-| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | **given up** |
-| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | **partly fixed** |
-| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
 | [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) | P56 | **partly fixed** |
-| [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | **partly fixed** |
 | [A write goes by its descriptor's opener in what it leaves of setgid and setuid](setgid-goes-by-the-opener.md) | P24, P52 | **open** |
-| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | **partly fixed** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
-| [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **given up** |
-| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **given up** |
+| [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
+| [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |
+| [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) † | P2 | fixed |
+| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) † | P67 | fixed |
+| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) † | P62 | fixed |
+| [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) † | P58 | fixed |
+| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) † | P50 | fixed |
+| [`syncfs` succeeded and saved nothing](stopped-mount-drops-writes-kill.md) † | P5, P13 | fixed |
+| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) † | P67 | fixed |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
 | [`link` could give `ESTALE` under a daemon that cannot read kernel stacks](blind-link-is-stale.md) | P22 | fixed |

@@ -7,7 +7,7 @@ between an unlink and its report, and `O_PATH` with a brief open every 20 s.
 
 **Cause.** A file stopped counting with its last name. Opens are not logged, and it is kept for 45 s for readers that nobody knows of, which a user who makes room must not have to wait for.
 
-**Fix.** A file counts until it is reaped, so the limit rests on no report. A change that needs the room of unlinked files waits for [a census](../../docs/design/quotas.md#corners) of the clients that may have them open, after
+**Fix.** A file counts until it is reaped, so the limit rests on no report. A change that needs the room of unlinked files waits for [a census](../../docs/design/quotas.md#deleted-files) of the clients that may have them open, after
 which the others are reaped at once. Extended attributes count beyond the first 4 KiB of an inode.
 
 **Test.** `an_open_file_counts_though_another_mount_has_unlinked_it` was the expected failure. There are also `an_o_path_descriptor_keeps_no_bytes_past_a_quota`, four stories, and the simulator's `quotas`.

@@ -2,7 +2,7 @@
 //!
 //! Recorded clients, the *actors*, work while a [`scenario`] hurts the cluster. Afterwards their
 //! merged [`History`] is judged against each [`Promise`]. The checks know the promises and POSIX,
-//! and nothing of how Shoal keeps them. `docs/design/checking.md` tells how to run them.
+//! and nothing of how Shoal keeps them. `testing/README.md` tells how to run them.
 
 mod action;
 mod actor;

@@ -17,7 +17,7 @@ const CUT_SHORT: [&str; 6] = ["unknown", "EIO", "ETIMEDOUT", "ESTALE", "ENOTCONN
 const TOLD: usize = 8;
 const TOLD_CHARACTERS: usize = 700;
 
-/// `docs/design/checking.md` gives the words of each.
+/// `testing/README.md` gives the words of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {

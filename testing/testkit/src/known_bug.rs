@@ -1,4 +1,4 @@
-//! Tests that are expected to fail, for the bugs under "Known issues" in the README.
+//! Tests that are expected to fail, for the bugs in `docs/known-issues.md`.
 //!
 //! `bug` is the name of a file in `journal/bugs`. `required` stages the bug, and returns `Err` with
 //! what it saw if the required behaviour does not hold. A panic in it fails the test as ever, so a
@@ -11,7 +11,7 @@ use std::path::Path;
 #[track_caller]
 pub fn always(bug: &str, required: impl FnOnce() -> Result<(), String>) {
     match required() {
-        Ok(()) => panic!("{bug} is gone: make this a plain test, and take it out of the README"),
+        Ok(()) => panic!("{bug} is gone: make this a plain test, and drop its known issue"),
         Err(seen) => report(bug, &seen),
     }
 }

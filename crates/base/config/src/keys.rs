@@ -1,4 +1,4 @@
-//! The secrets of a cluster. `docs/use/security.md` says who holds which, and what each allows.
+//! The secrets of a cluster. `docs/admin/security.md` says who holds which, and what each allows.
 
 use std::fmt;
 use std::path::Path;

@@ -30,7 +30,7 @@ pub type Binding = [u8; 32];
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
-    #[allow(deprecated, reason = "it lacks post-quantum key exchange: docs/use/security.md")]
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange: docs/admin/security.md")]
     let ring = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, ..ring })
 });

@@ -2,7 +2,7 @@
 //!
 //! Each function stands in for a system call, and returns `None` if it has done nothing and the
 //! call should go to the kernel after all. That is the answer to anything unusual, so that what
-//! is left is simple enough to be exact. `docs/use/preload.md` has the design.
+//! is left is simple enough to be exact. `docs/design/mount.md` has the design.
 //!
 //! This runs inside other people's programs. It makes its system calls itself, and so leaves
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.

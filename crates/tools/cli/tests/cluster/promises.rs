@@ -1,4 +1,4 @@
-//! A short run of each scenario of `shoal-check`. `docs/design/checking.md` has the long ones.
+//! A short run of each scenario of `shoal-check`. `testing/README.md` has the long ones.
 //!
 //! The other tests keep this machine busy, so the limits of a few seconds have slack here. The
 //! simulator's `deadlines` holds the same scenarios to them with none.

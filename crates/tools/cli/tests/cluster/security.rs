@@ -1,4 +1,4 @@
-//! What `docs/use/security.md` promises, on real processes. Attacks on the handshake itself are in
+//! What `docs/admin/security.md` promises, on real processes. Attacks on the handshake itself are in
 //! the tests of `shoal-rpc`.
 
 use std::ffi::CString;

@@ -1,4 +1,4 @@
-//! What an operator does and sees: `docs/use/operating.md`, on real processes.
+//! What an operator does and sees: `docs/admin/`, on real processes.
 
 mod install;
 mod levels;

@@ -143,7 +143,7 @@ fn every_line_of_a_json_log_is_an_object_even_the_one_that_says_why_the_server_e
 
 #[test]
 fn the_guide_has_a_remedy_for_each_alert() {
-    let (alerts, guide) = (shipped("alerts.yml"), shipped("../docs/use/operating.md"));
+    let (alerts, guide) = (shipped("alerts.yml"), shipped("../docs/admin/monitoring.md"));
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(guide.contains(&format!("| `{alert}` |")), "{alert}");
     }

@@ -156,8 +156,8 @@ fn errno<T>(result: io::Result<T>) -> i32 {
 }
 
 #[test]
-fn every_test_that_the_semantics_page_names_exists() {
-    let page = std::fs::read_to_string(project().join("docs/use/semantics.md")).unwrap();
+fn every_test_that_the_table_of_promises_names_exists() {
+    let page = std::fs::read_to_string(project().join("testing/promises.md")).unwrap();
     let mut search = Command::new("grep");
     let functions =
         run(search.args(["-rhoE", r"fn \w+"]).args(["crates", "testing"]).current_dir(project()));

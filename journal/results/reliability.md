@@ -1,14 +1,14 @@
 # Reliability
 
-How [the promises](../use/promises.md) held up to 83e82ec, as checked by somebody who wrote none of the file system.
-[design/checking.md](../design/checking.md) tells of the project's own checks.
+How [the promises](../../testing/promises.md) held up to 83e82ec, as checked by somebody who wrote none of the file system.
+[design/checking.md](../../testing/README.md) tells of the project's own checks.
 
-**Shoal can still lose saved data and give wrong answers.** The [known issues](../../README.md#known-issues) tell how, and they break 28 of the 77 promises.
+**Shoal can still lose saved data and give wrong answers.** The [known issues](../../docs/known-issues.md) tell how, and they break 28 of the 77 promises.
 There were 116 runs, with 4,003 faults and 49,309,324 calls. **Six failed.** In seed 223 an `open` across an eviction gave `EACCES`, and in 250, 253 and 256 a `link` gave `ESTALE`.
 In 271 a preloaded create gave `ENOENT` as its daemon was killed. The three bugs have since been fixed.
 **In 309, on the last code, a `link` gave `ENOENT`. That is not fixed.** Nor are three wrong answers that [other attacks](#other-attacks) found there.
 The other runs broke no promise, which shows little about what they do not try.
-An [earlier page](../../journal/reliability-at-6a5fffc.md) said "No run lost data". We take that back: [many bugs that lose data](../../journal/bugs/README.md) were there, and its checks missed them.
+An [earlier page](../reliability-at-6a5fffc.md) said "No run lost data". We take that back: [many bugs that lose data](../bugs/README.md) were there, and its checks missed them.
 
 ## The check
 
@@ -27,65 +27,65 @@ One call may count for several promises, as that of seed 309 does. A promise wit
 | id | about | the recorder | known issues that break it |
 |---|---|---|---|
 | P1 | changes of names survive | held in 178,286 | |
-| P2 | names are linearizable | **broken** in 1 of 809,707 | [create-meets-symlink](../../journal/bugs/create-meets-symlink.md), [getcwd-hidden-from-proc](../../journal/bugs/getcwd-hidden-from-proc.md), [getcwd-late-after-an-exchange](../../journal/bugs/getcwd-late-after-an-exchange.md), [link-beside-its-own-nodes-rename](../../journal/bugs/link-beside-its-own-nodes-rename.md), [moved-directory-parent](../../journal/bugs/moved-directory-parent.md), [preloaded-create-fails-after-effect](../../journal/bugs/preloaded-create-fails-after-effect.md) |
+| P2 | names are linearizable | **broken** in 1 of 809,707 | [create-meets-symlink](../bugs/create-meets-symlink.md), [getcwd-hidden-from-proc](../bugs/getcwd-hidden-from-proc.md), [getcwd-late-after-an-exchange](../bugs/getcwd-late-after-an-exchange.md), [link-beside-its-own-nodes-rename](../bugs/link-beside-its-own-nodes-rename.md), [moved-directory-parent](../bugs/moved-directory-parent.md), [preloaded-create-fails-after-effect](../bugs/preloaded-create-fails-after-effect.md) |
 | P3 | one file to a name | held in 95,395 | |
 | P4 | a rename leaves one path | held in 63,882 | |
-| P5 | saved bytes are read | held in 1,139,941 | [foreign-change-drops-every-page](../../journal/bugs/foreign-change-drops-every-page.md), [read-into-mapping](../../journal/bugs/read-into-mapping.md), [sendfile-misses-writes](../../journal/bugs/sendfile-misses-writes.md), [stopped-mount-drops-writes-kill](../../journal/bugs/stopped-mount-drops-writes-kill.md) |
-| P6 | no name without data | held in 204,553 | [old-object-disks-without-managers](../../journal/bugs/old-object-disks-without-managers.md) |
+| P5 | saved bytes are read | held in 1,139,941 | [foreign-change-drops-every-page](../bugs/foreign-change-drops-every-page.md), [read-into-mapping](../bugs/read-into-mapping.md), [sendfile-misses-writes](../bugs/sendfile-misses-writes.md), [stopped-mount-drops-writes-kill](../bugs/stopped-mount-drops-writes-kill.md) |
+| P6 | no name without data | held in 204,553 | [old-object-disks-without-managers](../bugs/old-object-disks-without-managers.md) |
 | P7 | stalls end within 60 s | held in 7,129,095 | |
 | P8 | nothing is applied twice | held in 532,186 | |
 | P9 | a silent client is evicted | held in 4 | |
-| P10 | evicted writes go whole | held in 188,088 | [large-write-in-part](../../journal/bugs/large-write-in-part.md) |
-| P11 | faults cost only time | **broken** in 1 of 6,724,878 | [table-files-outgrow-the-limit](../../journal/bugs/table-files-outgrow-the-limit.md) |
-| P12 | old and empty disks | **broken** in 1 of 4,441,274 | [two-old-disks](../../journal/bugs/two-old-disks.md) |
-| P13 | saved data is never lost | held in 262,173 | [old-object-disks-without-managers](../../journal/bugs/old-object-disks-without-managers.md), [stopped-mount-drops-writes-kill](../../journal/bugs/stopped-mount-drops-writes-kill.md), [two-old-disks](../../journal/bugs/two-old-disks.md) |
+| P10 | evicted writes go whole | held in 188,088 | [large-write-in-part](../bugs/large-write-in-part.md) |
+| P11 | faults cost only time | **broken** in 1 of 6,724,878 | [table-files-outgrow-the-limit](../bugs/table-files-outgrow-the-limit.md) |
+| P12 | old and empty disks | **broken** in 1 of 4,441,274 | [two-old-disks](../bugs/two-old-disks.md) |
+| P13 | saved data is never lost | held in 262,173 | [old-object-disks-without-managers](../bugs/old-object-disks-without-managers.md), [stopped-mount-drops-writes-kill](../bugs/stopped-mount-drops-writes-kill.md), [two-old-disks](../bugs/two-old-disks.md) |
 | P15 | recovery storm, and orphans | held in 246,083, not at scale | |
 | P16 | a paused client blocks no directory | held in 323 | |
 | P18 | a listing is a snapshot | held in 45,544 | |
-| P19 | a replaced name is never absent | held in 56,405 | [link-misses-a-replaced-source](../../journal/bugs/link-misses-a-replaced-source.md) |
+| P19 | a replaced name is never absent | held in 56,405 | [link-misses-a-replaced-source](../bugs/link-misses-a-replaced-source.md) |
 | P20 | `NOREPLACE`, `EXCHANGE` | held in 27,452 | |
 | P21 | inode numbers | held in 11,781 | |
 | P22 | moved directories | held in 220,090 | |
-| P23 | open files outlive an unlink | held in 2,264 | [unlinked-fifo](../../journal/bugs/unlinked-fifo.md) |
-| P24 | attributes | held in 223,894 | [create-meets-symlink](../../journal/bugs/create-meets-symlink.md), [empty-chown-is-not-refused](../../journal/bugs/empty-chown-is-not-refused.md), [setgid-goes-by-the-opener](../../journal/bugs/setgid-goes-by-the-opener.md), [split-directory-mtime](../../journal/bugs/split-directory-mtime.md), [stale-owner-and-acl](../../journal/bugs/stale-owner-and-acl.md) |
+| P23 | open files outlive an unlink | held in 2,264 | [unlinked-fifo](../bugs/unlinked-fifo.md) |
+| P24 | attributes | held in 223,894 | [create-meets-symlink](../bugs/create-meets-symlink.md), [empty-chown-is-not-refused](../bugs/empty-chown-is-not-refused.md), [setgid-goes-by-the-opener](../bugs/setgid-goes-by-the-opener.md), [split-directory-mtime](../bugs/split-directory-mtime.md), [stale-owner-and-acl](../bugs/stale-owner-and-acl.md) |
 | P25 | extended attributes | held in 111,731 | |
-| P27 | order of writes | held in 464,167 | [append-by-flag](../../journal/bugs/append-by-flag.md), [large-write-in-part](../../journal/bugs/large-write-in-part.md), [store-equal-to-an-old-page](../../journal/bugs/store-equal-to-an-old-page.md) |
-| P28 | writers read every write | held in 314,209 | [sendfile-misses-writes](../../journal/bugs/sendfile-misses-writes.md) |
-| P29 | appends | held in 147,282 | [append-by-flag](../../journal/bugs/append-by-flag.md) |
-| P30 | what readers see | held in 984,186 | [sendfile-misses-writes](../../journal/bugs/sendfile-misses-writes.md), [stat-misses-growth](../../journal/bugs/stat-misses-growth.md) |
+| P27 | order of writes | held in 464,167 | [append-by-flag](../bugs/append-by-flag.md), [large-write-in-part](../bugs/large-write-in-part.md), [store-equal-to-an-old-page](../bugs/store-equal-to-an-old-page.md) |
+| P28 | writers read every write | held in 314,209 | [sendfile-misses-writes](../bugs/sendfile-misses-writes.md) |
+| P29 | appends | held in 147,282 | [append-by-flag](../bugs/append-by-flag.md) |
+| P30 | what readers see | held in 984,186 | [sendfile-misses-writes](../bugs/sendfile-misses-writes.md), [stat-misses-growth](../bugs/stat-misses-growth.md) |
 | P31 | no uncommitted bytes | held in 499,811 | |
-| P32 | one mount is as a local disk | held in 468,067 | [foreign-change-drops-every-page](../../journal/bugs/foreign-change-drops-every-page.md), [hard-link-mappings](../../journal/bugs/hard-link-mappings.md), [read-into-mapping](../../journal/bugs/read-into-mapping.md) |
+| P32 | one mount is as a local disk | held in 468,067 | [foreign-change-drops-every-page](../bugs/foreign-change-drops-every-page.md), [hard-link-mappings](../bugs/hard-link-mappings.md), [read-into-mapping](../bugs/read-into-mapping.md) |
 | P33 | all calls agree to the byte | held in 932,003 | |
-| P34 | shared mappings | held in 71,889 | [hard-link-mappings](../../journal/bugs/hard-link-mappings.md), [store-equal-to-an-old-page](../../journal/bugs/store-equal-to-an-old-page.md) |
+| P34 | shared mappings | held in 71,889 | [hard-link-mappings](../bugs/hard-link-mappings.md), [store-equal-to-an-old-page](../bugs/store-equal-to-an-old-page.md) |
 | P35 | failed writes are reported | held in 154,154 | |
 | P37 | no stale pages | held in 592,652 | |
 | P38 | a write drops its pages | held in 637,661 | |
-| P39 | whole writes | held in 264,066 | [large-write-in-part](../../journal/bugs/large-write-in-part.md), [long-read-is-torn](../../journal/bugs/long-read-is-torn.md) |
-| P40 | no zeros | held in 928,696 | [first-sendfile-gives-zeros](../../journal/bugs/first-sendfile-gives-zeros.md) |
-| P41 | locks exclude | held in 30,521 | [deadlocks-go-unnoticed](../../journal/bugs/deadlocks-go-unnoticed.md), [directory-locks-are-local](../../journal/bugs/directory-locks-are-local.md), [moved-directory-parent](../../journal/bugs/moved-directory-parent.md) |
+| P39 | whole writes | held in 264,066 | [large-write-in-part](../bugs/large-write-in-part.md), [long-read-is-torn](../bugs/long-read-is-torn.md) |
+| P40 | no zeros | held in 928,696 | [first-sendfile-gives-zeros](../bugs/first-sendfile-gives-zeros.md) |
+| P41 | locks exclude | held in 30,521 | [deadlocks-go-unnoticed](../bugs/deadlocks-go-unnoticed.md), [directory-locks-are-local](../bugs/directory-locks-are-local.md), [moved-directory-parent](../bugs/moved-directory-parent.md) |
 | P42 | locks carry data | held in 51,144 | |
 | P43 | locks are freed | held in 30,611 | |
 | P44 | a mount outlives its eviction | held in 4,195 | |
 | P45 | lost locks give `EIO` | held in 173,209 | |
 | P46 | locks guard other files | held in 20,791 | |
-| P48 | a silent client's delays | held in 323 | [mappers-wait-for-each-other](../../journal/bugs/mappers-wait-for-each-other.md) |
+| P48 | a silent client's delays | held in 323 | [mappers-wait-for-each-other](../bugs/mappers-wait-for-each-other.md) |
 | P49 | load evicts nobody | held in 19 | |
-| P50 | modes | held in 249,327 | [stale-mode-race](../../journal/bugs/stale-mode-race.md) |
-| P51 | ACLs | held in 124,932 | [stale-owner-and-acl](../../journal/bugs/stale-owner-and-acl.md) |
-| P52 | setuid, `squash_root` | not checked | [setgid-goes-by-the-opener](../../journal/bugs/setgid-goes-by-the-opener.md) |
-| P54 | keys | not checked | [table-files-outgrow-the-limit](../../journal/bugs/table-files-outgrow-the-limit.md) |
+| P50 | modes | held in 249,327 | [stale-mode-race](../bugs/stale-mode-race.md) |
+| P51 | ACLs | held in 124,932 | [stale-owner-and-acl](../bugs/stale-owner-and-acl.md) |
+| P52 | setuid, `squash_root` | not checked | [setgid-goes-by-the-opener](../bugs/setgid-goes-by-the-opener.md) |
+| P54 | keys | not checked | [table-files-outgrow-the-limit](../bugs/table-files-outgrow-the-limit.md) |
 | P55 | quotas are not passed | held in 30,348 | |
-| P56 | `EDQUOT` only when due | held in 14,867 | [open-files-share-their-room](../../journal/bugs/open-files-share-their-room.md) |
+| P56 | `EDQUOT` only when due | held in 14,867 | [open-files-share-their-room](../bugs/open-files-share-their-room.md) |
 | P57 | use is counted exactly | held in 30 | |
-| P58 | preloaded answers | held in 2,409,690 | [preloaded-create-fails-after-effect](../../journal/bugs/preloaded-create-fails-after-effect.md), [preloaded-create-in-a-shut-mount](../../journal/bugs/preloaded-create-in-a-shut-mount.md) |
+| P58 | preloaded answers | held in 2,409,690 | [preloaded-create-fails-after-effect](../bugs/preloaded-create-fails-after-effect.md), [preloaded-create-in-a-shut-mount](../bugs/preloaded-create-in-a-shut-mount.md) |
 | P59 | a daemon's death | held in 4,195 | |
 | P60 | loss of power | held in 90,572, by `SIGKILL` only | |
 | P61 | loss of two object servers | held in 92,376 | |
-| P62 | servers catch up | held in 68 | [old-managers-stop-the-right-ones](../../journal/bugs/old-managers-stop-the-right-ones.md) |
+| P62 | servers catch up | held in 68 | [old-managers-stop-the-right-ones](../bugs/old-managers-stop-the-right-ones.md) |
 | P64 | partial faults | not checked; at ba843ca, held in 165 | |
 | P65 | managers away | not checked; at 954c291, held in 310 | |
 | P66 | flipped bits | held in 657,015, with no bit flipped in these runs | |
-| P67 | full disks | not checked | [log-takes-the-last-room](../../journal/bugs/log-takes-the-last-room.md), [wedged-log-needs-its-files-deleted](../../journal/bugs/wedged-log-needs-its-files-deleted.md) |
+| P67 | full disks | not checked | [log-takes-the-last-room](../bugs/log-takes-the-last-room.md), [wedged-log-needs-its-files-deleted](../bugs/wedged-log-needs-its-files-deleted.md) |
 | P68 | collection | held in 46,782 | |
 | P70 | `status` and `fsck` | held in 32 | |
 | P75 | no panics | held in 353 | |
@@ -94,7 +94,7 @@ One call may count for several promises, as that of seed 309 does. A promise wit
 
 ## Every run
 
-No run was repeated. [The runs before these](../../journal/reliability-at-269e184.md) have their own page.
+No run was repeated. [The runs before these](../reliability-at-269e184.md) have their own page.
 
 | kind | faults | loads |
 |---|---|---|
@@ -229,16 +229,16 @@ No run was repeated. [The runs before these](../../journal/reliability-at-269e18
 | 83e82ec | 315 | starved, preloaded | 120 | 22 | 354,843 | none |
 
 **In 223** one `open` by root was under way when its mount was evicted, and gave `EACCES`. It was answered in the new session, and its capability was then shown as the ended one's.
-A probe of that race got `EACCES` 6 times in 4 evictions, and in other runs a new descriptor that read `EIO`. No data was lost. P11, P12 and P58 count the same call again. That [has since been fixed](../../journal/bugs/open-across-an-eviction.md). The runs from seed 230 on have that fix.
+A probe of that race got `EACCES` 6 times in 4 evictions, and in other runs a new descriptor that read `EIO`. No data was lost. P11, P12 and P58 count the same call again. That [has since been fixed](../bugs/open-across-an-eviction.md). The runs from seed 230 on have that fix.
 
 **In 250** four calls of `link` gave `ESTALE`, into directories that others were removing and making again. **In 253** one did, and **in 256** three. No data was lost. P7, P11, P12 and P58 count the same calls again.
-A probe with no fault got that 18 times in 3,683 calls, and never before d45cd63, whose fix of another bug [had brought it](../../journal/bugs/link-is-stale.md). At 1788950 it is fixed, and the probe got it in none of 4,642.
+A probe with no fault got that 18 times in 3,683 calls, and never before d45cd63, whose fix of another bug [had brought it](../bugs/link-is-stale.md). At 1788950 it is fixed, and the probe got it in none of 4,642.
 
 **In 271** a mount was killed, and 14 preloaded creates that were under way gave `ENOENT`, where P59 allows only `ECONNABORTED` or `ENOTCONN`. No data was lost. The other broken promises count the same calls again.
-A probe got that in 4 of 192 such calls, and their files had been made. That is [preloaded-create-says-absent](../../journal/bugs/preloaded-create-says-absent.md).
+A probe got that in 4 of 192 such calls, and their files had been made. That is [preloaded-create-says-absent](../bugs/preloaded-create-says-absent.md).
 
 **In 309** one `link` gave `ENOENT` while a rename on its own mount replaced its source, which had another name. No data was lost. P11 and P12 count the same call again.
-A probe with no fault got that in 15 of 845 calls, and on ff69997 too. That is [link-beside-its-own-nodes-rename](../../journal/bugs/link-beside-its-own-nodes-rename.md), which is open.
+A probe with no fault got that in 15 of 845 calls, and on ff69997 too. That is [link-beside-its-own-nodes-rename](../bugs/link-beside-its-own-nodes-rename.md), which is open.
 
 ## Other attacks
 
@@ -246,16 +246,16 @@ These ran on real processes, on the commit named.
 
 | what | commit | what happened |
 |---|---|---|
-| Reads beside a writer that overwrites their bytes in one call | 83e82ec | **Of 428 whose buffer lay in over 256 pages, 320 [mixed two writes](../../journal/bugs/long-read-is-torn.md).** None of 685 others did. ff69997 tears them too. |
-| A first `sendfile` after another mount has changed the size | 83e82ec | Alone, or beside a seek or `stat`, all 671 were right. **Beside a truncation on its own mount, 204 of 1,113 stopped at the old size, and 24 [gave zeros](../../journal/bugs/first-sendfile-gives-zeros.md).** Beside a `write`, 1 of 217 was wrong. ff69997 does the first two as well. |
-| Six programs ask `getcwd` while three mounts move their directories, their own mounts too | 83e82ec | With renames alone all 8,964 looks were right. **With exchanges too, 5 of 35,000 [were wrong](../../journal/bugs/getcwd-late-after-an-exchange.md)** for up to 0.3 s. Two more were old after a rename of over a second. |
+| Reads beside a writer that overwrites their bytes in one call | 83e82ec | **Of 428 whose buffer lay in over 256 pages, 320 [mixed two writes](../bugs/long-read-is-torn.md).** None of 685 others did. ff69997 tears them too. |
+| A first `sendfile` after another mount has changed the size | 83e82ec | Alone, or beside a seek or `stat`, all 671 were right. **Beside a truncation on its own mount, 204 of 1,113 stopped at the old size, and 24 [gave zeros](../bugs/first-sendfile-gives-zeros.md).** Beside a `write`, 1 of 217 was wrong. ff69997 does the first two as well. |
+| Six programs ask `getcwd` while three mounts move their directories, their own mounts too | 83e82ec | With renames alone all 8,964 looks were right. **With exchanges too, 5 of 35,000 [were wrong](../bugs/getcwd-late-after-an-exchange.md)** for up to 0.3 s. Two more were old after a rename of over a second. |
 | Threads with their own working directories roam, while those are moved and forgotten | 83e82ec | All 5,826 looks were right. |
 | A file that another mount renames or replaces is held by `open_tree` or io_uring, and opened again | 83e82ec | All 6,126 were right. |
 | One owner's four files share the last of a quota, three of them under long writes | 83e82ec | Only the file that grew was refused. No `close` failed, and no call took 9 s. |
 | A full quota's file is closed, and another mount at once unlinks it and writes as much | 83e82ec | All 600 had their room. While a child still held the file, all 16 gave `EDQUOT`, as they should. |
 | Exclusive creates through a bind that turns read-only and back | 83e82ec | The right answer after each of 301 turns. |
 | Writes, mappings, holes and cuts against models, with no fault | 83e82ec | No wrong byte in 30,398 steps and 14,808 looks. |
-| Random calls on names by three users, against ext4 | 954c291 | Of 34,723, **eight were refused by an old owner,** as in [stale-owner-and-acl](../../journal/bugs/stale-owner-and-acl.md). Four failed with another error. |
+| Random calls on names by three users, against ext4 | 954c291 | Of 34,723, **eight were refused by an old owner,** as in [stale-owner-and-acl](../bugs/stale-owner-and-acl.md). Four failed with another error. |
 | Four threads fill a quota through one file | ba843ca | **In 23 of 133 fills the `close` gave `EDQUOT`,** and up to 17 MiB were dropped. At 1059c0d none of 164 did. |
 | A seek for data, or an unlock, under the caller's own lease | ba843ca | **It took 45 s, and the caller got `SIGIO`.** At 1059c0d it returned at once. |
 | Root and a user change a setuid file through one descriptor, against ext4 | 83e82ec | The same mode after each of 1,596 sequences. |
@@ -264,11 +264,11 @@ These ran on real processes, on the commit named.
 | Another program takes the last bytes of the metadata disks again and again, beside kills | ba843ca | Creates gave `ENOSPC`, and no saved file was lost. Where the writers themselves kept all disks full, the leads were not spread out again until they stopped. |
 | Random writes, mappings, splices, holes and cuts on two mounts, against a model, also under kills and pauses | 12ba574 | No wrong byte in 68,353 steps. |
 | Three mounts change a file, and it is read through old mappings and `sendfile`, also under kills, pauses and 31 evictions | 12ba574 | No wrong byte in 17,787 looks. |
-| Random calls on names through held descriptors on two mounts, against ext4 | d45cd63 | For root 2 of 52,541 differed, each a `link` that failed with another error. With three users, 10 of 57,872 did. **Four judged a change through a descriptor by another owner than ext4 did,** as in [stale-owner-and-acl](../../journal/bugs/stale-owner-and-acl.md). The others were [root-clears-setuid](../../journal/bugs/root-clears-setuid.md), [empty-chown-is-not-refused](../../journal/bugs/empty-chown-is-not-refused.md) and one `link` that failed with another error. |
-| Another mount moves a working directory, and at once its new parent's parent | d45cd63 | **`getcwd` was old for up to a second, in 6 of 40 tries.** With [its fix](../../journal/bugs/getcwd-misses-a-second-move.md) it was in none. |
+| Random calls on names through held descriptors on two mounts, against ext4 | d45cd63 | For root 2 of 52,541 differed, each a `link` that failed with another error. With three users, 10 of 57,872 did. **Four judged a change through a descriptor by another owner than ext4 did,** as in [stale-owner-and-acl](../bugs/stale-owner-and-acl.md). The others were [root-clears-setuid](../bugs/root-clears-setuid.md), [empty-chown-is-not-refused](../bugs/empty-chown-is-not-refused.md) and one `link` that failed with another error. |
+| Another mount moves a working directory, and at once its new parent's parent | d45cd63 | **`getcwd` was old for up to a second, in 6 of 40 tries.** With [its fix](../bugs/getcwd-misses-a-second-move.md) it was in none. |
 | Renames, writes and locks with no manager, while a mount pauses or metadata servers restart | 8217467 | None of 43,662 calls failed, and no call on the other mount took over 3 s. That mount was once of release 0.2. |
 | Files that are held in six ways are unlinked at a quota | 8217467 | All could be read. |
-| One write of 16 MiB on a mount that is cut off | 21e2561 | **It took over 200 s.** That [has since been fixed](../../journal/bugs/call-before-eviction-is-heard.md). |
+| One write of 16 MiB on a mount that is cut off | 21e2561 | **It took over 200 s.** That [has since been fixed](../bugs/call-before-eviction-is-heard.md). |
 | Two to five object servers run without their disks, under a writer | b666ea2 | None of 430 files was lost. |
 | A third host joins beside busy, unlinked and sparse files | 9a0255e | All survived the loss of either old host. |
 | 23 kills of metadata servers whose disks fill | 1372206 | All 3,221 saved files were right. |
@@ -283,7 +283,7 @@ The bugs that reviews found in ff69997 have scripts, which are not in this repos
 
 | scripts | held | the others |
 |---|---|---|
-| For those bugs | 109 of 113 | [`syncfs` saves nothing](../../journal/bugs/stopped-mount-drops-writes-kill.md), which is given up. One looks for the pledge of level 2 on a cluster of level 3, and holds with that word changed. Two could not run: they need a write that a quota drops when its owner fills another file on the same mount, and that write [is now kept](../../journal/bugs/open-files-share-their-room.md). Both hold when a second mount fills the quota. |
+| For those bugs | 109 of 113 | [`syncfs` saves nothing](../bugs/stopped-mount-drops-writes-kill.md), which is given up. One looks for the pledge of level 2 on a cluster of level 3, and holds with that word changed. Two could not run: they need a write that a quota drops when its owner fills another file on the same mount, and that write [is now kept](../bugs/open-files-share-their-room.md). Both hold when a second mount fills the quota. |
 | Their controls | 121 of 123 | One belongs to the script of the pledge, and one to a script of the quota. Both hold with the same changes. |
 | For older bugs | 27 of 27 | |
 | For Linux 6.1, in the emulator, and their controls | 12 of 12 | |

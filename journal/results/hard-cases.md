@@ -25,7 +25,7 @@ Plain TCP took 4.31 s to send the coded bytes between the same machines. The aim
 | One object server does, 4 s after it | 0.39 | 5.60 | 6.8 |
 
 Each time the cluster was healthy within 4 s of the reading back. `fsck` then found nothing amiss in 1,209,600 files.
-On smaller clusters [the close took 1.7 to 2.6 times the raw send](../../journal/bytes-at-half-scale.md); that page also has 1 MiB a rank, and what a rank costs.
+On smaller clusters [the close took 1.7 to 2.6 times the raw send](../bytes-at-half-scale.md); that page also has 1 MiB a rank, and what a rank costs.
 
 ## Other shapes
 
@@ -61,7 +61,7 @@ The same threads of the generator ran the analysis and the ranks, and the busies
 
 ## 300 object servers: an extrapolation
 
-None of this is measured. It takes the [3.1 GB/s of one server](../../journal/bytes-at-half-scale.md#the-parts), and the [91% of linear](../../journal/disk-speed.md#from-12-servers-to-48) that 48 throttled servers gave at an older commit, and supposes that this holds to 300.
+None of this is measured. It takes the [3.1 GB/s of one server](../bytes-at-half-scale.md#the-parts), and the [91% of linear](../disk-speed.md#from-12-servers-to-48) that 48 throttled servers gave at an older commit, and supposes that this holds to 300.
 
 - **With one server on each host,** 300 store 0.85 TB/s, which under 8+2 is **0.68 TB/s** of files.
 - **1 TB/s** takes disks of 4.6 GB/s on each host: two such servers, or 24 disks of 190 MB/s. That is 2.3 cores and 37 Gbit/s.

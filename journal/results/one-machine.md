@@ -93,7 +93,7 @@ time shoal rm -r D/mnt/0/checkpoint-*
 | empty files | **7.07** | **6.90** | **7.13** |
 | 4 KiB | **7.66** | **7.18** | **7.70** |
 
-[The journal](../../journal/purge.md#what-limits-a-removal) tells what limits it.
+[The journal](../purge.md#what-limits-a-removal) tells what limits it.
 
 ## Everyday programs
 
@@ -130,4 +130,4 @@ A preloaded cached `stat` should take under 5 µs, and does. Three runs of [cach
 ## Not measured
 
 mdtest and IOR, which Debian 12 does not package. So it is not known whether this commit's shared-file writes of 47,008 bytes are ahead of CephFS, GlusterFS and MooseFS.
-The journal has earlier runs of [IOR](../../journal/write-locks.md) and of [mdtest](../../journal/preload.md).
+The journal has earlier runs of [IOR](../write-locks.md) and of [mdtest](../preload.md).

@@ -19,7 +19,7 @@ shoal bench checkpoint --config client.toml --part $I/20 --barrier $FIRST:7099 \
 
 That meets the targets: 2 s for the slowest create, 1 s for its median and 2 s for the median close, and 1.25 times the library's for preloaded mounts (1.22).
 
-- **These were quick machines,** and the mounts' figure is that of the slowest client machine. With one starved of CPU it was [2.4 to 2.8 s](../../journal/stragglers.md), at a quarter of this scale.
+- **These were quick machines,** and the mounts' figure is that of the slowest client machine. With one starved of CPU it was [2.4 to 2.8 s](../stragglers.md), at a quarter of this scale.
 - The generator's busiest worker was busy for all of the mounts' time, 1.2 to 1.4 s. It starts its threads and touches its memory before the barrier.
 - The mounts' ranks create with `O_EXCL`. Without it each create costs a lookup more, which was not timed.
 
