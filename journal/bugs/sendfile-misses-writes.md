@@ -13,6 +13,9 @@ That goes for what is left, below. The rest is fixed.
 From level 3 on, a mount that has pages of a file that is open to read and write tells its shard so twice a second. Every write lock tells of such mounts. A write under it is committed, and returns only once they have put their size and pages right.
 So do an `fsync`, a `close` and a truncation. The first fetch of a page waits until the kernel has the file's size, which `filemap_splice_read` reads again afterwards. A new leader listens for such mounts for a second before it answers a writer.
 
+Linux's commit 10bd6b329652 passes `sendfile` and `splice` on as reads, which cures both; 6.12.124 has it, and 7.3.0 lacks it. `O_DIRECT` does the same. Neither helps `copy_file_range`.
+The test asks the kernel which kind it is.
+
 What is left is for programs without the preload library. In each case the kernel answers from what it has, and no request reaches the daemon.
 
 1. **A call at or beyond the end that the kernel knows, before any page has been fetched,** finds nothing. Only a cure in which every write that extends the file waits for every node that has it open to read and write is possible:

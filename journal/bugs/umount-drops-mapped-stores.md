@@ -11,7 +11,9 @@ files, and the daemon exited with 0.
 inodes which it could not save, and those which lost writes earlier with no `close` to tell. `SIGHUP` is now taken as `SIGTERM` is, unless it was ignored. After `umount -f` the kernel gives no page back, and the daemon names the
 files that were mapped.
 
-**Test.** `a_mount_that_is_aborted_under_a_mapping_fails`,
+A file's [twin](../twins.md) outlasts an `umount -f`, so the daemon now saves the stores after that too, and has no failure to tell of.
+
+**Test.** `a_mount_that_is_aborted_under_a_mapping_saves_its_stores`,
 `what_was_stored_after_the_last_close_outlasts_an_umount`, `a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings`,
 `a_mount_that_cannot_save_a_file_as_it_stops_fails_and_names_it`.
 

@@ -427,8 +427,8 @@ impl Volume {
         outcome.map(drop)
     }
 
-    /// The kernel does not tell which pages it has given up. So once we have more digests than the node has
-    /// pages of memory, we have it drop all.
+    /// The kernel does not tell which pages it has given up. So each time that we have added more digests than
+    /// the node has pages of memory, we ask.
     pub async fn bound_digests(&self) {
         let memory = Meminfo::current().map_or(1 << 34, |it| it.mem_total);
         loop {
@@ -439,7 +439,7 @@ impl Volume {
                 > memory as usize / page_size()
             {
                 for twin in twins() {
-                    let _has_none = twin.forget_old_pages().await;
+                    let _asked_again = twin.forget_evicted_pages().await;
                 }
             }
         }

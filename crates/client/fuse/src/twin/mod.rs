@@ -6,13 +6,14 @@
 //! Only we change its size or drop its pages.
 //!
 //! The kernel does not know that the two inodes are one file. So we have the twin written back before a read,
-//! and put each write of this mount into its pages. Only another client's change drops pages that can be
-//! stored into, and only those that it has changed.
+//! and put each change of the file into the pages that may be pinned.
 //!
 //! `requests` serves the private mount, and `node` makes calls on it. `originals` tells what has been stored
-//! into a page. `patch` puts a write into the pages, and `edits` knows what has raced with that.
+//! into a page. `patch` puts a write into the pages, `foreign` another client's changes, and `edits` knows what
+//! has raced with either.
 
 mod edits;
+mod foreign;
 mod node;
 mod originals;
 mod patch;
@@ -36,13 +37,12 @@ use shoal_proto::{Attr, Caller, Errno, SessionId};
 use tokio::sync::RwLock;
 
 use crate::cached::{Freshness, PageAges};
-use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
 use crate::mappings::Mapping;
 use crate::notify::WHOLE_FILE;
 
-/// In how many requests' worth of a file pages may be compared, while a `stat` waits.
-const MOST_COMPARED: usize = 256;
+/// How much of a file is searched for evicted pages, while its fetches wait.
+const SWEEP_BYTES: u64 = 64 << 20;
 
 /// A descriptor that can be mapped to store into. While a file has none, a drop of its pages loses nothing.
 type Storer<'a> = Option<&'a OpenFile>;
@@ -233,28 +233,6 @@ impl Twin {
         }
     }
 
-    /// Has the size and the pages show at least what `attr` tells of.
-    pub async fn catch_up(
-        &self,
-        client: &Client,
-        mapping: &Mapping,
-        attr: &Attr,
-    ) -> Result<(), Errno> {
-        self.take_size(client, mapping, attr).await?;
-        if !self.ages.lock().is_stale(Freshness::Version(attr.version)) {
-            return Ok(());
-        }
-        let version = client.own_since(attr).await;
-        let changed = move |oldest| async move {
-            let storer = mapping.storer()?;
-            match client.changes(attr.file, oldest, version).await {
-                None => self.differing_pages(&storer.file).await,
-                known => known,
-            }
-        };
-        Box::pin(self.drop_changed(Freshness::Version(version), changed)).await
-    }
-
     /// Has the kernel hold the size of `attr`, or a later one.
     async fn take_size(
         &self,
@@ -320,7 +298,7 @@ impl Twin {
         self.size.write().shown.iter_mut().filter(|it| **it == old).for_each(|it| *it = new);
         let whole = short_at.unwrap_or(old).min(self.node.size());
         if whole < new {
-            self.node.invalidate(page_end(whole)..WHOLE_FILE.end).await?;
+            self.drop_pages(page_end(whole)..WHOLE_FILE.end).await?;
             self.node.lengthen(new).await?;
             let tail = self.edits.begin(whole..page_end(whole).min(new));
             self.show(&tail, None, storer).await?;
@@ -341,64 +319,32 @@ impl Twin {
         Ok(())
     }
 
-    /// Returns once no page that the kernel had at the call is stale.
-    pub async fn drop_stale(&self, wanted: Freshness) -> Result<(), Errno> {
-        self.edits.note_rival();
-        self.drop_changed(wanted, async |_| None).await
-    }
-
-    /// The same. All go, unless `changed` tells where pages of a version fall short of `wanted`.
-    async fn drop_changed<F: Future<Output = Option<Vec<Range<u64>>>>>(
-        &self,
-        wanted: Freshness,
-        changed: impl FnOnce(u64) -> F,
-    ) -> Result<(), Errno> {
-        let is_stale = || self.ages.lock().is_stale(wanted);
-        if !is_stale() {
+    /// What is on its way into a pinned one is lost. The caller has the turn, and has waited for earlier fetches.
+    async fn drop_pages(&self, range: Range<u64>) -> Result<(), Errno> {
+        if range.is_empty() {
             return Ok(());
         }
-        let _turn = self.turn.lock().await;
-        if !is_stale() {
-            return Ok(());
-        }
-        let oldest = self.ages.lock().begin_drop();
-        let changed = match oldest {
-            Freshness::Version(oldest) => changed(oldest).await,
-            _ => None,
-        };
-        if changed.is_some() {
-            self.ages.lock().fill(wanted);
-        }
-        for range in changed.unwrap_or_else(|| [WHOLE_FILE].into()) {
-            self.node.invalidate(range).await?;
-        }
-        self.ages.lock().end_drop();
-        Ok(())
+        self.originals.get().inspect(|it| it.note_drop(&range));
+        self.node.invalidate(range).await
     }
 
-    /// Those whose originals are not what the file now has, unless there are too many to compare.
-    async fn differing_pages(&self, file: &File) -> Option<Vec<Range<u64>>> {
-        let originals = self.originals.get()?;
-        drop(self.fetching.write().await);
-        let (pieces, mut differing) = (originals.pieces(IO_BYTES.into()), Vec::new());
-        for offset in Some(pieces).filter(|it| it.len() <= MOST_COMPARED)? {
-            // With neither under way, an original that is not the file's is old.
-            let _still = (self.writing_back.write().await, self.fetching.write().await);
-            let bytes = file.read_beside_writers(offset, IO_BYTES as usize).await.ok()?;
-            differing.extend(originals.differing(offset, IO_BYTES as usize, &bytes));
-        }
-        Some(differing)
-    }
-
-    /// How many pages have had an original since the last [`Self::forget_old_pages`].
+    /// How many pages have been given an original since the last [`Self::forget_evicted_pages`].
     pub fn count_recent_pages(&self) -> usize {
-        self.originals.get().map_or(0, Originals::count_young)
+        self.originals.get().map_or(0, Originals::count_added)
     }
 
-    /// Drops all pages that have originals, so that those can be forgotten.
-    pub async fn forget_old_pages(&self) -> Result<(), Errno> {
+    /// Forgets the originals of the pages that the kernel has given up.
+    pub async fn forget_evicted_pages(&self) -> Result<(), Errno> {
         let Some(originals) = self.originals.get() else { return Ok(()) };
-        originals.age();
-        self.drop_stale(Freshness::Current).await
+        originals.begin_sweep();
+        for piece in originals.pieces(SWEEP_BYTES).into_iter().map(|it| it..it + SWEEP_BYTES) {
+            // Only a patch or a fetch could bring a page back.
+            let (_turn, no_fetches) = (self.turn.lock().await, self.fetching.write().await);
+            self.node.absent(piece.clone()).await?.iter().for_each(|it| originals.note_drop(it));
+            drop(no_fetches);
+            self.await_write_backs(piece.clone()).await?;
+            originals.forget_dropped(&piece);
+        }
+        Ok(())
     }
 }

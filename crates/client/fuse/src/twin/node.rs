@@ -16,6 +16,7 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use procfs::KernelVersion;
 use rustix::fs::{Mode, OFlags, fstatfs, openat};
+use rustix::param::page_size;
 use shoal_proto::{Errno, HashMap};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -148,13 +149,16 @@ impl Nodes {
         })
     }
 
-    /// Has the kernel free a node, with its pages.
+    /// Has the kernel free a node, with its pages. The next open need not wait for a new one.
     fn discard(&self, Backing { inode, id }: Backing) {
         self.table.lock().open.remove(&inode);
         // SAFETY: the command reads one `u32`.
         unsafe { libc::ioctl(self.main_channel.as_raw_fd(), CLOSE_BACKING as _, &raw const id) };
         let _unless_aborted =
             self.notifier.inval_entry(INodeNo::ROOT, inode.0.to_string().as_ref());
+        if self.table.lock().spares.is_empty() {
+            let _left_to_that_open = self.add_spare();
+        }
     }
 }
 
@@ -224,6 +228,11 @@ impl Node {
         .await
     }
 
+    /// The parts of `range` of which the kernel has no page. Its length is a power of two.
+    pub async fn absent(&self, range: Range<u64>) -> Result<Vec<Range<u64>>, Errno> {
+        self.call(|all, inode| absent_pages(&*all.descriptor(inode)?, range)).await
+    }
+
     /// As `sync_file_range`. Returns whether that has waited for our answers, as it does from Linux 6.16 on.
     /// If not, we have at least begun to serve each write-back.
     pub async fn sync_range(&self, range: Range<u64>, flags: u32) -> Result<bool, Errno> {
@@ -280,5 +289,42 @@ impl Drop for Node {
         }
         let all = self.all.clone();
         self.all.callers.spawn_blocking(move || all.discard(backing));
+    }
+}
+
+fn absent_pages(file: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (len, mut counts) = (range.end - range.start, [0u64; 5]);
+    // SAFETY: the arrays are as long as a `cachestat_range` and a `cachestat`.
+    if unsafe {
+        libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &[range.start, len], &raw mut counts, 0)
+    } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    let middle = range.start + len / 2;
+    Ok(match counts[0] * page_size() as u64 {
+        0 => [range].into(),
+        cached if cached >= len => Vec::new(),
+        _ => [absent_pages(file, range.start..middle)?, absent_pages(file, middle..range.end)?]
+            .concat(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn just_the_pages_that_the_kernel_lacks_are_absent() {
+        let file = File::from(memfd_create("pages", MemfdFlags::CLOEXEC).unwrap());
+        let pages = |first: u64, end: u64| first * page_size() as u64..end * page_size() as u64;
+        file.write_all_at(b"!", pages(2, 3).start).unwrap();
+        assert_eq!(
+            absent_pages(&file, pages(0, 8)).unwrap(),
+            [pages(0, 2), pages(3, 4), pages(4, 8)]
+        );
     }
 }

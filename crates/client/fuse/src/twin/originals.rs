@@ -38,15 +38,25 @@ pub struct Copies(Mutex<Weak<CopyCache>>);
 pub struct Originals {
     /// By the page's offset. Every page that the kernel has is here, and so are some that it has given up.
     pages: Mutex<BTreeMap<u64, Page>>,
-    young: AtomicUsize,
+    /// How many have been added since [`Self::begin_sweep`].
+    added: AtomicUsize,
     copies: Arc<CopyCache>,
     held: Mutex<Vec<Weak<(Digest, Bytes)>>>,
 }
 
 struct Page {
     digest: Digest,
-    /// It is from after the last [`Originals::age`].
-    is_young: bool,
+    history: History,
+}
+
+/// What has become of a page since its last fetch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum History {
+    Fetched,
+    /// So it has been dirty, and may be pinned.
+    WrittenBack,
+    /// Its original no longer follows the file, and serves only a write-back that is still on its way.
+    Dropped,
 }
 
 /// While this lives, one original has a copy.
@@ -66,26 +76,32 @@ impl Copies {
         let new = || Arc::new(LruCache::new(COPY_BYTES / page_size()).into());
         let copies = shared.upgrade().unwrap_or_else(new);
         *shared = Arc::downgrade(&copies);
-        Originals { pages: Mutex::default(), young: 0.into(), copies, held: Mutex::default() }
+        Originals { pages: Mutex::default(), added: 0.into(), copies, held: Mutex::default() }
     }
 }
 
 impl Originals {
-    pub fn count_young(&self) -> usize {
-        self.young.load(Relaxed)
+    pub fn count_added(&self) -> usize {
+        self.added.load(Relaxed)
     }
 
-    /// Forgets the digests from before the last call, since which all pages must have been dropped. Not sooner:
-    /// some kernels drop a page while its write-back is still on its way.
-    pub fn age(&self) {
-        self.pages.lock().retain(|_, page| std::mem::take(&mut page.is_young));
-        self.young.store(0, Relaxed);
+    pub fn begin_sweep(&self) {
+        self.added.store(0, Relaxed);
+    }
+
+    /// Only once their write-backs have ended: some kernels drop a page while that is still on its way.
+    pub fn forget_dropped(&self, range: &Range<u64>) {
+        let mut pages = self.pages.lock();
+        let dropped = pages.range(page_starts(range)).filter(|it| it.1.history == History::Dropped);
+        for start in Vec::from_iter(dropped.map(|it| *it.0)) {
+            pages.remove(&start);
+        }
     }
 
     /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
     pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
         for start in (0..len).step_by(page_size()) {
-            self.keep(offset + start as u64, padded(page_at(bytes, start)));
+            self.keep(offset + start as u64, padded(page_at(bytes, start)), |_| History::Fetched);
         }
     }
 
@@ -93,11 +109,61 @@ impl Originals {
         self.pages.lock().range(page_starts(range)).next().is_some()
     }
 
-    /// The parts of `range` that have originals, none longer than `most`.
+    /// The parts of `range` whose pages the kernel may have, none longer than `most`.
     pub fn runs(&self, range: &Range<u64>, most: u64) -> Vec<Range<u64>> {
         let pages = self.pages.lock();
+        let kept = pages.range(page_starts(range)).filter(|it| it.1.history != History::Dropped);
         let part = |page: Range<u64>| page.start.max(range.start)..page.end.min(range.end);
-        join(pages.range(page_starts(range)).map(|it| part(page_from(*it.0))), most)
+        join(kept.map(|it| part(page_from(*it.0))), most)
+    }
+
+    /// Divides the pages of a change: into ranges that can be dropped, and runs of at most `most` bytes
+    /// that may be pinned.
+    pub fn split_by_pins(
+        &self,
+        changed: &Range<u64>,
+        most: u64,
+    ) -> (Vec<Range<u64>>, Vec<Range<u64>>) {
+        let (mut unpinned, mut maybe_pinned) = (Vec::<Range<u64>>::new(), Vec::<Range<u64>>::new());
+        for (start, Page { history, .. }) in self.pages.lock().range(page_starts(changed)) {
+            let page = page_from(*start);
+            let is_an_end = page.start <= changed.start || changed.end <= page.end;
+            let last_pinned = maybe_pinned.last().map_or(0, |it| it.end);
+            match (history, unpinned.last_mut().filter(|it| it.end > last_pinned)) {
+                (History::Dropped, _) => {}
+                (History::Fetched, Some(range)) if !is_an_end => range.end = page.end,
+                (History::Fetched, None) if !is_an_end => unpinned.push(page),
+                _ => maybe_pinned.push(page),
+            }
+        }
+        (unpinned, join(maybe_pinned.into_iter(), most))
+    }
+
+    /// Before the pages of `range` are dropped.
+    pub fn note_drop(&self, range: &Range<u64>) {
+        let mut pages = self.pages.lock();
+        pages.range_mut(page_starts(range)).for_each(|it| it.1.history = History::Dropped);
+    }
+
+    /// The parts of `range` in which the originals are still as they were `before`.
+    pub fn unchanged_since(
+        &self,
+        before: &BTreeMap<u64, HeldCopy>,
+        range: &Range<u64>,
+    ) -> Vec<Range<u64>> {
+        let mut parts = Vec::new();
+        for (&start, old) in before.range(page_starts(range)) {
+            let part = range.start.max(start)..range.end.min(page_from(start).end);
+            let Some(digest) = self.digest_at(start) else { continue };
+            if digest == old.0 {
+                parts.push(part);
+            } else {
+                let new = self.copy(&digest).unwrap_or_else(|| old.1.clone());
+                let is_same = |at: &u64| new[(at - start) as usize] == old.1[(at - start) as usize];
+                parts.extend(part.filter(is_same).map(|at| at..at + 1));
+            }
+        }
+        join(parts.into_iter(), u64::MAX)
     }
 
     /// Where those of the file's pieces of this length begin that have had pages.
@@ -123,7 +189,8 @@ impl Originals {
 
     /// The pages have been given `patch`. Returns those whose originals cannot follow, for lack of a copy.
     pub fn overlay(&self, patch: &Span) -> Vec<Range<u64>> {
-        let fails = |at: &u64| self.patched(*at, patch).map(|page| self.keep(*at, page)).is_none();
+        let fails =
+            |at: &u64| self.patched(*at, patch).map(|page| self.keep(*at, page, |it| it)).is_none();
         page_starts(&patch.range()).step_by(page_size()).filter(fails).map(page_from).collect()
     }
 
@@ -152,7 +219,7 @@ impl Originals {
         let replace = |(offset, page)| {
             let digest = self.digest_at(offset).unwrap_or(*DIGEST_OF_ZEROS);
             let original = (digest, self.copy(&digest));
-            self.keep(offset, padded(page));
+            self.keep(offset, padded(page), |it| it.max(History::WrittenBack));
             original
         };
         let all = (pages.offset..).step_by(page_size()).zip(pages.bytes.chunks(page_size()));
@@ -183,10 +250,12 @@ impl Originals {
         Some(page)
     }
 
-    fn keep(&self, offset: u64, page: Vec<u8>) {
-        let digest = digest(&page);
-        let before = self.pages.lock().insert(offset, Page { digest, is_young: true });
-        self.young.fetch_add(before.is_none_or(|it| !it.is_young).into(), Relaxed);
+    fn keep(&self, offset: u64, page: Vec<u8>, advance: impl FnOnce(History) -> History) {
+        let (digest, mut pages) = (digest(&page), self.pages.lock());
+        let history = advance(pages.get(&offset).map_or(History::Fetched, |it| it.history));
+        let before = pages.insert(offset, Page { digest, history });
+        drop(pages);
+        self.added.fetch_add(before.is_none().into(), Relaxed);
         self.copies.lock().insert(digest, page.into());
     }
 }
@@ -225,6 +294,19 @@ impl Stores {
         let has_it =
             |it: &Span| it.range().contains(&at) && it.bytes[(at - it.offset) as usize] == byte;
         self.patches.iter().any(has_it)
+    }
+}
+
+/// Adds where `theirs` differs from the `original` of its page to `changes`. Equal bytes between two that differ
+/// count too, if each is in one word with either: no store of ours may be there, and a number should show whole.
+pub fn foreign_changes(original: &[u8], theirs: &Span, changes: &mut Vec<Range<u64>>) {
+    let word = |at: u64| at / WORD_BYTES as u64;
+    let bytes = theirs.range().zip(theirs.bytes.iter().zip(original));
+    for (at, _) in bytes.filter(|(_, (new, old))| new != old) {
+        match changes.last_mut().filter(|last| word(at) <= word(last.end - 1) + 1) {
+            Some(last) => last.end = at + 1,
+            None => changes.push(at..at + 1),
+        }
     }
 }
 
@@ -316,16 +398,32 @@ mod tests {
     }
 
     #[test]
-    fn a_digest_is_forgotten_at_the_second_drop_after_its_last_use() {
-        let originals = fetched(b"....");
-        originals.fetch(page_size() as u64, page_size(), b"idle");
-        originals.age();
-        assert_eq!(
-            originals.write_back(span(0, b"\0..."), vec![]).merge(b"....", false).unwrap(),
-            b"\0..."
-        );
-        originals.age();
-        assert_eq!(originals.runs(&(0..u64::MAX), u64::MAX), [page_from(0)]);
+    fn a_dropped_pages_original_serves_a_late_write_back_until_it_is_forgotten() {
+        let (originals, kept) = (fetched(b"...."), page_from(0).end);
+        originals.fetch(kept, page_size(), b"kept");
+        originals.note_drop(&page_from(0));
+        let late = originals.write_back(span(0, b"\0..."), vec![]);
+        assert_eq!(late.merge(b"....", false).unwrap(), b"\0...");
+        originals.forget_dropped(&(0..u64::MAX));
+        assert_eq!(originals.pieces(1), [kept].into());
+    }
+
+    #[test]
+    fn another_clients_change_covers_no_word_that_it_has_left_alone() {
+        let mut changes = Vec::new();
+        foreign_changes(b"................", &span(0, b".b....b......bb."), &mut changes);
+        assert_eq!(changes, [1..7, 13..15]);
+    }
+
+    #[test]
+    fn a_change_drops_only_its_inner_pages_that_have_never_been_dirty() {
+        let originals = Copies::default().new_originals();
+        let pages = |first: u64, end: u64| first * page_size() as u64..end * page_size() as u64;
+        originals.fetch(0, 8 * page_size(), b"");
+        originals.write_back(span(pages(3, 4).start, b"store"), vec![]);
+        originals.note_drop(&pages(6, 7));
+        let due = (vec![pages(1, 3), pages(4, 6)], vec![pages(0, 1), pages(3, 4)]);
+        assert_eq!(originals.split_by_pins(&pages(0, 7), u64::MAX), due);
     }
 
     #[test]

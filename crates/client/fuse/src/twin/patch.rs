@@ -84,9 +84,7 @@ impl Twin {
             None => None,
         };
         for range in unpatched.unwrap_or_else(|| [edit.range()].into()) {
-            if !range.is_empty() {
-                self.node.invalidate(range).await?;
-            }
+            self.drop_pages(range).await?;
         }
         Ok(())
     }
@@ -109,12 +107,32 @@ impl Twin {
                 Some(all) => Bytes::copy_from_slice(&all[(offset - start) as usize..][..len]),
                 None => storer.file.read_beside_writers(offset, len).await?,
             };
-            let patch = Span { offset, bytes };
+            unpatched
+                .extend(self.apply(originals, storer, vec![(edit, Span { offset, bytes })]).await?);
+        }
+        Ok(unpatched)
+    }
+
+    /// Puts patches into the pages and their originals. They are in the file's order. Returns the pages that must go.
+    pub(super) async fn apply(
+        &self,
+        originals: &Originals,
+        storer: &OpenFile,
+        patches: Vec<(&Edit<'_>, Span)>,
+    ) -> Result<Vec<Range<u64>>, Errno> {
+        let Some((first, last)) = patches.first().zip(patches.last()) else {
+            return Ok(Vec::new());
+        };
+        let (all, mut lacking, mut unpatched) =
+            (first.1.offset..last.1.range().end, vec![], vec![]);
+        for (edit, patch) in &patches {
             edit.begin_patch(patch.clone());
             // A page that was fetched after the change has it, and may have later stores.
-            let lacking = originals.lacking(&patch).into_iter().map(|it| patch.within(&it));
-            self.node.store(lacking.collect()).await?;
-            self.await_write_backs(run).await?;
+            lacking.extend(originals.lacking(patch).iter().map(|it| patch.within(it)));
+        }
+        self.node.store(lacking).await?;
+        self.await_write_backs(all).await?;
+        for (edit, patch) in patches {
             unpatched.extend(self.settle(originals, storer, edit, patch).await?);
         }
         Ok(unpatched)

@@ -15,7 +15,7 @@ use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::stat::Mode;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use shoal_testkit::{cluster, known_bug, open};
+use shoal_testkit::{cluster, open};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at, punch};
@@ -239,7 +239,7 @@ fn another_mounts_write_loses_no_asynchronous_read_into_the_same_page() {
         let write = |output: &File, [_, there]: [PathBuf; 2]| {
             open(&there).write_all_at(b"?", 0).and(output.metadata()).unwrap();
         };
-        known_bug::always("foreign-change-drops-every-page", || fill_mapping(read_unseen, write));
+        fill_mapping(read_unseen, write).unwrap();
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
@@ -321,6 +322,26 @@ pub fn sent(cluster: &TestCluster, source: &File) -> Vec<u8> {
     fs::read(copy).unwrap()
 }
 
+/// `check` must show `bug`, but on kernels that pass `sendfile` on as a read. There it must hold.
+pub fn unless_splice_is_direct(
+    bug: &str,
+    cluster: &TestCluster,
+    check: impl FnOnce() -> Result<(), String>,
+) {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let file = shoal_testkit::open(cluster.mount(0).join("spliced"));
+    file.set_len(1).unwrap();
+    sent(cluster, &file);
+    let (whole_file, mut counts) = ([0u64; 2], [0u64; 5]);
+    // SAFETY: these are as long as a `cachestat_range` and a `cachestat`.
+    let answer =
+        unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &raw mut counts, 0) };
+    match (answer, counts[0]) {
+        (0, 0) => check().unwrap(),
+        _ => known_bug::always(bug, check),
+    }
+}
+
 #[test]
 fn sendfile_reaches_the_bytes_that_its_open_had_a_writer_commit() {
     let cluster = cluster!(mounts: 2);
@@ -372,11 +393,8 @@ fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
         // At the end that it knows the kernel asks nothing, and nobody knew that it would look.
         let sink = File::create(cluster.scratch("copy")).unwrap();
         let count = rustix::fs::sendfile(&sink, &source, Some(&mut 3), 1).unwrap();
-        // It shows every time, but on kernels that pass it on as a read.
-        known_bug::sometimes("sendfile-misses-writes", || {
-            (count == 1)
-                .then_some(())
-                .ok_or("it did not give the byte that was appended".to_string())
+        unless_splice_is_direct("sendfile-misses-writes", &cluster, || {
+            (count == 1).then_some(()).ok_or("it did not give the byte that was appended".into())
         });
         source.metadata().unwrap();
         assert_eq!(sent(&cluster, &source), b"old!");

@@ -1,6 +1,7 @@
 //! A file and the inode that has its mappings' pages behave as one file.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::Barrier;
@@ -16,7 +17,7 @@ use shoal_testkit::{cluster, eventually, open, run};
 use super::locks::range;
 use super::mappings::map;
 use super::page_cache::{beside, number_at};
-use super::readers::sent;
+use super::readers::{sent, unless_splice_is_direct};
 use super::{PAGE, can_map_shared, errno, fixture, on_both, with_own_descriptors};
 
 /// The mapping, for threads that race in it.
@@ -247,4 +248,42 @@ fn sendfile_gives_what_has_been_stored() {
         }
         assert_eq!(sent(&cluster, &file), [round]);
     }
+    // With no call between, nothing tells the daemon of the store.
+    let (mut output, input) = std::io::pipe().unwrap();
+    let mut shows_at_once = |round| {
+        let mut found = [0];
+        mapping[0] = round;
+        rustix::fs::sendfile(&input, &file, Some(&mut 0), 1).unwrap();
+        output.read_exact(&mut found).is_ok() && found == [round]
+    };
+    unless_splice_is_direct("sendfile-misses-stores", &cluster, || {
+        (0..=u8::MAX).all(&mut shows_at_once).then_some(()).ok_or("it gave an older store".into())
+    });
+}
+
+/// Each sync changes a page that the other mount's read has pinned.
+#[test]
+fn two_mounts_that_read_into_neighbouring_slices_of_a_mapping_lose_no_byte() {
+    const SLICE: usize = 6001;
+    const ROUNDS: u8 = 150;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [inputs, outputs] = ["input", "output"].map(|name| on_both(&cluster, name));
+    fs::write(&inputs[0], Vec::from_iter((0..ROUNDS).flat_map(|it| [it; SLICE]))).unwrap();
+    fs::write(&outputs[0], [0; 3 * PAGE]).unwrap();
+    let fill = |mount: usize| {
+        let (input, output) = (open(&inputs[mount]), open(&outputs[mount]));
+        let (mut mapping, start, mut found) =
+            (map(&output), mount * SLICE.next_multiple_of(4), [0; SLICE]);
+        for round in 1..ROUNDS {
+            input
+                .read_exact_at(&mut mapping[start..][..SLICE], u64::from(round) * SLICE as u64)
+                .unwrap();
+            mapping.flush().and_then(|()| output.read_exact_at(&mut found, start as u64)).unwrap();
+            assert!(found == [round; SLICE], "mount {mount} lost bytes in round {round}");
+        }
+    };
+    thread::scope(|threads| (0..2).for_each(|mount| _ = threads.spawn(move || fill(mount))));
 }

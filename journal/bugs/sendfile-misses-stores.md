@@ -1,0 +1,19 @@
+# `sendfile` can miss a store that was just made
+
+Rank 2. Breaks P32, P33. Given up.
+
+It came with [the twin](../twins.md), and shows only on kernels without commit 10bd6b329652, which passes `splice` on as a read. Linux 6.12.124 has that commit, and 7.3.0 lacks it.
+
+**How it shows.** A program stores into a mapping and sends that page, again and again, with no other call between. `sendfile` soon gives the store before the last. Nothing is lost. So it goes with `splice` and `copy_file_range`.
+
+**Cause.** `fuse_splice_read` uses the pages of the file's own inode, and the mapping those of its twin. No request tells the daemon of a store, or of a `sendfile` whose pages are there.
+
+**What is done.** A fetch for `sendfile` has the twin written back first. If the twin has those pages, the copy goes after 2 ms, and before any `msync`, `fsync`, `stat`, `open`, `close` or lock returns.
+A fetch for the twin drops the copy too. The preload library makes an `fstat` before the three calls, if the descriptor is open to read and write. `O_DIRECT` takes no copy.
+
+**Why no more.** By reading: a copy that is dropped with its reply is gone before its reader wakes, and that one asks again. To drop the twin's page in its place would tell of the next store,
+but a `cp` of a file would then lose what a job was [putting into it](read-into-mapping.md).
+
+**Test.** `sendfile_gives_what_has_been_stored`, whose last case is expected to fail.
+
+**Cost.** A slow `sendfile` of pages that are mapped to be stored into fetches them more than once.
