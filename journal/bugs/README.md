@@ -16,6 +16,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
+| [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) † | P13, P27 | fixed |
 | [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) † | P13 | fixed |
 | [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
 | [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
@@ -80,6 +81,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **given up** |
 | [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
 | [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
+| [Waiting writes held the memory that a long write needed](long-writes-run-out-of-room.md) † | P39 | fixed |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
@@ -170,23 +172,24 @@ Rare and of little harm, or the kernel may allow no cure.
 
 | bug | breaks | state |
 |---|---|---|
+| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) † | P27, P29 | **partly fixed** |
 | [An open that may create gave `ESTALE`](create-meets-symlink.md) † | P2, P24 | **partly fixed** |
 | [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) † | P24 | **partly fixed** |
+| [`fallocate` reserves no space](fallocate-reserves-nothing.md) † |  | **partly fixed** |
 | [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) † | P2 | **open** |
+| [A part of one large write outlived its mount](large-write-in-part.md) † | P10, P27, P39 | **given up** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) † | P19 | **given up** |
 | [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) † | P48 | **partly fixed** |
-| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **given up** |
-| [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **open** |
-| [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
-| [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) | P56 | **partly fixed** |
-| [A write goes by its descriptor's opener in what it leaves of setgid and setuid](setgid-goes-by-the-opener.md) | P24, P52 | **open** |
-| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
+| [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) † | P56 | **partly fixed** |
+| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
 | [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |
+| [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) † | P10, P29, P39 | fixed |
 | [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) † | P2 | fixed |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) † | P67 | fixed |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) † | P62 | fixed |
 | [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) † | P58 | fixed |
+| [A write went by its descriptor's opener in what it left of setgid and setuid](setgid-goes-by-the-opener.md) † | P24, P52 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) † | P50 | fixed |
 | [`syncfs` succeeded and saved nothing](stopped-mount-drops-writes-kill.md) † | P5, P13 | fixed |
 | [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) † | P67 | fixed |
