@@ -32,7 +32,7 @@ use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
 use shoal_file_data::Data;
-pub use shoal_file_data::{Sought, for_call};
+pub use shoal_file_data::{Snapshot, Sought, for_call};
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;

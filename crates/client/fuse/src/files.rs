@@ -343,11 +343,11 @@ pub fn is_anothers(file: &File, caller: &Caller) -> bool {
 
 impl OpenFile {
     /// Makes a `read` of these bytes, which agrees with the file's mappings.
-    pub async fn around_read(
+    pub async fn around_read<T>(
         &self,
         range: Range<u64>,
-        read: impl Future<Output = Result<Bytes, Errno>>,
-    ) -> Result<Bytes, Errno> {
+        read: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
         match self.mapping.twin() {
             Some(twin) => twin.around_read(range, read).await,
             None => read.await,

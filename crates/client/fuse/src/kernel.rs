@@ -372,7 +372,7 @@ impl Filesystem for Kernel {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -381,11 +381,13 @@ impl Filesystem for Kernel {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let (uid, thread) = (request.uid().unwrap_or(Caller::NOBODY), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match reader {
                 Some(_) => {
-                    let read = open.file.read_whole(offset, size as usize);
+                    let asker = (|| volume.users.get(uid), thread);
+                    let read = volume.long_reads.read(asker, &open, offset, size as usize);
                     open.around_read(offset..offset + u64::from(size), pin!(read)).await
                 }
                 // The page cache reads in nobody's name.

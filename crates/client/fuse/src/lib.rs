@@ -32,6 +32,7 @@ mod kernel;
 mod listing;
 mod lock_records;
 mod locks;
+mod long_reads;
 mod mappings;
 mod model;
 mod mount;

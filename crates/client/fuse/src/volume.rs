@@ -19,6 +19,7 @@ use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::lock_records::LockRecords;
 use crate::locks::Waits;
+use crate::long_reads::LongReads;
 use crate::mappings::Mappings;
 use crate::moved::Moves;
 use crate::page_cache::PageCache;
@@ -48,6 +49,7 @@ pub struct Volume {
     pub walks: Walks,
     pub watches: Watches,
     pub files: Handles<OpenFile>,
+    pub long_reads: LongReads,
     pub write_calls: WriteCalls,
     pub mappings: Mappings,
     pub copies: Copies,
@@ -78,6 +80,7 @@ impl Volume {
             walks: Walks::default(),
             watches: Watches::default(),
             files: Handles::default(),
+            long_reads: LongReads::default(),
             write_calls: WriteCalls::default(),
             mappings: Mappings::default(),
             copies: Copies::default(),

@@ -6,6 +6,7 @@ mod coherence;
 mod eviction;
 mod holes;
 mod locks;
+mod long_reads;
 mod mappings;
 pub mod names;
 pub mod page_cache;
