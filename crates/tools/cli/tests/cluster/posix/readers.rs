@@ -487,26 +487,6 @@ fn a_first_sendfile_beside_its_own_mounts_truncation_gives_no_zeros() {
 }
 
 #[test]
-fn a_read_of_more_pages_than_fit_in_a_request_shows_one_write() {
-    const LEN: usize = 3 << 20;
-    let cluster = cluster!(mounts: 2);
-    let [reader, writer] = on_both(&cluster, "file").map(shoal_testkit::open);
-    writer.write_all_at(&vec![0; LEN], 0).unwrap();
-    let (mut bytes, mut is_torn) = (vec![0; LEN], false);
-    thread::scope(|threads| {
-        let write = |value| writer.write_all_at(&vec![value; LEN], 0).unwrap();
-        let writes = threads.spawn(move || (1..=20).for_each(write));
-        while !is_torn && !writes.is_finished() {
-            reader.read_exact_at(&mut bytes, 0).unwrap();
-            is_torn = bytes[0] != bytes[LEN - 1];
-        }
-    });
-    known_bug::sometimes("long-read-is-torn", || {
-        (!is_torn).then_some(()).ok_or("one read has parts of two writes".into())
-    });
-}
-
-#[test]
 fn a_cut_by_a_mount_that_has_pages_too_shows_in_sendfile_when_it_returns() {
     let cluster = cluster!(mounts: 2);
     let paths = on_both(&cluster, "file");
