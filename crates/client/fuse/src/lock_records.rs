@@ -64,7 +64,11 @@ impl LockRecords {
             let Some([of, of_major, of_minor]) = numbers(&dir) else { continue };
             // A device is given out again only once its last descriptor is closed.
             if (of_major, of_minor) == (major.into(), minor.into()) {
-                fs::remove_dir_all(&dir)?;
+                match fs::remove_dir_all(&dir) {
+                    // Its daemon has just ended, and has removed it.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed?,
+                }
             } else if File::open(&dir).is_ok_and(|dir| dir.try_lock().is_ok())
                 && fs::remove_dir(&dir).is_err()
             {
