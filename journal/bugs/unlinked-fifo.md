@@ -15,6 +15,8 @@ forget then is held. The daemon reports those as open (`unopened.rs`). A file wi
 
 Linux before 6.18 has no such notification. There the daemon remounts with no change of options, which drops all unused names (`reconfigure_super`, `shrink_dcache_sb`).
 
+A census at a quota needs the answer at once. The daemon used to drop names 100 times for that, which in the emulator under 6.1 seems to have outlasted the census: its test failed in one run of four. It now drops them six times, in 0.6 s.
+
 **Given up** is such a kernel after `umount -l`, or under a read-only mount whose daemon lacks `CAP_SYS_ADMIN`. That daemon [refuses a writable mount](../self-test.md). There the *bytes* of such a file still go 45 s after another client or the preload library unlinks it, or sooner at a quota.
 An `O_PATH` open and a bind mount make only the lookup that any other call makes, and `FORGET` comes only when the kernel needs memory. So a held file and a cached one look the same until names are dropped. Remounts and `drop_caches` take root.
 `FUSE_NOTIFY_INVAL_ENTRY` and `FUSE_NOTIFY_DELETE` both end in `d_invalidate`, which detaches whatever is mounted on the name, so neither will do for a file that may be live. To keep every cached file would pin the space of each deleted checkpoint.

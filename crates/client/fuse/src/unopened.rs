@@ -13,7 +13,7 @@ use fuser::INodeNo;
 use futures_util::future::{join_all, try_join_all};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
-use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
+use shoal_proto::timeouts::{CENSUS_DEADLINE, OPEN_REPORT_PERIOD, READER_GRACE, fit, scale};
 use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -27,11 +27,15 @@ use crate::volume::Volume;
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
 /// How long the kernel's `FORGET`s take. A late one costs only a question.
 const FORGETTING: Duration = Duration::from_secs(1);
-/// A census looks so often in that time. It counts its looks, so a pause of the daemon is only one.
-const LOOKS: u32 = 100;
+/// A census looks so many times, and doubles its pause each time. It counts its looks, so a pause of the
+/// daemon is only one.
+const LOOKS: u32 = 6;
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// A file's pages go with its name. So they get this long, as a program may be run again.
 const PAGES_LIFETIME: Duration = Duration::from_secs(600);
 
+// The pauses leave half of a census's time for the drops and the questions.
+const _: () = assert!(fit(&[scale(FIRST_PAUSE, 2 << LOOKS, 1)], CENSUS_DEADLINE));
 // A file had a name at its last lookup. It is found idle and reported before it can have been reaped.
 const _: () =
     assert!(fit(&[SWEEP_PERIOD, SWEEP_PERIOD, FORGETTING, OPEN_REPORT_PERIOD], READER_GRACE));
@@ -52,7 +56,7 @@ pub async fn drop_unused_names(device: (u32, u32)) -> io::Result<()> {
         let _turn = turn;
         fsconfig_reconfigure(mount)
     });
-    timeout(FORGETTING / LOOKS, remount).await.map_or(Ok(()), |ended| Ok(ended??))
+    timeout(FIRST_PAUSE, remount).await.map_or(Ok(()), |ended| Ok(ended??))
 }
 
 impl Volume {
@@ -125,13 +129,13 @@ impl Volume {
         files.retain(|file| open.binary_search(file).is_err());
         let pages = try_join_all(files.chunks(PAGE_ITEMS).map(|files| self.attrs(files))).await?;
         let mut held = Vec::from_iter(pages.into_iter().flatten().filter(|attr| attr.links == 0));
-        for _ in 0..LOOKS {
+        for look in 0..LOOKS {
             let numbers = held.iter().flat_map(|attr| self.inodes.lock().numbers_of(attr.file));
             let numbers = Vec::from_iter(numbers);
             if numbers.is_empty() || self.page_cache().prune(numbers).await.is_err() {
                 return Ok(Vec::new());
             }
-            sleep(FORGETTING / LOOKS).await;
+            sleep(FIRST_PAUSE * (1 << look)).await;
             held.retain(|attr| !self.inodes.lock().numbers_of(attr.file).is_empty());
         }
         for attr in &held {
