@@ -12,7 +12,9 @@ A writer waits for each mapper's acknowledgement, and is refused while there is 
 | question | option | outcome |
 |---|---|---|
 | How does a new leader learn of mappers? | Listen for longer | With 2 s of listening and 36 s of waiting, a server's pause of 4 s still lost stores (the study's trial). No time is long enough for a paused mapper. |
-| | **Log them** | Two records for each mapping. To open, map, touch and close a file took 1.9 ms, and 2.0 ms before. |
+| | **Log them** | Two records for each mapping. To open, map, touch and close a file took 3.9 ms, and 1.6 to 2.0 ms before. |
+| When does a mapping's use end? | Up to 0.5 s after the unmapping | The first form. That cycle took 1.9 ms, as mappings shared a use. But a node that died just then held writers up for 30 s. |
+| | **At once** | Each new mapping waits for a sync. |
 | What orders a use's end and the next beginning? | Send no end while a new mapping exists | The study's trial held, but an end that is already on the wire can still come late. |
 | | A counter of the client's in each request | Not built. Every node's request would differ, so relays could not merge a job's start. |
 | | **The request's own sequence number** | Nothing new travels. Equal requests ride together, and 20,000 starts log under 100 KB. |
@@ -24,7 +26,7 @@ A writer waits for each mapper's acknowledgement, and is refused while there is 
 | Is an open to write logged too? | Yes | Not built. It would add a sync to each such open. |
 | | **No** | A program can start beside a descriptor that has not written yet. That descriptor's writes then give `ETXTBSY`. |
 
-The times are medians, of dev builds of this code and of release 0.3, side by side on a busy machine.
+The times are medians, of dev builds of this code and of release 0.3, on a busy machine whose load varied between runs.
 
 **Why the shard asks twice.** The kernel sends `RELEASE` in the background, so `make` can be relinking before the runner's daemon has heard of the exit.
 A rival that says "still in use" is therefore asked again after 250 ms, and its use ends as soon as `RELEASE` comes. So a refusal takes 258 ms, and an open just after an exit 2.8 ms (0.9 before).

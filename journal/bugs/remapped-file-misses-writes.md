@@ -12,4 +12,4 @@ Rank 1. Broke P27, P34. Fixed from level 4 on.
 
 **Test.** `the_delayed_end_of_a_mapping_does_not_end_the_next`. The simulator's mapper now maps its file again and again.
 
-**Cost.** Two log records for each mapping. To open, map, touch and close a file took 1.9 ms, and 2.0 ms in release 0.3 (dev builds, on a busy machine).
+**Cost.** Two log records for each mapping. To open, map, touch and close a file took 3.9 ms, and 1.6 to 2.0 ms in release 0.3 (dev builds, on a busy machine).
