@@ -13,6 +13,7 @@ If it lacks a change, as after a failover, the mount compares the digests of its
 **The second fix** keeps such a page. A page is made dirty before it is pinned to be filled. So the daemon has the changed pages written back, and drops those that have never been dirty.
 The others, and the two ends of each change, get just the bytes in which the file differs from their originals, by `FUSE_NOTIFY_STORE`.
 Two mounts that read into neighbouring slices lost bytes by their fourth round without it, and in none of 149 rounds with it.
+Nine programs on three mounts that stored, wrote and synced cells of one page found no old or lost cell in 8,157 rounds.
 
 An earlier try at that was taken out. It put in all bytes that the shard told of, and three mounts that owned cells of one page found 47 old cells in 299 syncs.
 By reading, that is because a write-back commits its whole page, so the shard also tells of bytes that nobody has changed, and the patch undid new stores there.

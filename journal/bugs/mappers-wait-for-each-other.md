@@ -23,7 +23,10 @@ A writer then waited only a lease for a mapper's drop, and both put that drop of
 2. *Keep a mount's drops and its long writes apart,* by a lock that a long write takes before its write lock. None of 1,050 writes took a second. But a drop then waits for whatever a long write waits for.
    While one waited for a paused third mount, a mapping of another file stayed old for 3.5 s, until that mount went on. Without the change it was new.
 
-Not built: a flush of only the changed pages, which would narrow the race and not close it, and a daemon that takes in all of a long write, up to 2 GiB, before it takes the lock.
+**A flush of only the changed pages** before they are dropped or patched came with [the twin](../twins.md). It narrows the race, and does not close it: a store's fault holds its page while that is written back (`fuse_page_mkwrite`).
+On a busy machine, 10 of 18 writes took over 9 s on release 0.3, 6 of 148 with a flush and a drop, and 0 of 632 with a flush and a patch. The same load by threads of one process still met the wait, in one run of one.
+
+Not built: a daemon that takes in all of a long write, up to 2 GiB, before it takes the lock.
 
 **Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
 `a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.

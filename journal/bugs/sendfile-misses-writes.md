@@ -25,7 +25,7 @@ What is left is for programs without the preload library. In each case the kerne
    - Only that node's daemon can change the size, and only a wait tells the writer that it has. The bytes must be committed by then, or the fetch would have to [wait for their writer](mappers-wait-for-each-other.md).
 
    That was built, by telling the shard at the `open`, and it cured this. It was undone for a worse bug: it breaks P10. Beside a descriptor that another node had opened earlier and never used, a writer was killed after half of an overwrite. The 512 KiB stayed in the file, where without the cure none do.
-   It also breaks [the contract](../../docs/use/parallel-io.md) that writers of disjoint records make nobody commit: 48 mounts made 2,964 writes of 4 KiB in 5 s, in place of 579,676.
+   It also breaks [the contract](../../docs/use/jobs.md) that writers of disjoint records make nobody commit: 48 mounts made 2,964 writes of 4 KiB in 5 s, in place of 579,676.
    To wait only where a writer commits anyhow would leave the case of a `write`. It was not built: each node would ask about each such file four times a second, so one idle file on 20,000 nodes would take more than its shard has.
 2. **A daemon that stands still or is cut off for over a second** allows no cure: either the writer waits for ever, or the old bytes are given.
 3. **A truncation that crosses another node's change, if both nodes have such pages,** may show late, and so may that change: by up to half a second. A kernel takes no size during its own `ftruncate` (`FUSE_I_SIZE_UNSTABLE`), so of two that cross, one must return before the other's kernel has its size.
