@@ -463,7 +463,9 @@ fn entries_that_are_logged_after_a_failed_sync_survive_a_reboot() {
         // The mark's thread closes its file up to a second later.
         eventually(|| nix::mount::umount(&root.join("data")).ok());
         shell("mount -o loop image data");
-        assert_eq!(log(&*disk(root), GROUP).recover().1, 1..next + 1);
+        let after = log(&*disk(root), GROUP);
+        assert_eq!(after.recover().1, 1..next + 1);
+        assert_eq!(after.read(1..next + 1, usize::MAX).len() as u64, next);
     };
     assert_eq!(tell("entries_that_are_logged_after_a_failed", |_| {}, story), 2);
 }
