@@ -1,7 +1,7 @@
 //! A mount without a kernel, so that one machine can carry thousands of them.
 //!
 //! The daemon's own code answers, and only the kernel's part is modelled: which requests it makes of
-//! a system call, and under which of its locks. That is a Linux of 6.6 or later, and a mount with
+//! a system call, and under which of its locks. That is a Linux of 6.12 or later, and a mount with
 //! the default options. The daemon checks all permissions anyway, and symlinks are not followed.
 
 use std::sync::Arc;
@@ -12,7 +12,8 @@ use fuser::{FileAttr, FileHandle, FileType, INodeNo};
 use futures_util::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use shoal_client::{Client, Manner};
-use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::meta::{NewNode, RenameMode, SetAttr, SetTime};
 use shoal_proto::{Caller, Errno, HashMap, HashSet, Kind, Name};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
@@ -22,7 +23,7 @@ use crate::removed::Walker;
 use crate::threads::{Activity, Aim, PathCall, Purpose, Threads};
 use crate::users::User;
 use crate::volume::Volume;
-use crate::{Options, convert};
+use crate::{Options, convert, locks};
 
 /// System calls by one user, with paths from the file system's root. Any number may be under way.
 pub struct ModelMount {
@@ -205,7 +206,7 @@ impl ModelMount {
         .await
     }
 
-    /// As `open(2)` without `O_TRUNC`. `mode` is after the umask.
+    /// As `open(2)`. `mode` is after the umask.
     pub async fn open(&self, path: &str, flags: i32, mode: u16) -> Result<Descriptor, Errno> {
         self.call(async |call| {
             call.show_path(path, Aim::of_open(flags));
@@ -214,10 +215,17 @@ impl ModelMount {
             }
             let (place, is_exclusive) =
                 (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
+            if !is_exclusive && self.dentries.lock().contains(&place) {
+                call.show(|shown| shown.0 = Purpose::Recheck);
+                if let Some(found) = call.find(&place).await? {
+                    return call.open_existing(found, flags).await;
+                }
+            }
             let lock = self.lock(place.0).write_owned().await;
             call.check(place.0).await?;
-            if is_exclusive && !self.dentries.lock().contains(&place) {
-                call.show(|shown| shown.0 = Purpose::ExclusiveCreate);
+            if !self.dentries.lock().contains(&place) {
+                let purpose = if is_exclusive { Purpose::ExclusiveCreate } else { Purpose::Create };
+                call.show(|shown| shown.0 = purpose);
             }
             if let Some(found) = call.find(&place).await? {
                 drop(lock);
@@ -228,10 +236,8 @@ impl ModelMount {
             self.dentries.lock().insert(place);
             drop(lock);
             let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };
-            match call.check(file.inode).await {
-                Ok(()) => Ok(file),
-                Err(errno) => self.volume.release(file.handle).await.and(Err(errno)),
-            }
+            let checked = call.check(file.inode).await;
+            call.end_open(file, checked).await
         })
         .await
     }
@@ -249,6 +255,22 @@ impl ModelMount {
             open.write(Manner::Plain, offset, piece, file.flags).await?;
         }
         open.end_write(called, file.flags).await
+    }
+
+    pub async fn ftruncate(&self, file: &Descriptor, size: u64) -> Result<(), Errno> {
+        self.call(async |call| call.truncate(file.inode, Some(file.handle), size).await).await
+    }
+
+    /// As `flock` with `LOCK_EX | LOCK_NB`.
+    pub async fn try_flock(&self, file: &Descriptor) -> Result<(), Errno> {
+        self.call(async |call| {
+            let (family, mode, owner) = (LockFamily::Flock, LockMode::Exclusive, file.handle.0);
+            let lock = FileLock { family, mode, owner, pid: 0, first: 0, last: locks::END };
+            let open = self.volume.files.get(file.handle)?;
+            open.lock(call.thread, lock, None).await?;
+            self.volume.refresh(call.thread, &open).await
+        })
+        .await
     }
 
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {
@@ -380,10 +402,38 @@ impl Call<'_> {
             return Err(Errno::Exists);
         }
         self.check(found.ino).await?;
-        let caller = self.walker().caller;
+        let (caller, sent) = (self.walker().caller, flags & !(libc::O_CREAT | libc::O_TRUNC));
         let opened =
-            Box::pin(self.mount.volume.open(&caller, self.thread, found.ino, flags)).await?;
-        Ok(Descriptor { inode: found.ino, handle: opened.handle, flags })
+            Box::pin(self.mount.volume.open(&caller, self.thread, found.ino, sent)).await?;
+        let file = Descriptor { inode: found.ino, handle: opened.handle, flags };
+        if flags & libc::O_TRUNC == 0 {
+            return Ok(file);
+        }
+        self.end_open(file, self.truncate(found.ino, None, 0).await).await
+    }
+
+    /// An open whose last step has failed releases its handle.
+    async fn end_open(
+        &self,
+        file: Descriptor,
+        last_step: Result<(), Errno>,
+    ) -> Result<Descriptor, Errno> {
+        match last_step {
+            Ok(()) => Ok(file),
+            Err(errno) => self.mount.volume.release(file.handle).await.and(Err(errno)),
+        }
+    }
+
+    /// The `SETATTR` of an `ftruncate`, or without a handle that of `O_TRUNC`.
+    async fn truncate(
+        &self,
+        inode: INodeNo,
+        handle: Option<FileHandle>,
+        size: u64,
+    ) -> Result<(), Errno> {
+        let set = SetAttr { size: Some(size), modified: Some(SetTime::Now), ..SetAttr::default() };
+        let _lock = self.mount.lock(inode).write_owned().await;
+        Box::pin(self.mount.volume.set_attr(&self.walker(), inode, handle, set)).await.map(drop)
     }
 }
 

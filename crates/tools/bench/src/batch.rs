@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, unconstrained};
 
 use crate::crew::{Cast, Gate};
-use crate::op::Op;
+use crate::door::Door;
+use crate::op::{Op, Seen};
 use crate::pattern;
+use crate::program::Program;
 use crate::tally::{Expected, Tally};
 
 /// Numbered files, whose names and bytes follow from one seed.
@@ -24,12 +26,14 @@ pub struct Files {
     pub count: u64,
     pub bytes: u64,
     pub seed: u64,
+    /// How often the files have been overwritten. Each time they get other bytes.
+    pub generation: u64,
 }
 
 impl Files {
     /// New files in one directory.
     pub fn flat(root: String, count: u64, bytes: u64) -> Self {
-        Self { root, depth: 0, fanout: 1, count, bytes, seed: crate::fresh_seed() }
+        Self { root, depth: 0, fanout: 1, count, bytes, seed: crate::fresh_seed(), generation: 0 }
     }
 
     /// What the names of these files, and of no others, begin with.
@@ -53,7 +57,7 @@ impl Files {
 
     /// The operation that `verb` stands for on one file, and its right answer.
     pub fn op(&self, verb: Verb, index: u64) -> (Op, Expected) {
-        let (size, seed) = (self.bytes, pattern::word(self.seed, index));
+        let (size, seed) = (self.bytes, pattern::word(self.seed + self.generation, index));
         let path = match verb {
             Verb::MakeLevel(depth) => self.directory(index, depth),
             Verb::StatFirst => self.path(0),
@@ -102,6 +106,7 @@ pub enum Verb {
 pub struct Batch {
     pub files: Files,
     pub verb: Verb,
+    pub program: Program,
     /// How many of the files, from the first on.
     pub count: u64,
     /// Only the first so many clients take part.
@@ -112,7 +117,29 @@ pub struct Batch {
 
 impl Batch {
     pub fn new(files: &Files, verb: Verb) -> Self {
-        Self { files: files.clone(), verb, count: files.count, clients: u32::MAX, shift: 0 }
+        Self {
+            files: files.clone(),
+            verb,
+            program: Program::Exclusive,
+            count: files.count,
+            clients: u32::MAX,
+            shift: 0,
+        }
+    }
+
+    async fn perform(&self, door: &Door, index: u64) -> (Seen, Expected) {
+        // An exclusive create can use a name again only once the old file is gone.
+        if (self.verb, self.program) == (Verb::Create, Program::Exclusive)
+            && self.files.generation > 0
+        {
+            let (unlink, expected) = self.files.op(Verb::Unlink, index);
+            let seen = door.perform(&unlink).await;
+            if seen.error.is_some() {
+                return (seen, expected);
+            }
+        }
+        let (op, expected) = self.files.op(self.verb, index);
+        (door.perform_as(self.program, &op).await, expected)
     }
 
     /// Sets up every rank now, so that nothing but the calls is left for after the barrier.
@@ -131,8 +158,7 @@ impl Batch {
                     let origin = gate.origin();
                     let mut due = origin;
                     for index in (rank..batch.count).step_by(stride) {
-                        let (op, expected) = batch.files.op(batch.verb, index);
-                        let seen = door.perform(&op).await;
+                        let (seen, expected) = batch.perform(&door, index).await;
                         let mut tally = tally.borrow_mut();
                         due = tally.count(Some(index), due, &seen, expected);
                         tally.span = due - origin;

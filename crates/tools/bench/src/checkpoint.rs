@@ -9,6 +9,7 @@ pub use self::report::{Report, Round};
 use crate::batch::{Batch, Files, Verb};
 use crate::crew::Task;
 use crate::door::Calls;
+use crate::program::Program;
 use crate::servers::{Census, Meter};
 use crate::tally::Tally;
 use crate::{Crew, Error, analysis};
@@ -21,7 +22,12 @@ const SERIES_STEP: Duration = Duration::from_millis(20);
 pub struct Options {
     /// Where the new directories are made.
     pub parent: String,
+    /// How many levels below `parent` the files' directory lies.
+    pub depth: u32,
     pub bytes: u64,
+    pub program: Program,
+    /// Every round writes over the same files, which an untimed checkpoint has made first.
+    pub overwrites: bool,
     pub rounds: u32,
     /// The time before each round.
     pub pause: Duration,
@@ -42,13 +48,15 @@ impl Options {
         if let Some(analysis) = self.analysis {
             other_errors += analysis.start(crew, &self.parent).await?;
         }
-        let (mut rounds, mut laps, mut last) = (Vec::new(), Vec::new(), None::<Files>);
+        let parent = self.make_parents(crew).await?;
+        let (mut rounds, mut laps, mut last) = (Vec::new(), Vec::new(), None);
+        if self.overwrites {
+            let files = self.next_files(crew, &parent, None).await?;
+            other_errors += crew.run("making files", self.creates(&files)).await?.errors();
+            last = Some(files);
+        }
         for _ in 0..self.rounds {
-            let directory = match &last {
-                Some(last) if self.is_cached => last.root.clone(),
-                _ => crew.outsider.make_new_directory(&self.parent, "checkpoint").await?,
-            };
-            let files = Files::flat(directory, crew.shape.ranks, self.bytes);
+            let files = self.next_files(crew, &parent, last.as_ref()).await?;
             let quiet = self.rest(crew).await?;
             let (round, lap) = self.write(crew, &files, last.as_ref()).await?;
             let round = verify(crew, &files, round).await?;
@@ -64,7 +72,36 @@ impl Options {
                 round.analysis_during = Some(analysis::Report::new(&tallies[busy], None));
             }
         }
-        Ok(Report::new(crew.shape, self.bytes, rounds, other_errors))
+        Ok(Report::new(crew.shape, self, rounds, other_errors))
+    }
+
+    /// Makes the levels above the rounds' directories, and returns the lowest.
+    async fn make_parents(&self, crew: &Crew) -> Result<String, Error> {
+        let mut parent = self.parent.clone();
+        for _ in 1..self.depth {
+            parent = crew.outsider.make_new_directory(&parent, "run").await?;
+        }
+        Ok(parent)
+    }
+
+    async fn next_files(
+        &self,
+        crew: &Crew,
+        parent: &str,
+        last: Option<&Files>,
+    ) -> Result<Files, Error> {
+        let directory = match last {
+            Some(last) if self.overwrites => {
+                return Ok(Files { generation: last.generation + 1, ..last.clone() });
+            }
+            Some(last) if self.is_cached => last.root.clone(),
+            _ => crew.outsider.make_new_directory(parent, "checkpoint").await?,
+        };
+        Ok(Files::flat(directory, crew.shape.ranks, self.bytes))
+    }
+
+    fn creates(&self, files: &Files) -> Batch {
+        Batch { program: self.program, ..Batch::new(files, Verb::Create) }
     }
 
     /// Returns the lap of the pause, and the servers' requests a second in it.
@@ -91,7 +128,7 @@ impl Options {
             let batch = Batch { clients: self.cleaners, ..Batch::new(old, Verb::Unlink) };
             crew.prepare(Task::Batch(batch)).await?;
         }
-        crew.prepare(Task::Batch(Batch::new(files, Verb::Create))).await?;
+        crew.prepare(Task::Batch(self.creates(files))).await?;
 
         let (before, cpu) = (Census::take(&crew.outsider).await, self.meter.start());
         let release = crew.release().await?;

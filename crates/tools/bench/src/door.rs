@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nix::errno::Errno;
+use nix::fcntl::OFlag;
 
 pub use self::library::Library;
 pub use self::like_mount::LikeMount;
 pub use self::mount::Mount;
 use crate::op::{Kind, Op, Seen};
-use crate::pattern::CHUNK_BYTES;
+use crate::pattern::{self, CHUNK_BYTES};
+use crate::program::Program;
 
 /// The calls that operations are made of. Paths are from the file system's root.
 #[expect(async_fn_in_trait, reason = "loads run on one thread, and need no `Send` futures")]
@@ -31,11 +33,18 @@ pub trait Calls {
     async fn stat(&self, path: &str) -> Result<Status, Errno>;
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno>;
     async fn open(&self, path: &str, opening: Opening) -> Result<Self::File, Errno>;
-    async fn inode_number(&self, file: &Self::File) -> Result<u64, Errno>;
+    async fn fstat(&self, file: &Self::File) -> Result<Status, Errno>;
     /// Fewer than `len` bytes only at the end of the file.
     async fn read(&self, file: &Self::File, offset: u64, len: u32) -> Result<Bytes, Errno>;
     async fn write(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> Result<(), Errno>;
+    async fn ftruncate(&self, file: &Self::File, size: u64) -> Result<(), Errno>;
+    /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
+    async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
     async fn close(&self, file: Self::File) -> Result<(), Errno>;
+
+    async fn inode_number(&self, file: &Self::File) -> Result<u64, Errno> {
+        Ok(self.fstat(file).await?.ino)
+    }
 
     /// To be awaited before making so many bytes to write.
     async fn await_turn(&self, bytes: u64) {
@@ -51,6 +60,18 @@ pub trait Calls {
     ) -> Result<(), Errno> {
         let file = self.open(path, opening).await?;
         work(&file).await.and(self.close(file).await)
+    }
+
+    async fn write_pattern(
+        &self,
+        file: &Self::File,
+        seed: u64,
+        offsets: Range<u64>,
+    ) -> Result<(), Errno> {
+        for (offset, chunk) in pattern::chunks(seed, offsets) {
+            self.write(file, offset, &chunk).await?;
+        }
+        Ok(())
     }
 
     async fn read_all(&self, file: &Self::File, mut take: impl FnMut(&[u8])) -> Result<(), Errno> {
@@ -72,8 +93,6 @@ pub trait MoreCalls: Calls {
     async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno>;
     async fn append(&self, file: &Self::File, bytes: &[u8]) -> Result<(), Errno>;
     async fn sync(&self, file: &Self::File) -> Result<(), Errno>;
-    /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
-    async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
     /// Takes an exclusive lock on these bytes or fails with `EAGAIN`; or else ends it.
     async fn lock_range(
         &self,
@@ -94,6 +113,27 @@ pub enum Opening {
     Read,
     /// To read and write.
     Update,
+    /// The same, but creates the file if it is absent.
+    CreateOrUpdate,
+    /// Creates the file or empties it, to write.
+    Truncate,
+    /// The same, to read and write.
+    TruncateAndUpdate,
+}
+
+impl Opening {
+    fn flags(self) -> OFlag {
+        match self {
+            Self::Create => OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_EXCL,
+            Self::Write => OFlag::O_WRONLY,
+            Self::Append => OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_APPEND,
+            Self::Read => OFlag::O_RDONLY,
+            Self::Update => OFlag::O_RDWR,
+            Self::CreateOrUpdate => OFlag::O_RDWR | OFlag::O_CREAT,
+            Self::Truncate => OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_TRUNC,
+            Self::TruncateAndUpdate => OFlag::O_RDWR | OFlag::O_CREAT | OFlag::O_TRUNC,
+        }
+    }
 }
 
 /// What `lstat` tells.
@@ -117,14 +157,18 @@ pub enum Door {
 }
 
 impl Door {
-    /// On a mount the operation gets a thread of its own, as a rank has.
     pub async fn perform(&self, op: &Op) -> Seen {
+        self.perform_as(Program::Exclusive, op).await
+    }
+
+    /// On a mount the operation gets a thread of its own, as a rank has.
+    pub async fn perform_as(&self, program: Program, op: &Op) -> Seen {
         match self {
-            Self::Library(library) => op.perform(library).await,
-            Self::LikeMount(mount) => op.perform(&**mount).await,
+            Self::Library(library) => op.perform_as(program, library).await,
+            Self::LikeMount(mount) => op.perform_as(program, &**mount).await,
             Self::Mount(mount) => {
                 let (mount, op) = (mount.clone(), op.clone());
-                let perform = move || Mount::block(op.perform(&*mount));
+                let perform = move || Mount::block(op.perform_as(program, &*mount));
                 tokio::task::spawn_blocking(perform).await.expect("system calls do not panic")
             }
         }

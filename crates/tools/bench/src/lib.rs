@@ -15,6 +15,7 @@ mod generator;
 pub mod op;
 pub mod ops;
 pub mod pattern;
+pub mod program;
 pub mod replay;
 pub mod servers;
 mod tally;

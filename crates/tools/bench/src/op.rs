@@ -6,7 +6,7 @@ use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::door::{Calls, Opening, Status};
-use crate::pattern;
+use crate::program::Program;
 
 /// One line of a workload. Paths are from the file system's root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum Op {
     Unlink {
         path: String,
     },
-    /// Creates exclusively, writes and closes.
+    /// Creates, writes and closes, as some [`Program`] does.
     Create {
         path: String,
         size: u64,
@@ -126,12 +126,22 @@ impl Op {
 
     /// Makes this operation's calls, once each.
     pub async fn perform(&self, calls: &impl Calls) -> Seen {
+        self.perform_as(Program::Exclusive, calls).await
+    }
+
+    /// The same, but a create makes the calls of `program`.
+    pub async fn perform_as(&self, program: Program, calls: &impl Calls) -> Seen {
         let mut seen = Seen::default();
-        seen.error = self.attempt(calls, &mut seen).await.err();
+        seen.error = self.attempt(program, calls, &mut seen).await.err();
         seen
     }
 
-    async fn attempt(&self, calls: &impl Calls, seen: &mut Seen) -> Result<(), Errno> {
+    async fn attempt(
+        &self,
+        program: Program,
+        calls: &impl Calls,
+        seen: &mut Seen,
+    ) -> Result<(), Errno> {
         let (path, opening, written) = match self {
             Self::Mkdir { path } => return calls.mkdir(path).await,
             Self::Rmdir { path } => return calls.rmdir(path).await,
@@ -142,7 +152,9 @@ impl Op {
             Self::Truncate { path, size } => return calls.truncate(path, *size).await,
             Self::Stat { path } => return calls.stat(path).await.map(|status| seen.note(status)),
             Self::List { path } => return calls.list(path).await.map(|all| seen.names = Some(all)),
-            Self::Create { path, size, seed } => (path, Opening::Create, Some((*seed, 0..*size))),
+            Self::Create { path, size, seed } => {
+                return program.create(calls, path, (*size, *seed), seen).await;
+            }
             Self::Write { path, offset, size, seed } => {
                 (path, Opening::Write, Some((*seed, *offset..offset.saturating_add(*size))))
             }
@@ -153,10 +165,7 @@ impl Op {
             seen.ino = Some(calls.inode_number(file).await?);
             let Some((seed, offsets)) = written else { return seen.digest(calls, file).await };
             calls.await_turn(offsets.end - offsets.start).await;
-            for (offset, chunk) in pattern::chunks(seed, offsets) {
-                calls.write(file, offset, &chunk).await?;
-            }
-            Ok(())
+            calls.write_pattern(file, seed, offsets).await
         };
         calls.with_file(path, opening, work).await
     }

@@ -1,4 +1,4 @@
-//! Runs a workload file, and writes down what each operation got. `docs/use/benchmarks.md` has both
+//! Runs a workload file, and writes down what each operation got. `docs/reference/bench.md` has both
 //! formats.
 
 use std::cell::RefCell;
@@ -19,6 +19,7 @@ use tokio::task::{JoinSet, unconstrained};
 use crate::crew::{Cast, Gate, Shape, Task};
 use crate::door::Door;
 use crate::op::{Op, Seen};
+use crate::program::Program;
 use crate::tally::{Expected, Tally};
 use crate::{Crew, Error, GeneratorLoad};
 
@@ -115,10 +116,10 @@ impl Workload {
         Ok(workload)
     }
 
-    pub async fn conduct(&self, crew: &mut Crew) -> Result<Summary, Error> {
+    pub async fn conduct(&self, crew: &mut Crew, program: Program) -> Result<Summary, Error> {
         let mut phases = Vec::new();
         for (number, Phase { name, operations, .. }) in self.phases.iter().enumerate() {
-            crew.prepare(Task::Phase(number)).await?;
+            crew.prepare(Task::Phase(number, program)).await?;
             crew.release().await?;
             let tally = crew.finish(name, *operations).await?;
             let (phase, seconds) = (name.clone(), tally.span.as_secs_f64());
@@ -154,6 +155,7 @@ impl Script {
     pub fn prepare(
         &mut self,
         number: usize,
+        program: Program,
         cast: &Cast,
         gate: &Gate,
         tally: &Rc<RefCell<Tally>>,
@@ -165,6 +167,7 @@ impl Script {
             let player = Rc::new(Player {
                 phase: phase.name.clone(),
                 client,
+                program,
                 door: door.clone(),
                 gate: gate.clone(),
                 clock: self.clock,
@@ -212,6 +215,7 @@ impl UnixClock {
 struct Player {
     phase: String,
     client: u32,
+    program: Program,
     door: Rc<Door>,
     gate: Gate,
     clock: UnixClock,
@@ -259,7 +263,7 @@ impl Player {
                     .await;
             }
             let (start, unix_ns) = (Instant::now(), |time| self.clock.nanos(time));
-            let seen = self.door.perform(&op).await;
+            let seen = self.door.perform_as(self.program, &op).await;
             let mut tally = self.tally.borrow_mut();
             let end = tally.count(None, start, &seen, Expected::Success);
             tally.span = end - origin;

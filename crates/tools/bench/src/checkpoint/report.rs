@@ -5,7 +5,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::Options;
 use crate::crew::Shape;
+use crate::program::Program;
 use crate::servers::Work;
 use crate::tally::{Culprits, Percentiles, Tally};
 use crate::{GeneratorLoad, analysis};
@@ -13,13 +15,18 @@ use crate::{GeneratorLoad, analysis};
 /// Each time is that of the round in which it was worst. Counts are over all rounds.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// The slowest durable close, at which a job goes on.
+    pub total_s: f64,
+    pub create_s: f64,
     pub clients: u32,
     pub ranks: u64,
     pub bytes: u64,
+    #[serde(default)]
+    pub calls: Program,
+    #[serde(default)]
+    pub overwrite: bool,
     /// The last round's.
     pub directory: String,
-    pub create_s: f64,
-    pub total_s: f64,
     pub create_p50_ms: f64,
     pub create_p99_ms: f64,
     pub read_s: f64,
@@ -76,12 +83,19 @@ impl Round {
 }
 
 impl Report {
-    pub(super) fn new(shape: Shape, bytes: u64, rounds: Vec<Round>, other_errors: u64) -> Self {
+    pub(super) fn new(
+        shape: Shape,
+        options: &Options,
+        rounds: Vec<Round>,
+        other_errors: u64,
+    ) -> Self {
         let worst = |figure: fn(&Round) -> f64| rounds.iter().map(figure).fold(0.0, f64::max);
         Self {
             clients: shape.clients,
             ranks: shape.ranks,
-            bytes,
+            bytes: options.bytes,
+            calls: options.program,
+            overwrite: options.overwrites,
             directory: rounds.last().map(|round| round.directory.clone()).unwrap_or_default(),
             create_s: worst(|round| round.create_s),
             total_s: worst(|round| round.total_s),
@@ -99,18 +113,22 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { clients, ranks, bytes, create_s, total_s, verified, errors, .. } = self;
-        writeln!(f, "{ranks} ranks on {clients} clients, {bytes} bytes each")?;
+        let Self { clients, ranks, bytes, calls, create_s, total_s, verified, errors, .. } = self;
+        let files = if self.overwrite { "overwritten" } else { "new" };
+        writeln!(f, "slowest durable close {total_s:.3} s, slowest create {create_s:.3} s")?;
+        writeln!(
+            f,
+            "{ranks} ranks on {clients} clients, {bytes} bytes each, {calls} calls, {files} files"
+        )?;
         self.rounds.iter().try_for_each(|round| write!(f, "\n{round}"))?;
-        writeln!(f, "\nslowest create {create_s:.3} s, slowest close {total_s:.3} s")?;
-        writeln!(f, "{verified} files verified by other clients, {errors} errors")
+        writeln!(f, "\n{verified} files verified by other clients, {errors} errors")
     }
 }
 
 impl fmt::Display for Round {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.directory)?;
-        for (name, times) in [("create", self.create), ("close", self.close)] {
+        for (name, times) in [("close", self.close), ("create", self.create)] {
             let Percentiles { p50_ms, p99_ms, max_ms, .. } = times;
             writeln!(
                 f,

@@ -12,6 +12,7 @@ use super::barrier::{Barrier, Reading};
 use super::{Part, Shape};
 use crate::analysis::Analysis;
 use crate::batch::Batch;
+use crate::program::Program;
 use crate::tally::Tally;
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
@@ -50,8 +51,8 @@ pub enum Order {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
     Batch(Batch),
-    /// A phase of the workload, by its number.
-    Phase(usize),
+    /// A phase of the workload, by its number, and the program whose calls its creates make.
+    Phase(usize, Program),
     /// A message for each rank, to the echo servers at these addresses.
     Echo(Vec<String>),
 }

@@ -167,9 +167,9 @@ impl Worker {
         let tasks = match task {
             Task::Batch(batch) => batch.prepare(&self.cast, &self.gate, &tally),
             Task::Echo(servers) => echo::prepare(&servers, &self.cast, &self.gate, &tally).await?,
-            Task::Phase(phase) => {
+            Task::Phase(phase, program) => {
                 let script = self.script.as_mut().ok_or_else(out_of_turn)?;
-                script.prepare(phase, &self.cast, &self.gate, &tally)
+                script.prepare(phase, program, &self.cast, &self.gate, &tally)
             }
         };
         self.cast.warm_up(file_bytes).await;

@@ -5,13 +5,14 @@ use std::path::Path;
 
 use bytes::Bytes;
 use nix::errno::Errno;
+use nix::fcntl::OFlag;
 use nix::unistd::{getegid, geteuid};
 use shoal_client::{Client, Create, File, OpenFlags, Paths};
 use shoal_config::ClientConfig;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr, XattrMode};
-use shoal_proto::{Caller, Rights};
+use shoal_proto::{Attr, Caller, Rights};
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
 use crate::op::Kind;
@@ -85,6 +86,16 @@ pub(super) fn changed<T>(result: Result<T, shoal_proto::Errno>) -> Result<(), Er
     result.map(drop).map_err(change_errno)
 }
 
+fn status(attr: Attr) -> Status {
+    let kind = match attr.kind {
+        shoal_proto::Kind::File => Kind::File,
+        shoal_proto::Kind::Directory => Kind::Dir,
+        _ => Kind::Other,
+    };
+    let (ino, mode, links) = (attr.file.0, attr.access.mode, attr.links.into());
+    Status { ino, kind, size: attr.size, mode, links }
+}
+
 impl Calls for Library {
     type File = File;
 
@@ -120,14 +131,7 @@ impl Calls for Library {
     }
 
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
-        let attr = self.paths().lstat(path).await.map_err(errno)?;
-        let kind = match attr.kind {
-            shoal_proto::Kind::File => Kind::File,
-            shoal_proto::Kind::Directory => Kind::Dir,
-            _ => Kind::Other,
-        };
-        let (ino, mode, links) = (attr.file.0, attr.access.mode, attr.links.into());
-        Ok(Status { ino, kind, size: attr.size, mode, links })
+        self.paths().lstat(path).await.map(status).map_err(errno)
     }
 
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno> {
@@ -137,21 +141,29 @@ impl Calls for Library {
     }
 
     async fn open(&self, path: &str, opening: Opening) -> Result<File, Errno> {
-        let create = |exclusive| Some(Create { mode: FILE_MODE, umask: 0, exclusive });
-        let (rights, create) = match opening {
-            Opening::Create => (Rights::WRITE, create(true)),
-            Opening::Append => (Rights::WRITE, create(false)),
-            Opening::Write => (Rights::WRITE, None),
-            Opening::Read => (Rights::READ, None),
-            Opening::Update => (Rights::READ | Rights::WRITE, None),
+        let has = |flag| opening.flags().contains(flag);
+        let rights = match opening.flags() & OFlag::O_ACCMODE {
+            OFlag::O_RDONLY => Rights::READ,
+            OFlag::O_WRONLY => Rights::WRITE,
+            _ => Rights::READ | Rights::WRITE,
         };
-        let flags =
-            OpenFlags { rights, create, truncate: false, append: opening == Opening::Append };
+        let create = Create { mode: FILE_MODE, umask: 0, exclusive: has(OFlag::O_EXCL) };
+        let create = has(OFlag::O_CREAT).then_some(create);
+        let flags = OpenFlags {
+            rights,
+            create,
+            truncate: has(OFlag::O_TRUNC),
+            append: has(OFlag::O_APPEND),
+        };
         self.paths().open(path, flags).await.map_err(if create.is_some() {
             change_errno
         } else {
             errno
         })
+    }
+
+    async fn fstat(&self, file: &File) -> Result<Status, Errno> {
+        file.stat().await.map(status).map_err(errno)
     }
 
     async fn inode_number(&self, file: &File) -> Result<u64, Errno> {
@@ -164,6 +176,17 @@ impl Calls for Library {
 
     async fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         file.write(offset, bytes).await.map_err(errno)
+    }
+
+    async fn ftruncate(&self, file: &File, size: u64) -> Result<(), Errno> {
+        changed(Box::pin(file.set_attr(SetAttr { size: Some(size), ..SetAttr::default() })).await)
+    }
+
+    async fn try_lock(&self, file: &File) -> Result<(), Errno> {
+        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
+        let (owner, pid) = (crate::fresh_seed(), std::process::id());
+        let lock = FileLock { family, mode, owner, pid, first: 0, last: u64::MAX };
+        changed(Box::pin(file.try_lock(lock)).await)
     }
 
     async fn close(&self, file: File) -> Result<(), Errno> {
@@ -189,14 +212,6 @@ impl MoreCalls for Library {
 
     async fn sync(&self, file: &File) -> Result<(), Errno> {
         changed(file.sync().await)
-    }
-
-    async fn try_lock(&self, file: &File) -> Result<(), Errno> {
-        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
-        let (owner, pid) = (crate::fresh_seed(), std::process::id());
-        changed(
-            file.try_lock(FileLock { family, mode, owner, pid, first: 0, last: u64::MAX }).await,
-        )
     }
 
     async fn lock_range(&self, file: &File, range: Range<u64>, takes: bool) -> Result<(), Errno> {

@@ -1,8 +1,9 @@
 //! The system calls of [`super::Mount`], on a mount's own code under a model of the kernel.
 
 use bytes::Bytes;
+use fuser::FileAttr;
 use nix::errno::Errno;
-use nix::libc;
+use nix::fcntl::OFlag;
 use shoal_fuse::{Descriptor, FileType, ModelMount};
 use shoal_proto::meta::SetAttr;
 
@@ -20,6 +21,16 @@ impl LikeMount {
     pub fn new(library: Library) -> Self {
         Self { mount: ModelMount::new(library.client.clone(), library.caller.clone()), library }
     }
+}
+
+fn status(found: FileAttr) -> Status {
+    let kind = match found.kind {
+        FileType::RegularFile => Kind::File,
+        FileType::Directory => Kind::Dir,
+        _ => Kind::Other,
+    };
+    let (ino, mode, links) = (found.ino.0, found.perm, found.nlink.into());
+    Status { ino, kind, size: found.size, mode, links }
 }
 
 impl Calls for LikeMount {
@@ -56,14 +67,7 @@ impl Calls for LikeMount {
     }
 
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
-        let found = self.mount.lstat(path).await.map_err(errno)?;
-        let kind = match found.kind {
-            FileType::RegularFile => Kind::File,
-            FileType::Directory => Kind::Dir,
-            _ => Kind::Other,
-        };
-        let (ino, mode, links) = (found.ino.0, found.perm, found.nlink.into());
-        Ok(Status { ino, kind, size: found.size, mode, links })
+        self.mount.lstat(path).await.map(status).map_err(errno)
     }
 
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno> {
@@ -72,19 +76,12 @@ impl Calls for LikeMount {
     }
 
     async fn open(&self, path: &str, opening: Opening) -> Result<Descriptor, Errno> {
-        let flags = match opening {
-            Opening::Create => libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL,
-            Opening::Append => libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND,
-            Opening::Write => libc::O_WRONLY,
-            Opening::Read => libc::O_RDONLY,
-            Opening::Update => libc::O_RDWR,
-        };
-        let tell = if flags & libc::O_CREAT != 0 { change_errno } else { errno };
-        self.mount.open(path, flags, FILE_MODE).await.map_err(tell)
+        let tell = if opening.flags().contains(OFlag::O_CREAT) { change_errno } else { errno };
+        self.mount.open(path, opening.flags().bits(), FILE_MODE).await.map_err(tell)
     }
 
-    async fn inode_number(&self, file: &Descriptor) -> Result<u64, Errno> {
-        Ok(self.mount.fstat(file).await.map_err(errno)?.ino.0)
+    async fn fstat(&self, file: &Descriptor) -> Result<Status, Errno> {
+        self.mount.fstat(file).await.map(status).map_err(errno)
     }
 
     async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
@@ -100,6 +97,14 @@ impl Calls for LikeMount {
 
     async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         self.mount.write(file, offset, bytes).await.map_err(errno)
+    }
+
+    async fn ftruncate(&self, file: &Descriptor, size: u64) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.ftruncate(file, size)).await)
+    }
+
+    async fn try_lock(&self, file: &Descriptor) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.try_flock(file)).await)
     }
 
     async fn close(&self, file: Descriptor) -> Result<(), Errno> {

@@ -1,16 +1,17 @@
 //! System calls under a mount point. They block their thread.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use nix::errno::Errno;
-use nix::fcntl::{FcntlArg, fcntl};
+use nix::fcntl::{FcntlArg, OFlag, fcntl, open};
 use nix::libc;
+use nix::sys::stat::Mode;
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
 use crate::op::Kind;
@@ -31,6 +32,16 @@ impl Mount {
 
 fn errno(error: io::Error) -> Errno {
     Errno::try_from(error).unwrap_or(Errno::EIO)
+}
+
+fn status(found: Metadata) -> Status {
+    let kind = match found.file_type() {
+        kind if kind.is_file() => Kind::File,
+        kind if kind.is_dir() => Kind::Dir,
+        _ => Kind::Other,
+    };
+    let mode = (found.mode() & 0o7777) as u16;
+    Status { ino: found.ino(), kind, size: found.size(), mode, links: found.nlink() }
 }
 
 impl Calls for Mount {
@@ -68,14 +79,7 @@ impl Calls for Mount {
     }
 
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
-        let found = fs::symlink_metadata(self.at(path)).map_err(errno)?;
-        let kind = match found.file_type() {
-            kind if kind.is_file() => Kind::File,
-            kind if kind.is_dir() => Kind::Dir,
-            _ => Kind::Other,
-        };
-        let mode = (found.mode() & 0o7777) as u16;
-        Ok(Status { ino: found.ino(), kind, size: found.size(), mode, links: found.nlink() })
+        fs::symlink_metadata(self.at(path)).map(status).map_err(errno)
     }
 
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno> {
@@ -85,19 +89,12 @@ impl Calls for Mount {
     }
 
     async fn open(&self, path: &str, opening: Opening) -> Result<File, Errno> {
-        let mut options = OpenOptions::new();
-        match opening {
-            Opening::Create => options.write(true).create_new(true).mode(FILE_MODE.into()),
-            Opening::Append => options.append(true).create(true).mode(FILE_MODE.into()),
-            Opening::Write => options.write(true),
-            Opening::Read => options.read(true),
-            Opening::Update => options.read(true).write(true),
-        };
-        options.open(self.at(path)).map_err(errno)
+        let (flags, mode) = (opening.flags() | OFlag::O_CLOEXEC, FILE_MODE.into());
+        open(&self.at(path), flags, Mode::from_bits_retain(mode)).map(File::from)
     }
 
-    async fn inode_number(&self, file: &File) -> Result<u64, Errno> {
-        Ok(file.metadata().map_err(errno)?.ino())
+    async fn fstat(&self, file: &File) -> Result<Status, Errno> {
+        file.metadata().map(status).map_err(errno)
     }
 
     async fn read(&self, file: &File, offset: u64, len: u32) -> Result<Bytes, Errno> {
@@ -113,6 +110,17 @@ impl Calls for Mount {
 
     async fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         file.write_all_at(bytes, offset).map_err(errno)
+    }
+
+    async fn ftruncate(&self, file: &File, size: u64) -> Result<(), Errno> {
+        file.set_len(size).map_err(errno)
+    }
+
+    async fn try_lock(&self, file: &File) -> Result<(), Errno> {
+        file.try_lock().map_err(|refusal| match refusal {
+            TryLockError::WouldBlock => Errno::EAGAIN,
+            TryLockError::Error(error) => errno(error),
+        })
     }
 
     async fn close(&self, file: File) -> Result<(), Errno> {
@@ -135,13 +143,6 @@ impl MoreCalls for Mount {
 
     async fn sync(&self, file: &File) -> Result<(), Errno> {
         file.sync_all().map_err(errno)
-    }
-
-    async fn try_lock(&self, file: &File) -> Result<(), Errno> {
-        file.try_lock().map_err(|refusal| match refusal {
-            TryLockError::WouldBlock => Errno::EAGAIN,
-            TryLockError::Error(error) => errno(error),
-        })
     }
 
     async fn lock_range(&self, file: &File, range: Range<u64>, takes: bool) -> Result<(), Errno> {

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_bench::bandwidth::Phases;
 use shoal_bench::crew::{self, Like, Part, Plan, Shape};
+use shoal_bench::program::Program;
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
 use shoal_bench::{analysis, bandwidth, checkpoint, echo, ops};
@@ -29,7 +30,8 @@ Examples:
   shoal bench checkpoint --config client.toml --clients 200 --ranks 20000 --bytes 4096
   shoal bench checkpoint --config client.toml --clients 19200 --ranks 403200 --bytes 4096 \\
       --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7099
-  shoal bench checkpoint --config client.toml --clients 200 --ranks 4200 --like mount
+  shoal bench checkpoint --config client.toml --clients 200 --ranks 4200 --like mount \\
+      --calls netcdf4 --overwrite --depth 9 --rounds 3 --pause 2
   shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
   shoal bench bandwidth --config client.toml --clients 8 --ranks 32 --bytes 1GiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
@@ -43,6 +45,15 @@ enum Load {
         /// The size of each rank's file.
         #[arg(long, default_value_t = 4096)]
         bytes: u64,
+        #[command(flatten)]
+        writer: Writer,
+        /// Write the same names in every round, as a rolling restart does. An untimed checkpoint
+        /// makes them first. With exclusive calls a rank unlinks its old file before it creates.
+        #[arg(long, conflicts_with = "cleaners")]
+        overwrite: bool,
+        /// How many levels below --under the files' directory lies.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
+        depth: u32,
         /// Checkpoints in a row, by the same clients. The worst is reported first.
         #[arg(long, default_value = "1")]
         rounds: NonZeroU32,
@@ -109,6 +120,8 @@ enum Load {
         /// Where this part's operations are written.
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
+        #[command(flatten)]
+        writer: Writer,
     },
     /// A server that only echoes, as a yardstick for `checkpoint --echo`.
     Echo {
@@ -166,6 +179,13 @@ struct Job {
 }
 
 #[derive(clap::Args)]
+struct Writer {
+    /// The kind of program by whose system calls a rank makes its file.
+    #[arg(long, value_name = "exclusive|fortran|stdio|netcdf4", default_value_t)]
+    calls: Program,
+}
+
+#[derive(clap::Args)]
 struct Analysts {
     /// How many of the clients run analysis, at most.
     #[arg(long, default_value = "2000")]
@@ -204,6 +224,9 @@ impl Load {
             Self::Checkpoint {
                 job,
                 bytes,
+                writer,
+                overwrite,
+                depth,
                 rounds,
                 pause,
                 cached,
@@ -214,7 +237,10 @@ impl Load {
             } => {
                 let options = checkpoint::Options {
                     parent: job.under.clone(),
+                    depth,
                     bytes,
+                    program: writer.calls,
+                    overwrites: overwrite,
                     rounds: rounds.get(),
                     pause: pause.unwrap_or(Duration::from_secs(if analysis { 5 } else { 0 })),
                     is_cached: cached,
@@ -254,12 +280,13 @@ impl Load {
                 let report = plan.run(async |crew| options.conduct(crew).await).await?;
                 job.site.conclude(&report, report.errors)
             }
-            Self::Replay { site, workload, history } => {
+            Self::Replay { site, workload, history, writer } => {
                 let paths = Paths { workload, history };
                 let workload = Workload::begin(&paths)?;
                 let plan =
                     Plan { has_objects: true, replay: Some(paths), ..site.plan(workload.shape)? };
-                site.output.print(&plan.run(async |crew| workload.conduct(crew).await).await?)
+                let conduct = async |crew: &mut _| workload.conduct(crew, writer.calls).await;
+                site.output.print(&plan.run(conduct).await?)
             }
             Self::Echo { listen } => Ok(echo::serve(&listen).await?),
             Self::Worker => {

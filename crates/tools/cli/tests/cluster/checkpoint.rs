@@ -11,6 +11,7 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use shoal_bench::pattern;
+use shoal_bench::program::Program;
 use shoal_testkit::{Role, TestCluster, cluster};
 
 const RANKS: u64 = 20_000;
@@ -123,6 +124,25 @@ fn two_parts_and_a_mount_share_rounds_beside_analysis_and_cleaning() {
     assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(600)));
     assert!(report["rounds"][2]["analysis_before"]["operations"].as_u64() > Some(100), "{report}");
     assert_stored(&cluster, 200 + 500);
+}
+
+#[test]
+fn every_kind_of_program_overwrites_its_files_in_a_deep_directory() {
+    let cluster = cluster!(mounts: 1);
+    let mut files = 0;
+    for like in ["library", "mount"] {
+        for calls in Program::ALL {
+            let report = cluster.json(&format!(
+                "bench checkpoint --clients 3 --ranks 30 --rounds 2 --overwrite --depth 9 \
+                 --calls {calls} --like {like} --mount {}",
+                cluster.mount(0).display()
+            ));
+            assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(60)));
+            assert_eq!(report["directory"].as_str().unwrap().matches('/').count(), 9);
+            files += 30;
+        }
+    }
+    assert_stored(&cluster, files);
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! The load generator's clients are held to what a user's mount does.
 
+mod programs;
+
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +13,7 @@ use rustix::fs::inotify;
 use serde_json::json;
 use shoal_bench::door::{Door, Library, LikeMount, Mount};
 use shoal_bench::op::Op;
+use shoal_client::Client;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster};
 use tokio::task::unconstrained;
@@ -18,6 +22,14 @@ use crate::library::{Counts, ROOT, root, write_new};
 
 async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
+}
+
+/// The requests that calls have caused, by verb.
+async fn caused_since(observer: &Client, before: &Counts) -> BTreeMap<String, u64> {
+    let mut counts = Counts::take(observer).await.since(before).0;
+    // These are sent when a timer says so, or to other clients.
+    counts.retain(|verb, _| !["recall", "release", "renew"].contains(&verb.as_str()));
+    counts
 }
 
 /// Short runs of calls that begin with every lease lapsed. `mine` begins the names of one client,
@@ -56,9 +68,7 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
             results.push(door.perform(op).await.result());
         }
         let is_in_time = began.elapsed() < LEASE / 2;
-        let mut counts = Counts::take(&observer).await.since(&before).0;
-        // These are sent when a timer says so, or to other clients.
-        counts.retain(|verb, _| !["recall", "release", "renew"].contains(&verb.as_str()));
+        let counts = caused_since(&observer, &before).await;
         is_in_time.then_some((results, counts))
     };
     let (mut scene, mut trials) = (0, 0..);

@@ -1,0 +1,119 @@
+//! Each kind of `--calls` is held to the real program, on a real mount.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Instant;
+
+use shoal_bench::door::{Door, Mount};
+use shoal_bench::op::Op;
+use shoal_bench::program::Program;
+use shoal_client::Client;
+use shoal_proto::timeouts::LEASE;
+use shoal_testkit::{TestCluster, cluster};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{Child, Command};
+use tokio::time::sleep;
+
+use super::{caused_since, like_mount};
+use crate::library::{Counts, root};
+
+enum Rank {
+    Real { process: Child, mount: PathBuf },
+    Imitated(Door, Program),
+}
+
+impl Rank {
+    async fn real(cluster: &TestCluster, program: Program) -> Self {
+        let build = match program {
+            Program::Fortran => r#"gfortran writer.f90 -o "$0""#,
+            _ => r#"cc writer.c -o "$0" $(pkg-config --cflags --libs netcdf)"#,
+        };
+        let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/like_mount");
+        let (mut shell, writer) = (Command::new("sh"), cluster.scratch("writer"));
+        shell.args(["-c", build]).arg(&writer).current_dir(sources);
+        assert!(shell.status().await.unwrap().success());
+        let mut writer = Command::new(writer);
+        writer.arg(program.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
+        Self::Real { process: writer.kill_on_drop(true).spawn().unwrap(), mount: cluster.mount(0) }
+    }
+
+    async fn write(&mut self, path: &str) {
+        match self {
+            Self::Real { process, mount } => {
+                let line = format!("{}{path}\n", mount.display());
+                process.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+                let mut answer = [0; "closed\n".len()];
+                process.stdout.as_mut().unwrap().read_exact(&mut answer).await.unwrap();
+            }
+            Self::Imitated(door, program) => {
+                let create = Op::Create { path: path.into(), size: 4096, seed: 1 };
+                assert_eq!(door.perform_as(*program, &create).await.error, None);
+            }
+        }
+    }
+
+    /// The requests of each of so many writings of one name. Each begins with every lease lapsed, and
+    /// counts what is sent after its close too. If a lease may have lapsed in the midst of one, which
+    /// costs requests, all are made again under another name.
+    async fn costs(
+        mut self,
+        observer: &Client,
+        name: &str,
+        writings: usize,
+    ) -> Vec<BTreeMap<String, u64>> {
+        // A client asks about a directory in another way once it has been there.
+        self.write(&format!("/run/restart/{name}")).await;
+        sleep(LEASE * 2).await;
+        let (mut trial, mut costs) = (0, Vec::new());
+        while costs.len() < writings {
+            let (before, began) = (Counts::take(observer).await, Instant::now());
+            self.write(&format!("/run/restart/{name}.{trial}")).await;
+            let is_in_time = began.elapsed() < LEASE / 2;
+            sleep(LEASE * 2).await;
+            costs.push(caused_since(observer, &before).await);
+            if !is_in_time {
+                (trial, costs) = (trial + 1, Vec::new());
+            }
+        }
+        costs
+    }
+}
+
+async fn costs_what_the_real_program_does(program: Program) {
+    let cluster = cluster!(mounts: 1);
+    let observer = cluster.client().await;
+    for directory in ["/run", "/run/restart"] {
+        root(&observer).mkdir(directory, 0o755).await.unwrap();
+    }
+    let writings = if program == Program::Exclusive { 1 } else { 2 };
+    let real = Rank::real(&cluster, program).await.costs(&observer, "real", writings).await;
+    assert!(real.iter().all(|requests| requests.contains_key("commit")), "{real:?}");
+    println!("{program}: {real:?}");
+    let mount = Door::Mount(Arc::new(Mount(cluster.mount(0))));
+    for (name, door) in [("mount", mount), ("model", like_mount(&cluster).await)] {
+        let imitated = Rank::Imitated(door, program).costs(&observer, name, writings).await;
+        assert_eq!(imitated, real, "on the {name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exclusive_calls_cost_what_a_c_programs_do() {
+    costs_what_the_real_program_does(Program::Exclusive).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fortran_calls_cost_what_gfortrans_do_for_a_new_file_and_an_old_one() {
+    costs_what_the_real_program_does(Program::Fortran).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stdio_calls_cost_what_libcs_do_for_a_new_file_and_an_old_one() {
+    costs_what_the_real_program_does(Program::Stdio).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one() {
+    costs_what_the_real_program_does(Program::Netcdf4).await;
+}
