@@ -25,10 +25,15 @@ use crate::users::User;
 use crate::volume::Volume;
 use crate::{Options, convert, locks};
 
-/// System calls by one user, with paths from the file system's root. Any number may be under way.
+/// System calls by one job, with paths from the file system's root. Any number may be under way.
 pub struct ModelMount {
-    volume: Volume,
+    node: Arc<Node>,
     caller: Caller,
+}
+
+/// The daemon and the kernel, which all jobs on a node share.
+struct Node {
+    volume: Volume,
     threads: Arc<ModelThreads>,
     last_thread: AtomicU32,
     /// The names that the kernel has an inode for. It asks about them again, but without a lock.
@@ -80,7 +85,15 @@ impl ModelMount {
         volume.client.get_or_init(|| client);
         volume.page_cache.get_or_init(Arc::default);
         let (last_thread, dentries, locks, renaming) = Default::default();
-        Self { volume, caller, threads, last_thread, dentries, locks, renaming }
+        Self {
+            node: Arc::new(Node { volume, threads, last_thread, dentries, locks, renaming }),
+            caller,
+        }
+    }
+
+    /// The same mount, as another caller uses it.
+    pub fn for_caller(&self, caller: Caller) -> Self {
+        Self { node: self.node.clone(), caller }
     }
 
     pub async fn mkdir(&self, path: &str, mode: u16) -> Result<(), Errno> {
@@ -89,8 +102,8 @@ impl ModelMount {
             call.expect_vacant(&place).await?;
             call.check(place.0).await?;
             let node = NewNode::new(Kind::Directory, mode);
-            self.volume.make(&call.walker().caller, place.clone(), node).await?;
-            self.dentries.lock().insert(place);
+            self.node.volume.make(&call.walker().caller, place.clone(), node).await?;
+            self.node.dentries.lock().insert(place);
             Ok(())
         })
         .await
@@ -101,8 +114,8 @@ impl ModelMount {
             let (place, _lock) = call.lock_parent(path).await?;
             call.ask(&place).await?;
             call.check(place.0).await?;
-            self.volume.remove_dir(&call.walker(), place.clone()).await?;
-            self.dentries.lock().remove(&place);
+            self.node.volume.remove_dir(&call.walker(), place.clone()).await?;
+            self.node.dentries.lock().remove(&place);
             Ok(())
         })
         .await
@@ -113,9 +126,9 @@ impl ModelMount {
             let (place, _lock) = call.lock_parent(path).await?;
             let found = call.ask(&place).await?;
             call.check(place.0).await?;
-            self.volume.unlink(&call.walker(), &place).await?;
-            self.volume.inodes.lock().forget(found.ino, u64::MAX);
-            self.dentries.lock().remove(&place);
+            self.node.volume.unlink(&call.walker(), &place).await?;
+            self.node.volume.inodes.lock().forget(found.ino, u64::MAX);
+            self.node.dentries.lock().remove(&place);
             Ok(())
         })
         .await
@@ -126,18 +139,21 @@ impl ModelMount {
             let (from, to) = (call.walk_to_parent(path).await?, call.walk_to_parent(to).await?);
             let _across = match from.0 == to.0 {
                 true => None,
-                false => Some((self.renaming.lock().await, self.lock(to.0).write_owned().await)),
+                false => Some((
+                    self.node.renaming.lock().await,
+                    self.node.lock(to.0).write_owned().await,
+                )),
             };
-            let _lock = self.lock(from.0).write_owned().await;
+            let _lock = self.node.lock(from.0).write_owned().await;
             call.ask(&from).await?;
             let replaced = call.find(&to).await?.filter(|it| it.kind != FileType::Directory);
             call.check(from.0).await?;
             call.check(to.0).await?;
             let walker = call.walker();
-            self.volume.rename(&walker, from.clone(), to.clone(), RenameMode::Replace).await?;
-            replaced.inspect(|it| self.volume.inodes.lock().forget(it.ino, u64::MAX));
-            self.dentries.lock().remove(&from);
-            self.dentries.lock().insert(to);
+            self.node.volume.rename(&walker, from.clone(), to.clone(), RenameMode::Replace).await?;
+            replaced.inspect(|it| self.node.volume.inodes.lock().forget(it.ino, u64::MAX));
+            self.node.dentries.lock().remove(&from);
+            self.node.dentries.lock().insert(to);
             Ok(())
         })
         .await
@@ -147,16 +163,16 @@ impl ModelMount {
         self.call(async |call| {
             let source = call.walk(path).await?;
             let place = call.walk_to_parent(to).await?;
-            let _lock = self.lock(place.0).write_owned().await;
+            let _lock = self.node.lock(place.0).write_owned().await;
             call.expect_vacant(&place).await?;
             call.check(place.0).await?;
             if source.kind == FileType::Directory {
                 return Err(Errno::NotPermitted);
             }
-            let _source_lock = self.lock(source.ino).write_owned().await;
-            let file = self.volume.file(source.ino);
-            self.volume.link(&call.walker(), file, place.clone()).await?;
-            self.dentries.lock().insert(place);
+            let _source_lock = self.node.lock(source.ino).write_owned().await;
+            let file = self.node.volume.file(source.ino);
+            self.node.volume.link(&call.walker(), file, place.clone()).await?;
+            self.node.dentries.lock().insert(place);
             Ok(())
         })
         .await
@@ -169,8 +185,8 @@ impl ModelMount {
             if set.size.is_some() {
                 call.check(inode).await?;
             }
-            let _lock = self.lock(inode).write_owned().await;
-            self.volume.set_attr(&call.walker(), inode, None, set.clone()).await.map(drop)
+            let _lock = self.node.lock(inode).write_owned().await;
+            self.node.volume.set_attr(&call.walker(), inode, None, set.clone()).await.map(drop)
         })
         .await
     }
@@ -193,15 +209,15 @@ impl ModelMount {
             call.show_path(path, Aim::Look);
             let dir = call.walk(path).await.and_then(directory)?;
             call.check(dir).await?;
-            let (opener, file) = (call.walker().caller, self.volume.file(dir));
-            let mut open = OpenDirectory::open(&self.volume, opener, file).await?;
+            let (opener, file) = (call.walker().caller, self.node.volume.file(dir));
+            let mut open = OpenDirectory::open(&self.node.volume, opener, file).await?;
             call.attributes(dir, Purpose::Stat).await?;
-            let (_lock, mut names) = (self.lock(dir).read_owned().await, Vec::new());
+            let (_lock, mut names) = (self.node.lock(dir).read_owned().await, Vec::new());
             let take = |name: &[u8], _, _| {
                 names.extend(Name::new(name).ok());
                 false
             };
-            open.read(self.volume.client(), 0, take).await.and(Ok(names))
+            open.read(self.node.volume.client(), 0, take).await.and(Ok(names))
         })
         .await
     }
@@ -215,15 +231,15 @@ impl ModelMount {
             }
             let (place, is_exclusive) =
                 (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
-            if !is_exclusive && self.dentries.lock().contains(&place) {
+            if !is_exclusive && self.node.dentries.lock().contains(&place) {
                 call.show(|shown| shown.0 = Purpose::Recheck);
                 if let Some(found) = call.find(&place).await? {
                     return call.open_existing(found, flags).await;
                 }
             }
-            let lock = self.lock(place.0).write_owned().await;
+            let lock = self.node.lock(place.0).write_owned().await;
             call.check(place.0).await?;
-            if !self.dentries.lock().contains(&place) {
+            if !self.node.dentries.lock().contains(&place) {
                 let purpose = if is_exclusive { Purpose::ExclusiveCreate } else { Purpose::Create };
                 call.show(|shown| shown.0 = purpose);
             }
@@ -232,8 +248,8 @@ impl ModelMount {
                 return call.open_existing(found, flags).await;
             }
             let (inode, opened) =
-                self.volume.create(&call.walker(), place.clone(), (mode, 0), flags).await?;
-            self.dentries.lock().insert(place);
+                self.node.volume.create(&call.walker(), place.clone(), (mode, 0), flags).await?;
+            self.node.dentries.lock().insert(place);
             drop(lock);
             let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };
             let checked = call.check(file.inode).await;
@@ -244,12 +260,12 @@ impl ModelMount {
 
     /// One request's worth, as a `pread` that comes back short.
     pub async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
-        let open = self.volume.files.get(file.handle)?;
+        let open = self.node.volume.files.get(file.handle)?;
         open.file.read(offset, len.min(convert::IO_BYTES) as usize).await
     }
 
     pub async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-        let (open, step) = (self.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
+        let (open, step) = (self.node.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
         let called = tokio::time::Instant::now();
         for (offset, piece) in (offset..).step_by(step).zip(bytes.chunks(step)) {
             open.write(Manner::Plain, offset, piece, file.flags).await?;
@@ -266,23 +282,24 @@ impl ModelMount {
         self.call(async |call| {
             let (family, mode, owner) = (LockFamily::Flock, LockMode::Exclusive, file.handle.0);
             let lock = FileLock { family, mode, owner, pid: 0, first: 0, last: locks::END };
-            let open = self.volume.files.get(file.handle)?;
+            let open = self.node.volume.files.get(file.handle)?;
             open.lock(call.thread, lock, None).await?;
-            self.volume.refresh(call.thread, &open).await
+            self.node.volume.refresh(call.thread, &open).await
         })
         .await
     }
 
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {
-        let flushed = self.volume.flush(file.handle, 0).await;
-        let _unheard = self.volume.release(file.handle).await;
+        let flushed = self.node.volume.flush(file.handle, 0).await;
+        let _unheard = self.node.volume.release(file.handle).await;
         flushed
     }
 
     /// Runs a system call on a thread of its own. The kernel tries once more after `ESTALE`.
     async fn call<T>(&self, body: impl AsyncFn(&Call) -> Result<T, Errno>) -> Result<T, Errno> {
-        let call = Call { mount: self, thread: self.last_thread.fetch_add(1, Ordering::Relaxed) };
-        self.threads.0.lock().insert(call.thread, (Purpose::Stat, None));
+        let thread = self.node.last_thread.fetch_add(1, Ordering::Relaxed);
+        let call = Call { node: &self.node, caller: &self.caller, thread };
+        self.node.threads.0.lock().insert(call.thread, (Purpose::Stat, None));
         let mut is_second_try = false;
         loop {
             match body(&call).await {
@@ -291,7 +308,9 @@ impl ModelMount {
             }
         }
     }
+}
 
+impl Node {
     fn lock(&self, inode: INodeNo) -> Arc<RwLock<()>> {
         self.locks.lock().entry(inode).or_default().clone()
     }
@@ -299,26 +318,27 @@ impl ModelMount {
 
 /// A system call that is under way.
 struct Call<'a> {
-    mount: &'a ModelMount,
+    node: &'a Node,
+    caller: &'a Caller,
     thread: u32,
 }
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        self.mount.threads.0.lock().remove(&self.thread);
-        self.mount.volume.walks.take(self.thread);
+        self.node.threads.0.lock().remove(&self.thread);
+        self.node.volume.walks.take(self.thread);
     }
 }
 
 impl Call<'_> {
     /// Begins a request, as `dispatch` does.
     fn walker(&self) -> Walker {
-        let Self { mount, thread } = *self;
-        Walker { caller: mount.caller.clone(), thread, trail: mount.volume.walks.take(thread) }
+        let Self { node, caller, thread } = *self;
+        Walker { caller: caller.clone(), thread, trail: node.volume.walks.take(thread) }
     }
 
     fn show(&self, change: impl FnOnce(&mut (Purpose, Option<PathCall>))) {
-        change(self.mount.threads.0.lock().get_mut(&self.thread).expect("it is under way"));
+        change(self.node.threads.0.lock().get_mut(&self.thread).expect("it is under way"));
     }
 
     fn show_path(&self, path: &str, aim: Aim) {
@@ -328,7 +348,7 @@ impl Call<'_> {
     /// A `GETATTR`.
     async fn attributes(&self, inode: INodeNo, purpose: Purpose) -> Result<FileAttr, Errno> {
         self.show(|shown| shown.0 = purpose);
-        Ok(Box::pin(self.mount.volume.attributes(self.walker(), inode)).await?.attr)
+        Ok(Box::pin(self.node.volume.attributes(self.walker(), inode)).await?.attr)
     }
 
     /// The kernel's check of a permission.
@@ -338,8 +358,8 @@ impl Call<'_> {
 
     /// A `LOOKUP`.
     async fn ask(&self, place: &Place) -> Result<FileAttr, Errno> {
-        let found = Box::pin(self.mount.volume.lookup(self.walker(), place.clone())).await;
-        let mut dentries = self.mount.dentries.lock();
+        let found = Box::pin(self.node.volume.lookup(self.walker(), place.clone())).await;
+        let mut dentries = self.node.dentries.lock();
         match found {
             Ok(_) => dentries.insert(place.clone()),
             Err(_) => dentries.remove(place),
@@ -360,8 +380,8 @@ impl Call<'_> {
 
     /// One step of a path. A name that is new to the kernel waits for its directory's changes.
     async fn step(&self, place: &Place) -> Result<FileAttr, Errno> {
-        let is_new = !self.mount.dentries.lock().contains(place);
-        let _lock = if is_new { Some(self.mount.lock(place.0).read_owned().await) } else { None };
+        let is_new = !self.node.dentries.lock().contains(place);
+        let _lock = if is_new { Some(self.node.lock(place.0).read_owned().await) } else { None };
         self.show(|(purpose, call)| {
             let is_read = call.as_ref().is_some_and(|call| call.aim == Aim::Read);
             *purpose = if is_read { Purpose::Read } else { Purpose::Stat };
@@ -382,7 +402,7 @@ impl Call<'_> {
     async fn walk(&self, path: &str) -> Result<FileAttr, Errno> {
         if path.bytes().all(|byte| byte == b'/') {
             return Ok(convert::bare_attributes(
-                self.mount.volume.file(INodeNo::ROOT),
+                self.node.volume.file(INodeNo::ROOT),
                 Kind::Directory,
             ));
         }
@@ -393,7 +413,7 @@ impl Call<'_> {
     async fn lock_parent(&self, path: &str) -> Result<(Place, OwnedRwLockWriteGuard<()>), Errno> {
         self.show_path(path, Aim::Change);
         let place = self.walk_to_parent(path).await?;
-        let lock = self.mount.lock(place.0).write_owned().await;
+        let lock = self.node.lock(place.0).write_owned().await;
         Ok((place, lock))
     }
 
@@ -403,8 +423,7 @@ impl Call<'_> {
         }
         self.check(found.ino).await?;
         let (caller, sent) = (self.walker().caller, flags & !(libc::O_CREAT | libc::O_TRUNC));
-        let opened =
-            Box::pin(self.mount.volume.open(&caller, self.thread, found.ino, sent)).await?;
+        let opened = Box::pin(self.node.volume.open(&caller, self.thread, found.ino, sent)).await?;
         let file = Descriptor { inode: found.ino, handle: opened.handle, flags };
         if flags & libc::O_TRUNC == 0 {
             return Ok(file);
@@ -420,7 +439,7 @@ impl Call<'_> {
     ) -> Result<Descriptor, Errno> {
         match last_step {
             Ok(()) => Ok(file),
-            Err(errno) => self.mount.volume.release(file.handle).await.and(Err(errno)),
+            Err(errno) => self.node.volume.release(file.handle).await.and(Err(errno)),
         }
     }
 
@@ -432,8 +451,8 @@ impl Call<'_> {
         size: u64,
     ) -> Result<(), Errno> {
         let set = SetAttr { size: Some(size), modified: Some(SetTime::Now), ..SetAttr::default() };
-        let _lock = self.mount.lock(inode).write_owned().await;
-        Box::pin(self.mount.volume.set_attr(&self.walker(), inode, handle, set)).await.map(drop)
+        let _lock = self.node.lock(inode).write_owned().await;
+        Box::pin(self.node.volume.set_attr(&self.walker(), inode, handle, set)).await.map(drop)
     }
 }
 

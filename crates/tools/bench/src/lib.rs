@@ -12,6 +12,7 @@ pub mod crew;
 pub mod door;
 pub mod echo;
 mod generator;
+pub mod job;
 pub mod op;
 pub mod ops;
 pub mod pattern;

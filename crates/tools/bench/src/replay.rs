@@ -1,11 +1,13 @@
 //! Runs a workload file, and writes down what each operation got. `docs/reference/bench.md` has both
 //! formats.
 
+mod workload;
+
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,12 +15,13 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
 use tokio::task::{JoinSet, unconstrained};
 
-use crate::crew::{Cast, Gate, Shape, Task};
-use crate::door::Door;
-use crate::op::{Op, Seen};
+pub use self::workload::Workload;
+use self::workload::{Phase, Step};
+use crate::crew::{Cast, Gate, Task};
+use crate::job::JobDoor;
+use crate::op::Seen;
 use crate::program::Program;
 use crate::tally::{Expected, Tally};
 use crate::{Crew, Error, GeneratorLoad};
@@ -31,87 +34,14 @@ pub struct Paths {
     pub history: PathBuf,
 }
 
-/// A workload file, or the share of it that some clients run.
-pub struct Workload {
-    pub shape: Shape,
-    phases: Vec<Phase>,
-}
-
-#[derive(Default)]
-struct Phase {
-    name: String,
-    /// Over all clients.
-    operations: u64,
-    steps: BTreeMap<u64, Vec<Step>>,
-}
-
-#[derive(Deserialize)]
-struct Step {
-    rank: u64,
-    #[serde(default)]
-    at_ms: f64,
-    #[serde(flatten)]
-    op: Op,
-    /// The start of its line in the history: the workload's fields, without the closing brace. It is
-    /// made before the barrier, as all that can be.
-    #[serde(skip)]
-    opening: String,
-}
-
 impl Workload {
-    /// Checks every line, and keeps the operations of the `wanted` clients.
-    fn read(input: impl BufRead, wanted: impl Fn(u32) -> bool) -> Result<Self, Error> {
-        let mut workload = None;
-        for (index, line) in input.lines().enumerate() {
-            let line = line.map_err(|error| error.to_string());
-            let parsed = line.and_then(|line| match &mut workload {
-                _ if line.trim().is_empty() => Ok(()),
-                None => Self::from_header(&line).map(|empty| workload = Some(empty)),
-                Some(workload) => workload.add(&line, &wanted),
-            });
-            parsed.map_err(|why| Error::Workload { line: index + 1, why })?;
-        }
-        workload.ok_or(Error::Workload { line: 1, why: "the header is missing".into() })
-    }
-
-    fn from_header(line: &str) -> Result<Self, String> {
-        let shape: Shape = serde_json::from_str(line).map_err(|error| error.to_string())?;
-        if shape.clients == 0 || shape.ranks == 0 {
-            return Err("there must be a client and a rank".into());
-        }
-        Ok(Self { shape, phases: Vec::new() })
-    }
-
-    fn add(&mut self, line: &str, wanted: impl Fn(u32) -> bool) -> Result<(), String> {
-        let mut fields: Map<_, _> =
-            serde_json::from_str(line).map_err(|error| error.to_string())?;
-        if let (Some(Value::String(name)), None) = (fields.get("phase"), fields.get("op")) {
-            self.phases.push(Phase { name: name.clone(), ..Phase::default() });
-            return Ok(());
-        }
-        let step = Step::deserialize(&fields).map_err(|error| error.to_string())?;
-        if step.rank >= self.shape.ranks {
-            return Err(format!("the header has no rank {}", step.rank));
-        }
-        Duration::try_from_secs_f64(step.at_ms).map_err(|error| format!("at_ms: {error}"))?;
-        let phase = self.phases.last_mut().ok_or("an operation before the first phase")?;
-        phase.operations += 1;
-        if wanted(self.shape.client_of(step.rank)) {
-            fields.retain(|field, _| !ADDED_FIELDS.contains(&field.as_str()));
-            let mut opening = Value::Object(fields).to_string();
-            opening.pop();
-            phase.steps.entry(step.rank).or_default().push(Step { opening, ..step });
-        }
-        Ok(())
-    }
-
-    fn open(path: &Path, wanted: impl Fn(u32) -> bool) -> Result<Self, Error> {
-        Self::read(BufReader::new(File::open(path).map_err(about(path))?), wanted)
-    }
-
     /// Checks the workload and empties the history, before any worker starts.
     pub fn begin(paths: &Paths) -> Result<Self, Error> {
         let workload = Self::open(&paths.workload, |_| false)?;
+        if paths.history.canonicalize().ok() == paths.workload.canonicalize().ok() {
+            let why = io::Error::other("the history would overwrite the workload");
+            return Err(about(&paths.history)(why));
+        }
         File::create(&paths.history).map_err(about(&paths.history))?;
         Ok(workload)
     }
@@ -152,36 +82,43 @@ impl Script {
         Ok(Self { workload, path, history, unwritten: Rc::default(), clock: UnixClock::set() })
     }
 
-    pub fn prepare(
+    pub async fn prepare(
         &mut self,
         number: usize,
         program: Program,
         cast: &Cast,
         gate: &Gate,
         tally: &Rc<RefCell<Tally>>,
-    ) -> JoinSet<()> {
+    ) -> Result<JoinSet<()>, Error> {
         let mut phase =
             self.workload.phases.get_mut(number).map(std::mem::take).unwrap_or_default();
         let mut tasks = JoinSet::new();
         for (&client, door) in &cast.doors {
+            let ranks = cast.shape.ranks_of(client).filter_map(|rank| phase.steps.remove(&rank));
+            let ranks = Vec::from_iter(ranks);
+            let mut doors = BTreeMap::from([(None, JobDoor::Here(door.clone()))]);
+            for job in BTreeSet::from_iter(ranks.iter().flatten().flat_map(|step| &step.job)) {
+                doors.insert(Some(job.clone()), JobDoor::open(door, job).await?);
+            }
             let player = Rc::new(Player {
                 phase: phase.name.clone(),
                 client,
                 program,
-                door: door.clone(),
+                doors,
                 gate: gate.clone(),
                 clock: self.clock,
                 tally: tally.clone(),
                 history: self.unwritten.clone(),
             });
-            let ranks = cast.shape.ranks_of(client).filter_map(|rank| phase.steps.remove(&rank));
-            let ranks = FuturesUnordered::from_iter(ranks.map(|steps| player.clone().play(steps)));
+            let ranks = FuturesUnordered::from_iter(
+                ranks.into_iter().map(|steps| player.clone().play(steps)),
+            );
             tasks.spawn_local(async move {
                 player.gate.pass().await;
                 unconstrained(ranks.collect::<()>()).await;
             });
         }
-        tasks
+        Ok(tasks)
     }
 
     pub fn flush(&self) -> Result<(), Error> {
@@ -216,7 +153,8 @@ struct Player {
     phase: String,
     client: u32,
     program: Program,
-    door: Rc<Door>,
+    /// By job. Operations that name none are of this process's own.
+    doors: BTreeMap<Option<String>, JobDoor>,
     gate: Gate,
     clock: UnixClock,
     tally: Rc<RefCell<Tally>>,
@@ -257,13 +195,13 @@ struct Addition<'a> {
 impl Player {
     async fn play(self: Rc<Self>, steps: Vec<Step>) {
         let (origin, began) = (self.gate.origin(), Instant::now());
-        for Step { at_ms, op, opening, .. } in steps {
+        for Step { at_ms, job, op, opening, .. } in steps {
             if at_ms > 0.0 {
                 tokio::time::sleep_until((began + Duration::from_secs_f64(at_ms / 1e3)).into())
                     .await;
             }
             let (start, unix_ns) = (Instant::now(), |time| self.clock.nanos(time));
-            let seen = self.door.perform_as(self.program, &op).await;
+            let seen = self.doors[&job].perform_as(self.program, &op).await;
             let mut tally = self.tally.borrow_mut();
             let end = tally.count(None, start, &seen, Expected::Success);
             tally.span = end - origin;
@@ -313,26 +251,5 @@ impl fmt::Display for Summary {
             writeln!(f, "; generator {generator}")?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const HEAD: &str =
-        "{\"workload\": \"x\", \"clients\": 2, \"ranks\": 4}\n{\"phase\": \"one\"}\n";
-
-    #[test]
-    fn a_bad_line_is_named_before_anything_runs() {
-        for bad in [
-            r#"{"rank": 4, "op": "stat", "path": "/"}"#,
-            r#"{"rank": 0, "op": "dance", "path": "/"}"#,
-            r#"{"rank": 0, "op": "create", "path": "/f"}"#,
-            r#"{"rank": 0, "op": "stat", "path": "/", "at_ms": -1}"#,
-        ] {
-            let read = Workload::read(format!("{HEAD}{bad}").as_bytes(), |_| false);
-            assert!(matches!(read, Err(Error::Workload { line: 3, .. })), "{bad}");
-        }
     }
 }

@@ -169,7 +169,7 @@ impl Worker {
             Task::Echo(servers) => echo::prepare(&servers, &self.cast, &self.gate, &tally).await?,
             Task::Phase(phase, program) => {
                 let script = self.script.as_mut().ok_or_else(out_of_turn)?;
-                script.prepare(phase, program, &self.cast, &self.gate, &tally)
+                script.prepare(phase, program, &self.cast, &self.gate, &tally).await?
             }
         };
         self.cast.warm_up(file_bytes).await;

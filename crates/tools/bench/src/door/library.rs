@@ -35,6 +35,12 @@ impl Library {
         })
     }
 
+    /// The same client, as another job uses it.
+    pub(crate) fn in_job(&self, job: &str) -> Self {
+        let caller = Caller { job: job.to_owned().into(), ..self.caller.clone() };
+        Self { client: self.client.clone(), caller }
+    }
+
     pub async fn disconnect(&self) {
         self.client.close().await;
     }

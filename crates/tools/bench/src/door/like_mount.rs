@@ -21,6 +21,12 @@ impl LikeMount {
     pub fn new(library: Library) -> Self {
         Self { mount: ModelMount::new(library.client.clone(), library.caller.clone()), library }
     }
+
+    /// The same mount, as another job uses it.
+    pub(crate) fn in_job(&self, job: &str) -> Self {
+        let library = self.library.in_job(job);
+        Self { mount: self.mount.for_caller(library.caller.clone()), library }
+    }
 }
 
 fn status(found: FileAttr) -> Status {

@@ -131,6 +131,9 @@ enum Load {
     /// One process of a run. The other commands start these.
     #[command(hide = true)]
     Worker,
+    /// One job's process on a mount. A replay starts these.
+    #[command(hide = true)]
+    Job { mount: PathBuf },
 }
 
 /// Where the load runs.
@@ -289,6 +292,7 @@ impl Load {
                 site.output.print(&plan.run(conduct).await?)
             }
             Self::Echo { listen } => Ok(echo::serve(&listen).await?),
+            Self::Job { mount } => Ok(shoal_bench::job::serve(mount).await?),
             Self::Worker => {
                 Ok(crew::work(serde_json::from_reader(std::io::stdin().lock())?).await?)
             }

@@ -10,8 +10,10 @@ use std::{fs, io, thread};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+use shoal_bench::door::Library;
 use shoal_bench::pattern;
 use shoal_bench::program::Program;
+use shoal_bench::servers::Census;
 use shoal_testkit::{Role, TestCluster, cluster};
 
 const RANKS: u64 = 20_000;
@@ -221,6 +223,35 @@ fn a_replay_writes_down_what_each_operation_got() {
     let nanos =
         |op, field| history.iter().find(|it| it["op"] == op).unwrap()[field].as_u64().unwrap();
     assert!(nanos("list", "start_ns") >= nanos("rename", "end_ns") + 200_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_servers_count_each_operation_of_a_replay_for_its_job() {
+    let cluster = cluster!(mounts: 1);
+    let observer = Library::connect(&cluster.config()).await.unwrap();
+    let (workload, history) = (cluster.scratch("workload"), cluster.scratch("history"));
+    let real = format!("--mount {}", cluster.mount(0).display());
+    for (door, flag) in [("library", ""), ("model", "--like mount"), ("real", &real)] {
+        // One rank works for both jobs in turn, and for the run's own.
+        let jobs = [Some(format!("{door}-ocean")), Some(format!("{door}-ice")), None];
+        let steps = jobs.iter().cycle().take(300).enumerate().map(|(step, job)| {
+            json!({"rank": 0, "op": "stat", "path": format!("/{door}{step}"), "job": job})
+        });
+        let lines =
+            [json!({"clients": 1, "ranks": 1}), json!({"phase": "one"})].into_iter().chain(steps);
+        fs::write(&workload, lines.map(|line| format!("{line}\n")).collect::<String>()).unwrap();
+        let (workload, history) = (workload.display(), history.display());
+        let summary = cluster.json(&format!("bench replay {workload} --history {history} {flag}"));
+        assert_eq!(summary["phases"][0]["failed"], json!({"ENOENT": 300}));
+
+        let census = Census::take(&observer).await;
+        for job in jobs.into_iter().flatten() {
+            let counts = census.reports().flat_map(|(_, report)| &report.jobs);
+            let requests: u64 = counts.filter(|it| it.1 == job).map(|it| it.2).sum();
+            // A real mount may learn a thread's job only after its first request.
+            assert!((50..200).contains(&requests), "{job} sent {requests}");
+        }
+    }
 }
 
 #[test]
