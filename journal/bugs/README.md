@@ -11,16 +11,18 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
+| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) † | P5, P32 | **partly fixed** |
 | [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) † | P2, P58 | **partly fixed** |
 | [A server's open files grew with its age](table-files-outgrow-the-limit.md) † | P11, P54 | **partly fixed** |
-| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **given up** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
-| [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **given up** |
 | [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) † | P13, P27 | fixed |
 | [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) † | P13 | fixed |
+| [A truncation dropped the stores of its own mount's mapping](own-cut-drops-stores.md) † | P32, P33 | fixed |
 | [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
+| [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) † | P5, P32 | fixed |
 | [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
 | [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) † | P11, P27, P34 | fixed |
+| [A mount that stopped dropped what it had not committed](umount-drops-mapped-stores.md) † | P5, P13 | fixed |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
 | [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
@@ -61,7 +63,6 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [A reader and a truncation hung past `SIGKILL`](truncation-hangs-for-good.md) | P7, P11 | fixed |
 | [Two empty members elected a third that was behind](two-empty-disks.md) | P12, P13 | fixed |
 | [Two nearly full quotas stalled creates](two-quotas-livelock.md) | P7, P56 | fixed |
-| [A mount that stopped dropped what it had not committed](umount-drops-mapped-stores.md) | P5, P13 | fixed |
 | [Before Linux 6.6 a write and a page fault hung past `SIGKILL`](write-after-a-cut-hangs.md) | P7 | fixed |
 | [Readers found zeros that nobody wrote](zeros-in-a-cut-log.md) | P40 | fixed |
 
@@ -73,21 +74,25 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 |---|---|---|
 | [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) † | P28, P30 | **open** |
 | [Two mappings of one file were different memory](hard-link-mappings.md) † | P32, P34 | **partly fixed** |
+| [A read of over 1 MiB could mix two writes](long-read-is-torn.md) † | P39 | **partly fixed** |
 | [A reader on another node never saw new bytes](reader-never-sees-more.md) † | P30, P36 | **partly fixed** |
+| [`sendfile` can miss a store that was just made](sendfile-misses-stores.md) † | P32, P33 | **given up** |
+| [`sendfile` gives short or old bytes](sendfile-misses-writes.md) † | P5, P28, P30 | **given up** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
-| [A first `sendfile` beside its own node's truncation can give zeros](first-sendfile-gives-zeros.md) | P40 | **open** |
-| [A read of over 1 MiB can mix two writes](long-read-is-torn.md) | P39 | **open** |
-| [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **given up** |
 | [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
 | [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
+| [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) † | P40 | fixed |
+| [A long write stalled beside a short write and an unlock](long-write-waits-for-an-unlock.md) † | P32 | fixed |
 | [Waiting writes held the memory that a long write needed](long-writes-run-out-of-room.md) † | P39 | fixed |
+| [`mmap` beside another thread's write hung for good](mmap-beside-a-write-hangs.md) † | P32 | fixed |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) † | P24 | fixed |
 | [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) † | P30 | fixed |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) † | P12, P13 | fixed |
+| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) † | P32, P34 | fixed |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
 | [A call that begins before its mount has heard of its eviction fails](call-before-eviction-is-heard.md) | P44 | fixed |
@@ -164,7 +169,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A mount that one shard had evicted kept its locks for 30 s after it woke](woken-mount-keeps-lost-locks.md) | P43, P48 | fixed |
 | [A write that waited behind a commit let a later one pass the quota](write-behind-commit-passes-quota.md) | P56 | fixed |
 | [A user's waiting writes grew the daemon without bound](writers-bloat-the-daemon.md) | P53, P76 | fixed |
-| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | fixed |
 
 ## Rank 3
 
@@ -188,6 +192,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) † | P2 | fixed |
 | [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) † | P67 | fixed |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) † | P62 | fixed |
+| [The digests of a mapped file had no bound](page-digests-grow.md) † | P76 | fixed |
 | [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) † | P58 | fixed |
 | [A write went by its descriptor's opener in what it left of setgid and setuid](setgid-goes-by-the-opener.md) † | P24, P52 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) † | P50 | fixed |
@@ -217,7 +222,6 @@ Rare and of little harm, or the kernel may allow no cure.
 | [Near a quota, long writes were taken beyond the limit and dropped at their close](long-write-loses-its-room.md) | P56 | fixed |
 | [`mount` took a `single_user` mount for one with limits](mount-helper-takes-single-user.md) | P59 | fixed |
 | [A new shard knew of no limit at first](new-shard-has-no-limits.md) | P55 | fixed |
-| [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
 | [A paused mount held a writer up for a second in each mapped file](paused-mapper-costs-a-second-a-file.md) | P48 | fixed |
 | [Listings could keep any amount of a metadata server's memory](pins-keep-memory.md) | P76 | fixed |
 | [A preloaded create of a directory's name gave `EACCES`](preloaded-create-hides-a-directory.md) | P58 | fixed |
