@@ -7,19 +7,13 @@
 use std::io::Write;
 use std::path::Path;
 
-/// For a bug that shows every time. The test fails once the bug is gone.
+/// The bug must show every time. The test fails once the bug is gone.
 #[track_caller]
 pub fn always(bug: &str, required: impl FnOnce() -> Result<(), String>) {
     match required() {
         Ok(()) => panic!("{bug} is gone: make this a plain test, and drop its known issue"),
         Err(seen) => report(bug, &seen),
     }
-}
-
-/// For a race. The test reports what it saw, and passes either way.
-#[track_caller]
-pub fn sometimes(bug: &str, required: impl FnOnce() -> Result<(), String>) {
-    report(bug, &required().err().unwrap_or("it did not show this time".into()));
 }
 
 #[track_caller]

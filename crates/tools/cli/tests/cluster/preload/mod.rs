@@ -213,7 +213,7 @@ fn a_killed_rank_leaves_nothing_in_the_daemon_and_a_killed_daemon_hangs_no_rank(
     let cluster = cluster!(mounts: 1);
     let program = compile(&cluster, "cc", "rank.c");
     let path = |name: &str| cluster.mount(0).join(name);
-    let address = xattr::get(path(""), "shoal.bypass").unwrap().unwrap();
+    let address = xattr::get(path(""), "system.shoal.bypass").unwrap().unwrap();
     let sockets = || {
         let table = fs::read_to_string("/proc/net/unix").unwrap();
         table.matches(str::from_utf8(&address).unwrap()).count()
