@@ -2,40 +2,33 @@
 //!
 //! Operations fall due at random whatever became of the earlier ones, and each is timed from when
 //! it was due. A closed loop would stop asking just when the file system is slow.
+//!
+//! The analysis is a job of its own, with its own clients in its own workers. On the ranks' threads
+//! its operations would wait for the generator throughout each checkpoint.
 
-use std::cell::RefCell;
+mod pacer;
+
 use std::fmt;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use rand_distr::{Exp, Zipf};
 use serde::{Deserialize, Serialize};
-use tokio::task::{JoinHandle, JoinSet, spawn_local};
-use tokio::time::sleep_until;
 
+pub(crate) use self::pacer::{Lap, Running};
 use crate::batch::{Batch, Files, Verb};
-use crate::crew::Cast;
-use crate::door::Door;
-use crate::generator::Usage;
 use crate::servers::Census;
-use crate::tally::{Percentiles, Tally};
-use crate::{Crew, Error, GeneratorLoad};
+use crate::tally::Percentiles;
+use crate::{Crew, Error, GeneratorLoad, Side};
 
-const ZIPF_EXPONENT: f64 = 0.9;
-const MIX: [(Verb, u32); 3] = [(Verb::Stat, 50), (Verb::Read, 40), (Verb::Miss, 10)];
 /// Directories between the tree's root and a file, which is thus at depth 4.
 const LEVELS: u32 = 3;
 const FILE_BYTES: u64 = 1024;
-/// Past this, a worker's operations wait to start. Their time runs on.
-const MOST_IN_FLIGHT: usize = 50_000;
+/// With a 99th percentile of this much, the analysis has not kept to its rate.
+const BEHIND_MS: f64 = 1000.0;
 
 /// How much analysis to run, over how large a tree.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Options {
-    /// How many of the clients take part, from the first on.
+    /// Over all parts.
     pub clients: u32,
     /// Operations a second, by all of them together.
     pub rate: u32,
@@ -53,7 +46,7 @@ pub(crate) struct Analysis {
 impl Options {
     /// Makes a new tree under `parent`, starts the analysis on it, and lets it warm up. Returns how
     /// many operations failed in making it.
-    pub(crate) async fn start(mut self, crew: &mut Crew, parent: &str) -> Result<u64, Error> {
+    pub(crate) async fn start(self, crew: &mut Crew, parent: &str) -> Result<u64, Error> {
         let root = crew.outsider.make_new_directory(parent, "analysis").await?;
         let fanout = (self.files as f64).powf(1.0 / f64::from(LEVELS + 1)).ceil() as u64;
         let tree = Files { depth: LEVELS, fanout, ..Files::flat(root, self.files, FILE_BYTES) };
@@ -64,7 +57,6 @@ impl Options {
             errors += crew.run("making directories", level).await?.errors();
         }
         errors += crew.run("making files", Batch::new(&tree, Verb::Create)).await?.errors();
-        self.clients = self.clients.min(crew.shape.clients);
         crew.start_analysis(Analysis { options: self, tree }).await?;
         tokio::time::sleep(self.warm_up).await;
         Ok(errors)
@@ -81,8 +73,8 @@ impl Options {
         let lap = crew.lap().await?;
         let requests = pause(crew, span).await;
         let laps = crew.stop_analysis().await?;
-        let errors = errors + laps.iter().map(Tally::errors).sum::<u64>();
-        Ok(Report { errors, ..Report::new(&laps[lap], requests) })
+        let errors = errors + laps.iter().map(Lap::errors).sum::<u64>();
+        Ok(Report { errors, overload: Overload::of(&laps), ..Report::new(&laps[lap], requests) })
     }
 }
 
@@ -95,85 +87,22 @@ pub(crate) async fn pause(crew: &Crew, span: Duration) -> f64 {
     requests.saturating_sub(before.all_requests()) as f64 / began.elapsed().as_secs_f64()
 }
 
-/// One worker's share of the analysis.
-pub(crate) struct Running {
-    state: Rc<RefCell<State>>,
-    pacer: JoinHandle<()>,
+/// The analysis was so far behind at the end of a run that the rest was given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("overloaded: {side} fell behind, and {unfinished} analysis operations were given up")]
+pub struct Overload {
+    pub side: Side,
+    pub unfinished: u64,
 }
 
-struct State {
-    /// When each lap begins, and the operations that fell due in it.
-    laps: Vec<(Instant, Tally)>,
-    used_at_lap: Usage,
-    stops: Option<Instant>,
-}
-
-impl State {
-    fn end_lap(&mut self) {
-        let (_, last) = self.laps.last_mut().expect("it begins with one");
-        last.generator = std::mem::replace(&mut self.used_at_lap, Usage::now()).load_since();
-    }
-}
-
-impl Analysis {
-    pub fn start(self, cast: &Cast) -> Running {
-        let laps = vec![(Instant::now(), Tally::default())];
-        let state = Rc::new(RefCell::new(State { laps, used_at_lap: Usage::now(), stops: None }));
-        let doors = cast.doors.range(..self.options.clients).map(|(_, door)| door.clone());
-        Running { pacer: spawn_local(self.pace(doors.collect(), state.clone())), state }
-    }
-
-    async fn pace(self, doors: Vec<Rc<Door>>, state: Rc<RefCell<State>>) {
-        let share = doors.len() as f64 / f64::from(self.options.clients);
-        let gaps = Exp::new(f64::from(self.options.rate) * share).expect("it is not negative");
-        let fame = Zipf::new(self.tree.count as f64, ZIPF_EXPONENT).expect("there are files");
-        let mut random = SmallRng::seed_from_u64(crate::fresh_seed());
-        let (mut due, mut in_flight) = (Instant::now(), JoinSet::new());
-        while let Some(door) = doors.choose(&mut random) {
-            due += Duration::from_secs_f64(random.sample(gaps));
-            if due > Instant::now() {
-                sleep_until(due.into()).await;
-            }
-            if state.borrow().stops.is_some_and(|stops| due > stops) {
-                break;
-            }
-            while in_flight.try_join_next().is_some() {}
-            if in_flight.len() >= MOST_IN_FLIGHT {
-                in_flight.join_next().await;
-            }
-            let (verb, _) = MIX.choose_weighted(&mut random, |one| one.1).expect("it has weights");
-            let (op, expected) = self.tree.op(*verb, random.sample(fame) as u64 - 1);
-            let (door, state) = (door.clone(), state.clone());
-            in_flight.spawn_local(async move {
-                let seen = door.perform(&op).await;
-                let laps = &mut state.borrow_mut().laps;
-                let lap = laps.iter().rposition(|(begins, _)| *begins <= due).unwrap_or(0);
-                laps[lap].1.count(None, due, &seen, expected);
-            });
-        }
-        in_flight.join_all().await;
-    }
-}
-
-impl Running {
-    pub fn lap(&self, begins: Instant) {
-        self.state.borrow_mut().end_lap();
-        self.state.borrow_mut().laps.push((begins, Tally::default()));
-    }
-
-    /// Waits for all that is due by now.
-    pub async fn stop(self) -> Vec<Tally> {
-        let stops = Instant::now();
-        self.state.borrow_mut().end_lap();
-        self.state.borrow_mut().stops = Some(stops);
-        self.pacer.await.expect("the pacer does not panic");
-        let mut ends = stops;
-        let mut laps = std::mem::take(&mut self.state.borrow_mut().laps);
-        for (begins, tally) in laps.iter_mut().rev() {
-            tally.span = ends - *begins;
-            ends = *begins;
-        }
-        laps.into_iter().map(|(_, tally)| tally).collect()
+impl Overload {
+    pub(crate) fn of(laps: &[Lap]) -> Option<Self> {
+        let unfinished = laps.iter().map(|lap| lap.unfinished).sum();
+        // The backlog has lasted since the first lap that is unfinished, if not longer.
+        let behind = &laps[laps.iter().position(|lap| lap.unfinished > 0)?..];
+        let busiest_s = behind.iter().map(|lap| lap.tally.generator.busiest_s).sum();
+        let load = GeneratorLoad { busiest_s, ..GeneratorLoad::default() };
+        Some(Self { side: load.limit(behind.iter().map(|lap| lap.tally.span).sum()), unfinished })
     }
 }
 
@@ -183,23 +112,38 @@ pub struct Report {
     pub operations: u64,
     pub per_s: f64,
     pub errors: u64,
-    /// From when each operation was due.
+    /// Operations that fell due and were given up. They are not among `operations`.
+    pub unfinished: u64,
+    /// From when each operation was due, to its end or until it was given up.
     pub latency: Percentiles,
+    /// The part of that before the generator began the operation.
+    pub start_delay: Percentiles,
+    pub fell_behind: Option<Side>,
+    /// Of the whole run, if it had no other load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overload: Option<Overload>,
     /// Counted at the servers. Unknown while other work shares them.
     pub server_requests_per_op: Option<f64>,
     pub generator: GeneratorLoad,
 }
 
 impl Report {
-    pub(crate) fn new(lap: &Tally, requests_per_s: impl Into<Option<f64>>) -> Self {
-        let per_s = lap.done() as f64 / lap.span.as_secs_f64().max(1e-6);
+    pub(crate) fn new(lap: &Lap, requests_per_s: impl Into<Option<f64>>) -> Self {
+        let &Lap { ref tally, ref started, unfinished } = lap;
+        let per_s = tally.done() as f64 / tally.span.as_secs_f64().max(1e-6);
+        let latency = tally.ended.percentiles();
+        let is_behind = unfinished > 0 || latency.p99_ms >= BEHIND_MS;
         Self {
-            operations: lap.done(),
+            operations: tally.done(),
             per_s,
-            errors: lap.errors(),
-            latency: lap.ended.percentiles(),
+            errors: tally.errors(),
+            unfinished,
+            latency,
+            start_delay: started.percentiles(),
+            fell_behind: is_behind.then(|| tally.generator.limit(tally.span)),
+            overload: None,
             server_requests_per_op: requests_per_s.into().map(|requests| requests / per_s.max(1.0)),
-            generator: lap.generator,
+            generator: tally.generator,
         }
     }
 }
@@ -214,6 +158,8 @@ impl fmt::Display for Report {
         if let Some(requests) = self.server_requests_per_op {
             write!(f, ", {requests:.2} server requests each")?;
         }
-        write!(f, "; generator {}", self.generator)
+        let late_ms = self.start_delay.p99_ms;
+        write!(f, "; generator {}, starting {late_ms:.1} ms late at p99", self.generator)?;
+        self.fell_behind.iter().try_for_each(|side| write!(f, "; {side} FELL BEHIND"))
     }
 }

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
 
 pub use self::report::{Report, Round};
+use crate::analysis::{Lap, Overload};
 use crate::batch::{Batch, Files, Verb};
 use crate::crew::Task;
 use crate::door::Calls;
@@ -64,15 +65,17 @@ impl Options {
             laps.push((quiet, lap));
             last = Some(files);
         }
+        let mut overload = None;
         if self.analysis.is_some() {
             let tallies = crew.stop_analysis().await?;
-            other_errors += tallies.iter().map(Tally::errors).sum::<u64>();
+            other_errors += tallies.iter().map(Lap::errors).sum::<u64>();
+            overload = Overload::of(&tallies);
             for (round, ((quiet, requests), busy)) in rounds.iter_mut().zip(laps) {
                 round.analysis_before = Some(analysis::Report::new(&tallies[quiet], requests));
                 round.analysis_during = Some(analysis::Report::new(&tallies[busy], None));
             }
         }
-        Ok(Report::new(crew.shape, self, rounds, other_errors))
+        Ok(Report { overload, ..Report::new(crew.shape, self, rounds, other_errors) })
     }
 
     /// Makes the levels above the rounds' directories, and returns the lowest.
@@ -162,6 +165,7 @@ impl Options {
             closes_over_time: written.ended.series(SERIES_STEP),
             requests_per_rank,
             generator: written.generator,
+            limited_by: Some(written.generator.limit(written.span)),
             server_cpu_us_per_create,
             servers,
             delete_s,

@@ -4,6 +4,7 @@
 
 mod barrier;
 mod muster;
+mod progress;
 mod wire;
 mod worker;
 
@@ -15,19 +16,19 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::barrier::Gate;
 use self::barrier::{Barrier, Probe, Reading};
 use self::muster::Workers;
+use self::progress::Progress;
 pub(crate) use self::wire::Task;
 use self::wire::{Hello, Order, Reply, Wire, out_of_turn};
 pub(crate) use self::worker::Cast;
 pub use self::worker::{Assignment, MOST_THREADS, SESSIONS_AT_ONCE, work};
 use crate::Error;
-use crate::analysis::Analysis;
+use crate::analysis::{self, Analysis, Lap};
 use crate::batch::Batch;
 use crate::door::{Door, Library};
 use crate::replay::Paths;
@@ -55,9 +56,19 @@ pub struct Plan {
     pub like: Like,
     /// How many processes this part's clients live in, if the limit on open files allows.
     pub workers: Option<usize>,
+    /// Its clients come on top of those of `shape`, and live in processes of their own.
+    pub analysis: Option<analysis::Options>,
+    pub analysis_workers: Option<usize>,
     /// Whether files may be large enough for clients to connect to object servers.
     pub has_objects: bool,
     pub replay: Option<Paths>,
+}
+
+/// What a worker's clients do.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Ranks,
+    Analysis,
 }
 
 /// Whose requests a client makes.
@@ -136,10 +147,9 @@ impl Plan {
             gathered = muster::gather(listener, self, own.count()) => gathered?,
             failure = own.failure() => return Err(failure),
         };
-        let mut crew = Crew { shape: self.shape, outsider, workers, lap: 0 };
+        let mut crew = Crew::new(self.shape, outsider, workers).await?;
         let result = conduct(&mut crew).await?;
-        crew.ask_all(Order::Dismiss).await?;
-        crew.outsider.disconnect().await;
+        crew.dismiss().await?;
         for mut part in parts {
             part.send(&serde_json::to_string(&result).map_err(io::Error::from)?).await?;
         }
@@ -153,7 +163,8 @@ impl Plan {
     ) -> Result<R, Error> {
         let mut wire = muster::dial(conductor).await?;
         let mut own = Workers::start(self, conductor, sockets).await?;
-        wire.send(&Hello::Part { part: self.part, shape: self.shape, workers: own.count() })
+        let (analysis_clients, workers) = (self.analysis_clients(), own.count());
+        wire.send(&Hello::Part { part: self.part, shape: self.shape, analysis_clients, workers })
             .await?;
         let result: String = tokio::select! {
             result = wire.receive() => result?,
@@ -169,6 +180,10 @@ pub struct Crew {
     /// A client with no ranks, which makes directories, lists them and questions the servers.
     pub(crate) outsider: Library,
     workers: Vec<Wire>,
+    /// The workers of the analysis. Their clocks are probed only before it starts, so that no barrier
+    /// waits for one that is overloaded.
+    analysts: Vec<(Wire, Probe)>,
+    last_barrier: Instant,
     /// Time is cut into numbered laps, by which the analysis is counted. Each barrier begins one.
     lap: usize,
 }
@@ -182,6 +197,19 @@ pub(crate) struct Release {
 }
 
 impl Crew {
+    async fn new(shape: Shape, outsider: Library, all: Vec<(Role, Wire)>) -> io::Result<Self> {
+        let (mut workers, mut analysts) = (Vec::new(), Vec::new());
+        for (role, mut wire) in all {
+            if role == Role::Analysis {
+                let clock = probe(&mut wire).await?;
+                analysts.push((wire, clock));
+            } else {
+                workers.push(wire);
+            }
+        }
+        Ok(Self { shape, outsider, workers, analysts, last_barrier: Instant::now(), lap: 0 })
+    }
+
     /// Runs a batch from a barrier of its own.
     pub(crate) async fn run(&mut self, label: &str, batch: Batch) -> Result<Tally, Error> {
         let count = batch.count;
@@ -212,21 +240,21 @@ impl Crew {
         for (worker, probe) in self.workers.iter_mut().zip(probes) {
             worker.send(&Order::Release(probe.barrier(instant))).await?;
         }
-        self.lap += 1;
-        Ok(Release { instant: instant.instant(), doubt, lap: self.lap })
+        self.last_barrier = instant.instant();
+        Ok(Release { instant: instant.instant(), doubt, lap: self.lap_at(instant).await? })
     }
 
     /// Waits for the latest unfinished task, of `count` operations, and shows its progress.
     pub(crate) async fn finish(&mut self, label: &str, count: u64) -> Result<Tally, Error> {
-        let style = ProgressStyle::with_template("{msg:20} {wide_bar} {human_pos}/{human_len}");
-        let bar = ProgressBar::new(count).with_style(style.expect("the template is valid"));
-        let bar = bar.with_message(label.to_owned()).with_finish(ProgressFinish::AndClear);
+        let progress = Progress::new(label, count, self.last_barrier);
         let finish = async |worker: &mut Wire| {
             worker.send(&Order::Finish).await?;
             let mut shown = 0;
             loop {
                 match worker.receive().await? {
-                    Reply::Progress(done) => bar.inc(done - std::mem::replace(&mut shown, done)),
+                    Reply::Progress(done, load) => {
+                        progress.add(done - std::mem::replace(&mut shown, done), load)
+                    }
                     Reply::Done(tally) => return Ok(*tally),
                     _ => return Err(out_of_turn()),
                 }
@@ -250,27 +278,48 @@ impl Crew {
     /// Starts the analysis, and with it lap 0.
     pub(crate) async fn start_analysis(&mut self, analysis: Analysis) -> Result<(), Error> {
         self.lap = 0;
-        self.tell_all(Order::Analyse(analysis)).await
+        self.tell_analysts(Reading::now(), |_| Order::Analyse(analysis.clone())).await
     }
 
     /// Begins the next lap, and returns its number.
     pub(crate) async fn lap(&mut self) -> Result<usize, Error> {
-        self.lap += 1;
-        self.tell_all(Order::Lap).await.map(|()| self.lap)
+        self.lap_at(Reading::now()).await
     }
 
-    pub(crate) async fn stop_analysis(&mut self) -> Result<Vec<Tally>, Error> {
+    async fn lap_at(&mut self, begins: Reading) -> Result<usize, Error> {
+        self.lap += 1;
+        self.tell_analysts(begins, Order::Lap).await.map(|()| self.lap)
+    }
+
+    pub(crate) async fn stop_analysis(&mut self) -> Result<Vec<Lap>, Error> {
+        self.tell_analysts(Reading::now(), Order::StopAnalysis).await?;
         let mut merged = Vec::new();
-        for reply in self.ask_all(Order::StopAnalysis).await? {
-            let Reply::Laps(laps) = reply else { return Err(out_of_turn().into()) };
-            merged.resize_with(laps.len(), Tally::default);
+        for (analyst, _) in &mut self.analysts {
+            let Reply::Laps(laps) = analyst.receive().await? else {
+                return Err(out_of_turn().into());
+            };
+            merged.resize_with(laps.len(), Lap::default);
             merged = merged.into_iter().zip(laps).map(|(sum, lap)| sum.merge(lap)).collect();
         }
         Ok(merged)
     }
 
-    async fn tell_all(&mut self, order: Order) -> Result<(), Error> {
-        try_join_all(self.workers.iter_mut().map(|worker| worker.send(&order))).await?;
+    /// `order` is given `instant` on each analyst's own clock.
+    async fn tell_analysts(
+        &mut self,
+        instant: Reading,
+        order: impl Fn(Reading) -> Order,
+    ) -> Result<(), Error> {
+        for (analyst, clock) in &mut self.analysts {
+            analyst.send(&order(clock.barrier(instant).origin)).await?;
+        }
+        Ok(())
+    }
+
+    async fn dismiss(mut self) -> Result<(), Error> {
+        self.workers.extend(self.analysts.drain(..).map(|(analyst, _)| analyst));
+        self.ask_all(Order::Dismiss).await?;
+        self.outsider.disconnect().await;
         Ok(())
     }
 

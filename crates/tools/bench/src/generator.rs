@@ -25,6 +25,27 @@ pub(crate) async fn await_turn(bytes: u64) {
     }
 }
 
+/// A worker that is busy for this share of some stretch has work waiting for it nearly always.
+const SATURATED: f64 = 0.8;
+
+/// One of the two that a load may have to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Generator,
+    /// The servers, the network and the daemons of real mounts.
+    FileSystem,
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Generator => "the generator",
+            Self::FileSystem => "the file system",
+        })
+    }
+}
+
 /// What the worker processes used over some stretch. If the busiest one's time comes near the
 /// stretch's length, the result is the generator's and not the servers'.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +58,14 @@ pub struct GeneratorLoad {
 }
 
 impl GeneratorLoad {
+    /// Which side the load waited for, if this was used in `stretch`.
+    pub fn limit(self, stretch: Duration) -> Side {
+        match self.busiest_s >= SATURATED * stretch.as_secs_f64() {
+            true => Side::Generator,
+            false => Side::FileSystem,
+        }
+    }
+
     pub fn merge(self, other: Self) -> Self {
         Self {
             workers: self.workers + other.workers,

@@ -24,7 +24,7 @@ mod tally;
 use std::path::PathBuf;
 
 pub use crate::crew::{Crew, MOST_THREADS};
-pub use crate::generator::GeneratorLoad;
+pub use crate::generator::{GeneratorLoad, Side};
 pub use crate::tally::Percentiles;
 
 /// Names the job that a process's load is accounted to.
@@ -47,7 +47,9 @@ pub enum Error {
     Barrier { address: String, source: std::io::Error },
     #[error("could not reach the echo server at {address}")]
     Echo { address: String, source: std::io::Error },
-    #[error("part {0} joined twice, or with another number of parts, clients or ranks")]
+    #[error(
+        "part {0} joined twice, or with another number of parts, clients, ranks or analysis clients"
+    )]
     Mismatch(u32),
     #[error("could not start a worker process")]
     Spawn(#[source] std::io::Error),

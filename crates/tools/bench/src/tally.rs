@@ -120,8 +120,8 @@ impl Tally {
         }
         self.span = self.span.max(other.span);
         self.generator = self.generator.merge(other.generator);
-        self.opened.0 += other.opened.0;
-        self.ended.0 += other.ended.0;
+        self.opened.merge(other.opened);
+        self.ended.merge(other.ended);
         self
     }
 }
@@ -148,6 +148,10 @@ impl Times {
 
     fn add(&mut self, micros: u64, count: u64) {
         self.0.record_n(micros, count).expect("the histogram grows as needed");
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0 += other.0;
     }
 
     pub fn longest(&self) -> Duration {

@@ -10,7 +10,7 @@ use crate::crew::Shape;
 use crate::program::Program;
 use crate::servers::Work;
 use crate::tally::{Culprits, Percentiles, Tally};
-use crate::{GeneratorLoad, analysis};
+use crate::{GeneratorLoad, Side, analysis};
 
 /// Each time is that of the round in which it was worst. Counts are over all rounds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub struct Report {
     /// Failed operations and wrong answers of every kind.
     pub errors: u64,
     pub verified: u64,
+    pub overload: Option<analysis::Overload>,
     pub rounds: Vec<Round>,
 }
 
@@ -57,6 +58,8 @@ pub struct Round {
     /// All that the clients other than real mounts sent, for any analysis and deleting too.
     pub requests_per_rank: f64,
     pub generator: GeneratorLoad,
+    /// Whose limit `total_s` shows.
+    pub limited_by: Option<Side>,
     pub server_cpu_us_per_create: Option<f64>,
     pub servers: Work,
     /// To the last unlink of the round before's files.
@@ -106,6 +109,7 @@ impl Report {
             errors: other_errors
                 + rounds.iter().flat_map(|round| round.failed.values()).sum::<u64>(),
             verified: rounds.iter().map(|round| round.verified).sum(),
+            overload: None,
             rounds,
         }
     }
@@ -138,6 +142,7 @@ impl fmt::Display for Round {
         writeln!(f, "  read back  {:.3} s, listed in {:.3} s", self.read_s, self.list_s)?;
         writeln!(f, "  requests   {:.2} a rank", self.requests_per_rank)?;
         writeln!(f, "  generator  {}", self.generator)?;
+        self.limited_by.iter().try_for_each(|side| writeln!(f, "  limited by {side}"))?;
         write!(f, "  names     ")?;
         let creates = &self.servers.creates;
         creates.iter().try_for_each(|(server, count)| write!(f, " {server}: {count} "))?;

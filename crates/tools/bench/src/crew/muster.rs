@@ -14,7 +14,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::wire::{Hello, Wire};
-use super::{Assignment, Plan, Shape};
+use super::{Assignment, Plan, Role, Shape};
 use crate::{Error, JOB_VARIABLE};
 
 /// How long the parts of a run wait for each other.
@@ -23,38 +23,39 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 const MOST_WORKERS_FOR_SPEED: usize = 12;
 /// With fewer, a process costs more than it gains.
 const FEWEST_RANKS_A_WORKER: usize = 1000;
+/// Analysis operations a second that leave a worker idle for most of the time, so that few of them wait for it.
+const RATE_A_WORKER: usize = 5000;
 
 /// This machine's worker processes. They are killed when this is dropped.
 pub struct Workers(Vec<Child>);
 
 impl Workers {
-    /// As many as keep the cores busy, or as the limit on open files calls for.
     pub async fn start(
         plan: &Plan,
         conductor: &str,
         sockets_a_client: usize,
     ) -> Result<Self, Error> {
-        let clients = plan.own_clients();
-        let ranks = plan.shape.ranks as usize / plan.part.count as usize;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let for_speed =
-            cores.min(MOST_WORKERS_FOR_SPEED).min(ranks.div_ceil(FEWEST_RANKS_A_WORKER));
         let (open_files, _) = getrlimit(Resource::RLIMIT_NOFILE).map_err(io::Error::from)?;
-        let for_sockets = (clients.len() * sockets_a_client).div_ceil(open_files as usize * 9 / 10);
-        let count = plan.workers.unwrap_or(for_speed).max(for_sockets).max(1).min(clients.len());
-
-        let start = |worker| {
-            let assignment = Assignment {
-                config: plan.config.clone(),
-                conductor: conductor.into(),
-                shape: plan.shape,
-                clients: clients.iter().skip(worker).step_by(count).cloned().collect(),
-                like: plan.like,
-                replay: plan.replay.clone(),
-            };
-            spawn(assignment, plan.preload.as_deref())
-        };
-        future::try_join_all((0..count).map(start)).await.map(Self).map_err(Error::Spawn)
+        let mut starts = Vec::new();
+        for role in [Role::Ranks, Role::Analysis] {
+            let clients = plan.own_clients(role);
+            let for_sockets =
+                (clients.len() * sockets_a_client).div_ceil(open_files as usize * 9 / 10);
+            let count = plan.workers_for_speed(role).max(for_sockets).max(1).min(clients.len());
+            starts.extend((0..count).map(|worker| {
+                let assignment = Assignment {
+                    config: plan.config.clone(),
+                    conductor: conductor.into(),
+                    role,
+                    shape: plan.shape,
+                    clients: clients.iter().skip(worker).step_by(count).cloned().collect(),
+                    like: plan.like,
+                    replay: plan.replay.clone(),
+                };
+                spawn(assignment, plan.preload.as_deref())
+            }));
+        }
+        future::try_join_all(starts).await.map(Self).map_err(Error::Spawn)
     }
 
     pub fn count(&self) -> usize {
@@ -87,10 +88,10 @@ async fn spawn(assignment: Assignment, preload: Option<&Path>) -> io::Result<Chi
         command.env("LD_PRELOAD", library.canonicalize()?);
     }
     // The library's clients and the mounts of all parts are one job, and a run beside it is another.
-    if std::env::var_os(JOB_VARIABLE).is_none() {
-        let Shape { clients, ranks } = assignment.shape;
-        command.env(JOB_VARIABLE, format!("bench-{clients}x{ranks}"));
-    }
+    let Shape { clients, ranks } = assignment.shape;
+    let job = std::env::var(JOB_VARIABLE).unwrap_or(format!("bench-{clients}x{ranks}"));
+    let prefix = if assignment.role == Role::Analysis { "analysis-" } else { "" };
+    command.env(JOB_VARIABLE, format!("{prefix}{job}"));
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut input = child.stdin.take().expect("it was piped");
     input.write_all(&serde_json::to_vec(&assignment)?).await?;
@@ -98,11 +99,31 @@ async fn spawn(assignment: Assignment, preload: Option<&Path>) -> io::Result<Chi
 }
 
 impl Plan {
-    /// The numbers of this part's clients. The last ones are the mounts.
-    fn own_clients(&self) -> Vec<(u32, Option<PathBuf>)> {
+    /// The numbers of this part's clients. The last ones are the mounts. The analysis has a second
+    /// client for each of the first numbers, or shares the mount if that number is one.
+    fn own_clients(&self, role: Role) -> Vec<(u32, Option<PathBuf>)> {
         let numbers = (self.part.index..self.shape.clients).step_by(self.part.count as usize);
         let mounts = self.mounts.iter().cloned().map(Some).chain(std::iter::repeat(None));
-        numbers.rev().zip(mounts).collect()
+        let has_role = |number| role == Role::Ranks || number < self.analysis_clients();
+        numbers.rev().zip(mounts).filter(|client| has_role(client.0)).collect()
+    }
+
+    fn workers_for_speed(&self, role: Role) -> usize {
+        let (asked, load, load_a_worker) = match role {
+            Role::Ranks => (self.workers, self.shape.ranks as usize, FEWEST_RANKS_A_WORKER),
+            Role::Analysis => (
+                self.analysis_workers,
+                self.analysis.map_or(0, |it| it.rate as usize),
+                RATE_A_WORKER,
+            ),
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let for_load = (load / self.part.count as usize).div_ceil(load_a_worker);
+        asked.unwrap_or(cores.min(MOST_WORKERS_FOR_SPEED).min(for_load))
+    }
+
+    pub(super) fn analysis_clients(&self) -> u32 {
+        self.analysis.map_or(0, |analysis| analysis.clients)
     }
 }
 
@@ -143,7 +164,7 @@ pub async fn gather(
     listener: TcpListener,
     plan: &Plan,
     own_workers: usize,
-) -> Result<(Vec<Wire>, Vec<Wire>), Error> {
+) -> Result<(Vec<Wire>, Vec<(Role, Wire)>), Error> {
     let mut absent: Vec<u32> = (1..plan.part.count).collect();
     let (mut parts, mut workers, mut announced) = (Vec::new(), Vec::new(), own_workers);
     let mut greetings = FuturesUnordered::new();
@@ -159,10 +180,11 @@ pub async fn gather(
             Some(greeting) = greetings.next() => greeting,
         };
         match hello? {
-            Hello::Worker => workers.push(wire),
-            Hello::Part { part, shape, workers } => {
+            Hello::Worker(role) => workers.push((role, wire)),
+            Hello::Part { part, shape, analysis_clients, workers } => {
                 if !absent.contains(&part.index)
                     || (part.count, shape) != (plan.part.count, plan.shape)
+                    || analysis_clients != plan.analysis_clients()
                 {
                     return Err(Error::Mismatch(part.index));
                 }

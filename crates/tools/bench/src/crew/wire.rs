@@ -9,8 +9,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use super::barrier::{Barrier, Reading};
-use super::{Part, Shape};
-use crate::analysis::Analysis;
+use super::{Part, Role, Shape};
+use crate::GeneratorLoad;
+use crate::analysis::{Analysis, Lap};
 use crate::batch::Batch;
 use crate::program::Program;
 use crate::tally::Tally;
@@ -21,9 +22,9 @@ const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 #[derive(Serialize, Deserialize)]
 pub enum Hello {
     /// Another machine's `shoal bench`. It hears nothing more until the result.
-    Part { part: Part, shape: Shape, workers: usize },
+    Part { part: Part, shape: Shape, analysis_clients: u32, workers: usize },
     /// A worker whose clients are all connected.
-    Worker,
+    Worker(Role),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,10 +41,10 @@ pub enum Order {
     Count,
     /// No reply.
     Analyse(Analysis),
-    /// Operations of the analysis that are due from now on count in a new lap. No reply.
-    Lap,
+    /// Operations of the analysis that are due from then on count in a new lap. No reply.
+    Lap(Reading),
     /// Reply: `Laps`.
-    StopAnalysis,
+    StopAnalysis(Reading),
     /// Closes the clients' sessions. Reply: `Ready`.
     Dismiss,
 }
@@ -61,15 +62,15 @@ pub enum Task {
 pub enum Reply {
     Clock(Reading),
     Ready,
-    /// How many of the task's operations have ended.
-    Progress(u64),
+    /// How many of the task's operations have ended, and what has been used since its barrier.
+    Progress(u64, GeneratorLoad),
     Done(Box<Tally>),
     /// The messages sent since the last barrier, and the ranks of the clients that counted them.
     Sent {
         messages: u64,
         ranks: u64,
     },
-    Laps(Vec<Tally>),
+    Laps(Vec<Lap>),
 }
 
 /// Messages, each after its length.

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Barrier};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::barrier::{Gate, Reading};
 use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
-use super::{Like, Shape, muster};
+use super::{Like, Role, Shape, muster};
 use crate::analysis::Running;
 use crate::batch::Verb;
 use crate::door::{Door, Library, LikeMount, Mount};
@@ -34,6 +34,8 @@ const RANK_BYTES: usize = 12 << 10;
 const THREAD_BYTES: usize = 512 << 10;
 /// The allocator keeps large blocks apart from the small ones that calls want.
 const BLOCK_BYTES: usize = 4 << 10;
+/// How long a worker's clients may take to end their sessions, beside operations that were given up.
+const FAREWELL: Duration = Duration::from_secs(15);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 
 /// All that a worker is told when it starts.
@@ -41,6 +43,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 pub struct Assignment {
     pub(super) config: PathBuf,
     pub(super) conductor: String,
+    pub(super) role: Role,
     pub(super) shape: Shape,
     /// The numbers of its clients, each with its mount point if it is a mount.
     pub(super) clients: Vec<(u32, Option<PathBuf>)>,
@@ -95,7 +98,7 @@ struct Worker {
 
 /// Serves the conductor until it dismisses us or goes away.
 pub async fn work(assignment: Assignment) -> Result<(), Error> {
-    let Assignment { config, conductor, shape, clients, like, replay } = assignment;
+    let Assignment { config, conductor, role, shape, clients, like, replay } = assignment;
     let mut wire = muster::dial(&conductor).await?;
     let connect = async |(client, mount)| {
         let door = match (mount, like) {
@@ -110,7 +113,7 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     let doors = stream::iter(clients).map(connect).buffer_unordered(SESSIONS_AT_ONCE);
     let cast = Cast { shape, doors: doors.try_collect().await? };
     let script = replay.map(|paths| Script::load(&paths, &cast)).transpose()?;
-    wire.send(&Hello::Worker).await?;
+    wire.send(&Hello::Worker(role)).await?;
 
     let (gate, unfinished, sent_at_barrier, analysis) = Default::default();
     let used_at_barrier = Usage::now();
@@ -128,7 +131,6 @@ impl Worker {
                 Order::Release(barrier) => {
                     self.sent_at_barrier = self.cast.sent().0;
                     self.used_at_barrier = Usage::now();
-                    self.lap(barrier.release.instant());
                     spawn_local(std::mem::take(&mut self.gate).open(barrier));
                     continue;
                 }
@@ -141,21 +143,17 @@ impl Worker {
                     self.analysis = Some(analysis.start(&self.cast));
                     continue;
                 }
-                Order::Lap => {
-                    self.lap(Instant::now());
+                Order::Lap(begins) => {
+                    self.analysis.iter_mut().for_each(|analysis| analysis.lap(begins.instant()));
                     continue;
                 }
-                Order::StopAnalysis => {
-                    Reply::Laps(self.analysis.take().ok_or_else(out_of_turn)?.stop().await)
-                }
+                Order::StopAnalysis(stops) => Reply::Laps(
+                    self.analysis.take().ok_or_else(out_of_turn)?.stop(stops.instant()).await,
+                ),
                 Order::Dismiss => return self.dismiss().await,
             };
             self.wire.send(&reply).await?;
         }
-    }
-
-    fn lap(&self, begins: Instant) {
-        self.analysis.iter().for_each(|analysis| analysis.lap(begins));
     }
 
     async fn prepare(&mut self, task: Task) -> Result<Reply, Error> {
@@ -182,7 +180,7 @@ impl Worker {
         let mut ended = std::pin::pin!(tasks.join_all());
         while timeout(PROGRESS_PERIOD, &mut ended).await.is_err() {
             let done = tally.borrow().done();
-            self.wire.send(&Reply::Progress(done)).await?;
+            self.wire.send(&Reply::Progress(done, self.used_at_barrier.load_since())).await?;
             self.script.iter().try_for_each(Script::flush)?;
         }
         let generator = self.used_at_barrier.load_since();
@@ -192,7 +190,11 @@ impl Worker {
 
     async fn dismiss(mut self) -> Result<(), Error> {
         let libraries = self.cast.doors.values().filter_map(|door| door.library());
-        stream::iter(libraries).for_each_concurrent(SESSIONS_AT_ONCE, Library::disconnect).await;
+        let closed =
+            stream::iter(libraries).for_each_concurrent(SESSIONS_AT_ONCE, Library::disconnect);
+        if timeout(FAREWELL, closed).await.is_err() {
+            tracing::warn!("some clients could not end their sessions, which are left to expire");
+        }
         Ok(self.wire.send(&Reply::Ready).await?)
     }
 }

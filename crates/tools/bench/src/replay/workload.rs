@@ -125,6 +125,8 @@ fn parse(line: &str) -> Result<Fields, String> {
             *value = whole(value).ok_or_else(complaint)?.into();
         } else if TEXT_FIELDS.contains(&name.as_str()) && !value.is_string() {
             return Err(format!("`{name}` is {value}, and must be text"));
+        } else if name == "at_ms" && !value.is_number() {
+            return Err(format!("`{name}` is {value}, and must be a number"));
         }
     }
     let is_ours =

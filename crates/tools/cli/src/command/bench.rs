@@ -190,9 +190,12 @@ struct Writer {
 
 #[derive(clap::Args)]
 struct Analysts {
-    /// How many of the clients run analysis, at most.
+    /// How many clients run analysis, up to --clients. They have sessions of their own, beside the ranks'.
     #[arg(long, default_value = "2000")]
     analysis_clients: NonZeroU32,
+    /// How many processes this part's analysis runs in [default: by its rate and the cores]
+    #[arg(long)]
+    analysis_workers: Option<usize>,
     /// Their operations a second, together.
     #[arg(long, default_value = "200000")]
     analysis_rate: NonZeroU32,
@@ -238,6 +241,8 @@ impl Load {
                 analysis,
                 analysts,
             } => {
+                let plan = Plan { has_objects: bytes > SMALL_COMMIT_BYTES, ..job.plan()? };
+                let plan = if analysis { analysts.join(plan) } else { plan };
                 let options = checkpoint::Options {
                     parent: job.under.clone(),
                     depth,
@@ -248,20 +253,21 @@ impl Load {
                     pause: pause.unwrap_or(Duration::from_secs(if analysis { 5 } else { 0 })),
                     is_cached: cached,
                     cleaners,
-                    analysis: analysis.then(|| analysts.options()),
+                    analysis: plan.analysis,
                     meter: Meter(job.cpu_of.clone()),
                     echo_servers: echo,
                 };
-                let plan = Plan { has_objects: bytes > SMALL_COMMIT_BYTES, ..job.plan()? };
                 let report = plan.run(async |crew| options.conduct(crew).await).await?;
-                job.site.conclude(&report, report.errors)
+                job.site.conclude(&report, report.errors)?;
+                Ok(report.overload.map_or(Ok(()), Err)?)
             }
             Self::Analysis { job, analysts, seconds } => {
-                let conduct = async |crew: &mut _| {
-                    analysts.options().conduct(crew, &job.under, seconds).await
-                };
-                let report = job.plan()?.run(conduct).await?;
-                job.site.conclude(&report, report.errors)
+                let plan = analysts.join(job.plan()?);
+                let options = analysts.options(plan.shape);
+                let report =
+                    plan.run(async |crew| options.conduct(crew, &job.under, seconds).await).await?;
+                job.site.conclude(&report, report.errors)?;
+                Ok(report.overload.map_or(Ok(()), Err)?)
             }
             Self::Ops { job, count, creates_only, one_shard_only } => {
                 let (parent, meter) = (job.under.clone(), Meter(job.cpu_of.clone()));
@@ -312,6 +318,8 @@ impl Site {
             preload: self.preload.clone(),
             like: self.like,
             workers: self.workers,
+            analysis: None,
+            analysis_workers: None,
             has_objects: false,
             replay: None,
         })
@@ -331,8 +339,17 @@ impl Job {
 }
 
 impl Analysts {
-    fn options(&self) -> analysis::Options {
-        let (clients, rate) = (self.analysis_clients.get(), self.analysis_rate.get());
+    fn join(&self, plan: Plan) -> Plan {
+        Plan {
+            analysis: Some(self.options(plan.shape)),
+            analysis_workers: self.analysis_workers,
+            ..plan
+        }
+    }
+
+    fn options(&self, shape: Shape) -> analysis::Options {
+        let (clients, rate) =
+            (self.analysis_clients.get().min(shape.clients), self.analysis_rate.get());
         let (files, warm_up) = (self.analysis_files.get(), self.analysis_warm_up);
         analysis::Options { clients, rate, files, warm_up }
     }

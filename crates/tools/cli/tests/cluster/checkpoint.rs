@@ -128,6 +128,64 @@ fn two_parts_and_a_mount_share_rounds_beside_analysis_and_cleaning() {
     assert_stored(&cluster, 200 + 500);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn analysis_is_a_job_of_its_own_in_workers_of_its_own() {
+    let cluster = cluster!();
+    let mut bench = cluster.shoal(
+        "bench checkpoint --clients 4 --ranks 40 --workers 1 --pause 0.3 --json \
+         --analysis --analysis-rate 1000 --analysis-files 100 --analysis-workers 3",
+    );
+    let report = finish(bench.env("SLURM_JOB_ID", "71").stdout(Stdio::piped()).spawn().unwrap());
+    let round = &report["rounds"][0];
+    let workers = [round, &round["analysis_during"]].map(|it| &it["generator"]["workers"]);
+    assert_eq!(workers, [1, 3]);
+
+    let census = Census::take(&Library::connect(&cluster.config()).await.unwrap()).await;
+    for job in ["71", "analysis-71"] {
+        assert!(census.reports().flat_map(|(_, it)| &it.jobs).any(|it| it.1 == job), "{job}");
+    }
+}
+
+/// The report of a run that must fail because `side` fell behind.
+#[track_caller]
+fn overloaded(bench: Child, side: &str) -> Value {
+    let output = bench.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(
+        (output.status.code(), &report["overload"]["side"]),
+        (Some(1), &json!(side)),
+        "{report}"
+    );
+    report
+}
+
+#[test]
+fn a_run_ends_and_blames_the_generator_if_no_core_could_keep_its_rate() {
+    let cluster = cluster!();
+    let job = "bench checkpoint --clients 20 --ranks 40 --like mount --pause 2 \
+         --analysis --analysis-rate 2000000 --analysis-files 10 --analysis-workers 1";
+    let report = overloaded(start(&cluster, job), "generator");
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(40)));
+    // Those that were given up count too, each with at least the ten seconds that it was waited for.
+    let during = &report["rounds"][0]["analysis_during"];
+    assert!(during["latency"]["p99_ms"].as_f64() >= Some(10_000.0), "{during}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_ends_and_blames_the_file_system_if_that_stops_answering() {
+    let cluster = cluster!();
+    let observer = Library::connect(&cluster.config()).await.unwrap();
+    let job =
+        "bench analysis --clients 1 --ranks 4 --analysis-rate 100 --analysis-files 10 --seconds 8";
+    let bench = start(&cluster, job);
+    let is_analysis = |job: &(_, bytes::Bytes, _)| job.1.starts_with(b"analysis-");
+    while !Census::take(&observer).await.reports().flat_map(|(_, it)| &it.jobs).any(is_analysis) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.names(Role::Meta).iter().for_each(|name| cluster.kill(name));
+    overloaded(bench, "file_system");
+}
+
 #[test]
 fn every_kind_of_program_overwrites_its_files_in_a_deep_directory() {
     let cluster = cluster!(mounts: 1);
