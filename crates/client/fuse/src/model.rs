@@ -3,19 +3,24 @@
 //! The daemon's own code answers, and only the kernel's part is modelled: which requests it makes of
 //! a system call, and under which of its locks. That is a Linux of 6.12 or later, and a mount with
 //! the default options. The daemon checks all permissions anyway, and symlinks are not followed.
+//!
+//! Most of a kernel's requests are steps along a path that the client has cached, and the servers
+//! never hear of those. The model leaves them out, as one thread stands in for hundreds of nodes.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fuser::{FileAttr, FileHandle, FileType, INodeNo};
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use shoal_client::{Client, Manner};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr, SetTime};
-use shoal_proto::{Caller, Errno, HashMap, HashSet, Kind, Name};
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use shoal_proto::{Caller, Errno, HashMap, Kind, Name};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, RwLockWriteGuard};
 
 use crate::inodes::Place;
 use crate::listing::OpenDirectory;
@@ -37,11 +42,37 @@ struct Node {
     threads: Arc<ModelThreads>,
     last_thread: AtomicU32,
     /// The names that the kernel has an inode for. It asks about them again, but without a lock.
-    dentries: Mutex<HashSet<Place>>,
+    /// Each has the inode that its last lookup found.
+    dentries: Mutex<HashMap<Place, Option<INodeNo>>>,
     /// The kernel's `i_rwsem` of each inode.
     locks: Mutex<HashMap<INodeNo, Arc<RwLock<()>>>>,
     /// Held by a rename from one directory to another.
     renaming: tokio::sync::Mutex<()>,
+    convoy: Convoy,
+}
+
+/// Threads that walk one path for one aim wait for the same requests, which the client sends only
+/// once. So one walks ahead, and the others follow through the cache.
+#[derive(Default)]
+struct Convoy {
+    route: Mutex<(String, Option<Aim>)>,
+    leader: RwLock<()>,
+}
+
+impl Convoy {
+    /// Waits for a thread that is ahead on this route. If none is on any, the caller gets the lead.
+    async fn join(&self, path: &str, aim: Option<Aim>) -> Option<RwLockWriteGuard<'_, ()>> {
+        if let Ok(lead) = self.leader.try_write() {
+            let mut route = self.route.lock();
+            path.clone_into(&mut route.0);
+            route.1 = aim;
+            return Some(lead);
+        }
+        if matches!(&*self.route.lock(), route if route.0 == path && route.1 == aim) {
+            drop(self.leader.read().await);
+        }
+        None
+    }
 }
 
 /// An open file of a [`ModelMount`].
@@ -84,9 +115,17 @@ impl ModelMount {
         let volume = Volume::new(&Options::default(), threads.clone());
         volume.client.get_or_init(|| client);
         volume.page_cache.get_or_init(Arc::default);
-        let (last_thread, dentries, locks, renaming) = Default::default();
+        let (last_thread, dentries, locks, renaming, convoy) = Default::default();
         Self {
-            node: Arc::new(Node { volume, threads, last_thread, dentries, locks, renaming }),
+            node: Arc::new(Node {
+                volume,
+                threads,
+                last_thread,
+                dentries,
+                locks,
+                renaming,
+                convoy,
+            }),
             caller,
         }
     }
@@ -103,7 +142,7 @@ impl ModelMount {
             call.check(place.0).await?;
             let node = NewNode::new(Kind::Directory, mode);
             self.node.volume.make(&call.walker().caller, place.clone(), node).await?;
-            self.node.dentries.lock().insert(place);
+            self.node.dentries.lock().insert(place, None);
             Ok(())
         })
         .await
@@ -153,7 +192,7 @@ impl ModelMount {
             self.node.volume.rename(&walker, from.clone(), to.clone(), RenameMode::Replace).await?;
             replaced.inspect(|it| self.node.volume.inodes.lock().forget(it.ino, u64::MAX));
             self.node.dentries.lock().remove(&from);
-            self.node.dentries.lock().insert(to);
+            self.node.dentries.lock().insert(to, None);
             Ok(())
         })
         .await
@@ -172,7 +211,7 @@ impl ModelMount {
             let _source_lock = self.node.lock(source.ino).write_owned().await;
             let file = self.node.volume.file(source.ino);
             self.node.volume.link(&call.walker(), file, place.clone()).await?;
-            self.node.dentries.lock().insert(place);
+            self.node.dentries.lock().insert(place, None);
             Ok(())
         })
         .await
@@ -231,7 +270,7 @@ impl ModelMount {
             }
             let (place, is_exclusive) =
                 (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
-            if !is_exclusive && self.node.dentries.lock().contains(&place) {
+            if !is_exclusive && self.node.dentries.lock().contains_key(&place) {
                 call.show(|shown| shown.0 = Purpose::Recheck);
                 if let Some(found) = call.find(&place).await? {
                     return call.open_existing(found, flags).await;
@@ -239,7 +278,7 @@ impl ModelMount {
             }
             let lock = self.node.lock(place.0).write_owned().await;
             call.check(place.0).await?;
-            if !self.node.dentries.lock().contains(&place) {
+            if !self.node.dentries.lock().contains_key(&place) {
                 let purpose = if is_exclusive { Purpose::ExclusiveCreate } else { Purpose::Create };
                 call.show(|shown| shown.0 = purpose);
             }
@@ -249,7 +288,7 @@ impl ModelMount {
             }
             let (inode, opened) =
                 self.node.volume.create(&call.walker(), place.clone(), (mode, 0), flags).await?;
-            self.node.dentries.lock().insert(place);
+            self.node.dentries.lock().insert(place, None);
             drop(lock);
             let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };
             let checked = call.check(file.inode).await;
@@ -353,6 +392,9 @@ impl Call<'_> {
 
     /// The kernel's check of a permission.
     async fn check(&self, inode: INodeNo) -> Result<(), Errno> {
+        if self.node.volume.client().has_access_cached(self.node.volume.file(inode)) {
+            return Ok(());
+        }
         self.attributes(inode, Purpose::Step).await.map(drop)
     }
 
@@ -360,8 +402,8 @@ impl Call<'_> {
     async fn ask(&self, place: &Place) -> Result<FileAttr, Errno> {
         let found = Box::pin(self.node.volume.lookup(self.walker(), place.clone())).await;
         let mut dentries = self.node.dentries.lock();
-        match found {
-            Ok(_) => dentries.insert(place.clone()),
+        match &found {
+            Ok(found) => dentries.insert(place.clone(), Some(found.attr.ino)),
             Err(_) => dentries.remove(place),
         };
         Ok(found?.attr)
@@ -380,7 +422,7 @@ impl Call<'_> {
 
     /// One step of a path. A name that is new to the kernel waits for its directory's changes.
     async fn step(&self, place: &Place) -> Result<FileAttr, Errno> {
-        let is_new = !self.node.dentries.lock().contains(place);
+        let is_new = !self.node.dentries.lock().contains_key(place);
         let _lock = if is_new { Some(self.node.lock(place.0).read_owned().await) } else { None };
         self.show(|(purpose, call)| {
             let is_read = call.as_ref().is_some_and(|call| call.aim == Aim::Read);
@@ -390,13 +432,52 @@ impl Call<'_> {
     }
 
     async fn walk_to_parent(&self, path: &str) -> Result<Place, Errno> {
-        let (mut names, mut dir) = (path.split('/').filter(|name| !name.is_empty()), INodeNo::ROOT);
-        let last = Name::new(names.next_back().ok_or(Errno::Exists)?)?;
-        for name in names {
-            self.check(dir).await?;
-            dir = self.step(&(dir, Name::new(name)?)).await.and_then(directory)?;
+        let (above, last) = split_last(path).ok_or(Errno::Exists)?;
+        let aim = self.node.threads.0.lock()[&self.thread].1.as_ref().map(|call| call.aim);
+        // From the step into the parent the daemon prefetches each thread's own name, if that is to be looked up.
+        let dir = match split_last(above).filter(|_| aim != Some(Aim::CreateNew)) {
+            None => self.walk_in_convoy(above, aim).await?,
+            Some((above, parent)) => {
+                let place = (self.walk_in_convoy(above, aim).await?, Name::new(parent)?);
+                // The daemon must see where a thread is going to queue.
+                let may_queue = !matches!(aim, Some(Aim::Look | Aim::Read));
+                match self.cached_directory(&place).filter(|_| !may_queue) {
+                    Some(dir) => dir,
+                    None => self.enter(&place).await?,
+                }
+            }
+        };
+        Ok((dir, Name::new(last)?))
+    }
+
+    async fn walk_in_convoy(&self, path: &str, aim: Option<Aim>) -> Result<INodeNo, Errno> {
+        let (_lead, mut dir) = (self.node.convoy.join(path, aim).await, INodeNo::ROOT);
+        self.check(dir).await?;
+        for name in path.split('/').filter(|name| !name.is_empty()) {
+            let place = (dir, Name::new(name)?);
+            dir = match self.cached_directory(&place) {
+                Some(dir) => dir,
+                None => self.enter(&place).await?,
+            };
         }
-        self.check(dir).await.and(Ok((dir, last)))
+        Ok(dir)
+    }
+
+    /// Steps into a directory, and checks that it may be searched.
+    async fn enter(&self, place: &Place) -> Result<INodeNo, Errno> {
+        let dir = self.step(place).await.and_then(directory)?;
+        self.check(dir).await.and(Ok(dir))
+    }
+
+    /// What [`Self::enter`] would give, if it would send nothing and find what it found last time.
+    fn cached_directory(&self, place: &Place) -> Option<INodeNo> {
+        let (volume, known) = (&self.node.volume, (*self.node.dentries.lock().get(place)?)?);
+        let (client, parent, dir) = (volume.client(), volume.file(place.0), volume.file(known));
+        if !(client.has_access_cached(dir) && client.is_cached(parent, &place.1)) {
+            return None;
+        }
+        let entry = pin!(client.lookup(self.caller, parent, &place.1)).now_or_never()?.ok()?;
+        ((entry.file, entry.kind) == (dir, Kind::Directory)).then_some(known)
     }
 
     async fn walk(&self, path: &str) -> Result<FileAttr, Errno> {
@@ -454,6 +535,12 @@ impl Call<'_> {
         let _lock = self.node.lock(inode).write_owned().await;
         Box::pin(self.node.volume.set_attr(&self.walker(), inode, handle, set)).await.map(drop)
     }
+}
+
+/// The path of the parent, and the last name. `None` for the root.
+fn split_last(path: &str) -> Option<(&str, &str)> {
+    let path = path.trim_end_matches('/');
+    (!path.is_empty()).then(|| path.rsplit_once('/').unwrap_or(("", path)))
 }
 
 fn directory(found: FileAttr) -> Result<INodeNo, Errno> {
