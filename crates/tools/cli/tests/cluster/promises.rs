@@ -122,6 +122,28 @@ fn permissions_replaced_names_and_awaited_locks_hold_while_servers_stop() {
     check("system-calls --count 2");
 }
 
+/// Two of the four mounts are preloaded. A load that judges no call fails by itself.
+#[track_caller]
+fn check_loads(loads: &str, faults: usize) {
+    let library = crate::preload::library();
+    check(&format!("loads {loads} --count {faults} --preload {}", library.display()));
+}
+
+#[test]
+fn remapped_files_large_mappings_and_long_writes_lose_nothing_through_an_eviction() {
+    check_loads("remapped-files large-mappings long-writes", 5);
+}
+
+#[test]
+fn a_running_program_is_busy_on_every_mount_through_failovers() {
+    check_loads("running-programs", 4);
+}
+
+#[test]
+fn what_is_saved_after_a_failed_sync_outlasts_the_page_cache() {
+    check("failed-syncs --count 3");
+}
+
 #[test]
 fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
     check("vouch");
