@@ -32,8 +32,6 @@ use crate::walks::Retry;
 use crate::write_calls::{AppendGuard, Changer};
 use crate::{convert, inodes};
 
-/// How often a change of size that waits for other mounts looks what they have done to the file.
-pub const GROWTH_PERIOD: Duration = Duration::from_millis(50);
 /// How long `splice` may have its own copy of a page that a mapping can store into, of which we hear nothing.
 /// Were it dropped before its reader has woken, that one would ask for it again.
 const COPY_LIFETIME: Duration = Duration::from_millis(2);
@@ -371,7 +369,7 @@ impl OpenFile {
         self.edit((offset..end, end), Some(bytes), write).await
     }
 
-    /// During a write or an allocation, has the kernel hold at least the size that the client knows, whatever replies it discards.
+    /// During a write, has the kernel hold at least the size that the client knows, whatever replies it discards.
     pub async fn show_size(&self) -> Result<(), Errno> {
         let end = self.file.size();
         if let Some(held) = self.cached(|it| *it.sizes().start()).filter(|held| *held < end) {
@@ -535,14 +533,6 @@ impl OpenFile {
             return Ok(());
         }
         self.file.save().await?;
-        // Our kernel takes no size from a `stat` until this is answered, and those that we wait for may be
-        // waiting for it to grow. It has the inode locked, so no cut of ours comes between.
-        let mut announced = Box::pin(self.file.announce(called));
-        loop {
-            match timeout(GROWTH_PERIOD, &mut announced).await {
-                Ok(outcome) => return outcome,
-                Err(_) => self.show_size().await?,
-            }
-        }
+        self.mapping.with_size_frozen(Box::pin(self.file.announce(called))).await
     }
 }

@@ -8,7 +8,7 @@ use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_client::MappingHold;
 use shoal_proto::{Errno, HashMap, SessionId};
-use tokio::sync::{OnceCell, RwLock};
+use tokio::sync::{OnceCell, RwLock, watch};
 
 use crate::files::OpenFile;
 use crate::twin::{Nodes, Twin};
@@ -40,6 +40,7 @@ pub struct Mapping {
     pub dropping: tokio::sync::Mutex<()>,
     /// Held while the kernel takes a new size from us. It comes before `turn`.
     pub resizing: Arc<tokio::sync::Mutex<()>>,
+    is_size_frozen: watch::Sender<bool>,
     pub openers: Mutex<BTreeMap<FileHandle, Opener>>,
     pub inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
@@ -114,6 +115,7 @@ impl Mappings {
                 losses: Mutex::new(0),
                 dropping: tokio::sync::Mutex::default(),
                 resizing: Arc::default(),
+                is_size_frozen: watch::Sender::default(),
                 openers: Mutex::default(),
                 inode,
                 all: self.open.clone(),
@@ -125,6 +127,20 @@ impl Mappings {
 }
 
 impl Mapping {
+    /// Waits for other mounts within a truncation or an allocation, of which the kernel makes one at a time.
+    /// It takes no size from a `stat` meanwhile.
+    pub async fn with_size_frozen<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.is_size_frozen.send_replace(true);
+        let outcome = wait.await;
+        self.is_size_frozen.send_replace(false);
+        outcome
+    }
+
+    /// Returns during such a wait.
+    pub async fn size_frozen(&self) {
+        let _has_a_sender = self.is_size_frozen.subscribe().wait_for(|it| *it).await.is_ok();
+    }
+
     /// Whether a descriptor that can store has lost only a lock. It can fetch no page, so without its pages its
     /// next store would kill it before `msync` could tell it why.
     pub fn has_lost_lock(&self) -> bool {

@@ -26,7 +26,7 @@ use rustix::fs::Statx;
 use rustix::param::page_size;
 use shoal_client::Acknowledger;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::timeouts::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE};
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
@@ -35,7 +35,6 @@ use tokio::time::{sleep, timeout};
 use crate::cached::{Cached, Freshness, Unlanded};
 use crate::descriptors;
 use crate::dispatch::Inode;
-use crate::files::GROWTH_PERIOD;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
@@ -368,7 +367,7 @@ impl Volume {
         shard: Acknowledger,
     ) {
         let client = self.client();
-        let may_drop = || mapping.upgrade().is_some_and(|it| !it.has_lost_lock());
+        let turn = Arc::default();
         let known = || mapping.upgrade().map(|it| it.known.load(SeqCst));
         shard.acknowledge(seen).await;
         while let Some(known) = known() {
@@ -376,12 +375,9 @@ impl Volume {
                 Ok(attr) => {
                     seen = attr.version;
                     if client.own_since(&attr).await > known
-                        && may_drop()
-                        && self.catch_up(0, attr).await.is_ok()
-                        && let Some(mapping) = mapping.upgrade()
+                        && let Some(mapping) = mapping.upgrade().filter(|it| !it.has_lost_lock())
                     {
-                        let _unless_reset =
-                            mapping.known.compare_exchange(known, seen, SeqCst, SeqCst);
+                        let _tried_again = self.follow_change(&turn, mapping, known, attr).await;
                     }
                 }
                 Err(_) => sleep(LONGEST_PAUSE).await,
@@ -390,32 +386,48 @@ impl Volume {
         }
     }
 
-    /// Ends a truncation of ours that has made `cut`: returns once other mounts' pages show it.
+    /// Catches up from version `known` with `attr`, and returns once that may be acknowledged.
     ///
-    /// Our kernel takes no size for the inode until it is answered, so [`Self::keep_up`] cannot go on. But the
-    /// others may be waiting for us. Only the twin's pages take stores, so meanwhile we catch up with those alone.
+    /// Only the twin's pages take stores, so only the twin must be done by then. The inode's own size may follow
+    /// later, one `turn` at a time. The kernel refuses it during calls that may be waiting for the writer's mount.
+    async fn follow_change(
+        self: &Arc<Self>,
+        turn: &Arc<tokio::sync::Mutex<()>>,
+        mapping: Arc<Mapping>,
+        known: u64,
+        attr: Attr,
+    ) -> Result<(), Errno> {
+        let whole = async {
+            let turn = turn.clone().lock_owned().await;
+            let (volume, mapping, attr) = (self.clone(), mapping.clone(), attr.clone());
+            let task = tokio::spawn(async move {
+                let (_turn, seen) = (turn, attr.version);
+                volume.catch_up(0, attr).await?;
+                let _unless_reset = mapping.known.compare_exchange(known, seen, SeqCst, SeqCst);
+                Ok(())
+            });
+            task.await.unwrap_or(Err(Errno::Io))
+        };
+        tokio::select! {
+            biased;
+            outcome = whole => return outcome,
+            () = mapping.size_frozen() => {}
+            () = sleep(LEASE) => {}
+        }
+        self.drop_older_pages(&mapping, &attr).await
+    }
+
+    /// Ends a truncation of ours that has made `cut`: returns once other mounts' pages show it.
     pub async fn announce_cut(
         &self,
         inode: INodeNo,
         cut: &Attr,
         called: tokio::time::Instant,
     ) -> Result<(), Errno> {
-        let mut announced = Box::pin(self.client().announce(cut.file, cut.version, called));
+        let announce = Box::pin(self.client().announce(cut.file, cut.version, called));
         let mapping = self.mappings.open(inode).await?;
-        let (before, mut acknowledged) = (mapping.known.load(SeqCst), 0);
-        let outcome = loop {
-            if let Ok(outcome) = timeout(GROWTH_PERIOD, &mut announced).await {
-                break outcome;
-            }
-            let Some(hold) = mapping.hold.get() else { continue };
-            let attr = self.committed(inode).await?;
-            if std::mem::replace(&mut acknowledged, attr.version) < attr.version {
-                if let Some(twin) = mapping.twin().filter(|_| !mapping.has_lost_lock()) {
-                    twin.catch_up(self.client(), &mapping, &attr).await?;
-                }
-                hold.acknowledger().report(attr.version).await?;
-            }
-        };
+        let before = mapping.known.load(SeqCst);
+        let outcome = mapping.with_size_frozen(announce).await;
         let latest_foreign = async || match self.committed(inode).await {
             Ok(attr) => self.client().own_since(&attr).await,
             Err(_) => u64::MAX,

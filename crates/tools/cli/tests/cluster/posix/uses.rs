@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use shoal_testkit::{chmod, cluster, open, run};
 
 use super::mappings::map;
@@ -95,6 +96,32 @@ fn truncations_by_two_mappers_wait_for_a_paused_third_and_not_for_each_other() {
             let have_returned = cuts.each_ref().map(|it| it.is_finished());
             cluster.resume("mount0");
             assert_eq!(have_returned, [false; 2]);
+        });
+    });
+}
+
+/// A kernel takes no size during its own `fallocate`. Calls that waited for that would end with `ETIMEDOUT`.
+#[test]
+fn allocations_by_two_mappers_do_not_wait_for_each_other_to_take_a_smaller_size() {
+    let cluster = cluster!(mounts: 3);
+    with_own_descriptors(|| {
+        fs::write(cluster.mount(0).join("file"), [1; PAGE]).unwrap();
+        let files = [0, 1, 2].map(|number| open(cluster.mount(number).join("file")));
+        let mappings = files.each_ref().map(map);
+        assert!(mappings.iter().all(|it| it[0] == 1));
+        let resize = |file: &File, mut rng: fastrand::Rng| {
+            for _ in 0..100 {
+                let size = rng.u64(PAGE as u64..1 << 20);
+                match rng.bool() {
+                    true => file.set_len(size).unwrap(),
+                    false => fallocate(file, FallocateFlags::empty(), 0, size).unwrap(),
+                }
+            }
+        };
+        thread::scope(|threads| {
+            for (file, seed) in files.iter().zip(0..) {
+                threads.spawn(move || resize(file, fastrand::Rng::with_seed(seed)));
+            }
         });
     });
 }
