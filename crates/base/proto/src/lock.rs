@@ -163,6 +163,8 @@ pub enum Recall {
     Challenge(Challenge),
     /// A writer wants this file. The session sends `Query::EndUse`, or else `Releases::StillRunning`.
     Program(FileId, Stamp),
+    /// A client would run this file, which the session maps. It sends `Releases::Mapping`.
+    Mapping(FileId, Stamp),
 }
 
 /// What a session gives back, asked or not. It has no reply.
@@ -179,6 +181,12 @@ pub enum Releases {
     ChallengeMet(Challenge),
     /// Nothing: it was running the file when the `Recall::Program` with this stamp came.
     StillRunning(FileId, Stamp),
+    /// Nothing: whether it had the file open to write when the `Recall::Mapping` with this stamp came.
+    Mapping {
+        file: FileId,
+        stamp: Stamp,
+        can_store: bool,
+    },
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.

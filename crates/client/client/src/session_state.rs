@@ -205,6 +205,10 @@ impl SessionState {
             Notice::Recall(_, Recall::Program(file, stamp)) => {
                 self.owner().inspect(|client| client.answer_program_recall(file, stamp));
             }
+            Notice::Recall(shard, Recall::Mapping(file, stamp)) => {
+                let can_store = self.files.writers(file) > 0;
+                self.session.release(shard, Releases::Mapping { file, stamp, can_store });
+            }
             Notice::Renewed(renewed) => self.with_cache(|cache, _| {
                 for Renewed { renewal, shard, grant } in renewed {
                     cache.renew(shard, &grant, Time(renewal.sent));

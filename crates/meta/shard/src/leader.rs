@@ -293,7 +293,13 @@ impl Turn<'_, '_> {
                 self.on_still_used(session, lock.file, lock.stamp);
                 self.leader.write_locks.release(session, lock);
             }
-            Releases::StillRunning(file, stamp) => self.on_still_used(session, file, stamp),
+            Releases::StillRunning(file, stamp)
+            | Releases::Mapping { file, stamp, can_store: true } => {
+                self.on_still_used(session, file, stamp)
+            }
+            Releases::Mapping { file, stamp, can_store: false } => {
+                self.on_no_rival(session, file, stamp)
+            }
             Releases::Files(files) => {
                 let files = files.into_iter().take(PAGE_ITEMS);
                 self.deregister(files.map(|(file, generation)| (file, session, generation)));

@@ -5,6 +5,7 @@
 //!
 //! Clients end their runs and their registrations as writers lazily. So the log only names the *rivals* of
 //! an operation, which asks them. A rival that is done ends its record, and the operation goes on.
+//! A mapper's record lasts while it has the file open at all, so one that can store no more just says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,6 +46,8 @@ struct Check {
     /// Those who have been sent a recall since the last resend.
     asked: BTreeSet<SessionId>,
     resend_at: Time,
+    /// The mappers who have said that they cannot store.
+    cleared: BTreeSet<SessionId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +71,16 @@ impl Programs {
     pub fn end_check(&mut self, holdings: &mut Holdings) {
         holdings.rival_check.take().map(|key| self.checks.remove(&key));
     }
+
+    /// The checks for which an answer with this stamp is recent enough.
+    fn answered_by(
+        &mut self,
+        file: FileId,
+        stamp: Stamp,
+    ) -> impl Iterator<Item = (OpId, &mut Check)> {
+        let checks = self.checks.range_mut((file, OpId(0))..=(file, OpId(u64::MAX)));
+        checks.filter(move |(_, check)| check.stamp <= stamp).map(|(&(_, id), check)| (id, check))
+    }
 }
 
 impl Turn<'_, '_> {
@@ -79,7 +92,7 @@ impl Turn<'_, '_> {
         file: FileId,
     ) -> Checking {
         let runners = self.namespace.uses().sessions(file, UseMode::Run);
-        let recall = |stamp| Recall::Program(file, stamp);
+        let recall = |_, stamp| Recall::Program(file, stamp);
         let outcome = self.check_rivals(id, holdings, file, runners, recall)?;
         // A truncation that was logged now would land after that run has been allowed.
         if outcome.is_ok() && self.leader.programs.starting.contains_key(&file) {
@@ -89,6 +102,7 @@ impl Turn<'_, '_> {
     }
 
     /// For a session that would run the file. A writer that has closed it answers by deregistering.
+    /// A mapper is a rival before it has written, as the stores in its pages could not be saved during the run.
     pub fn refuse_if_written(
         &mut self,
         id: OpId,
@@ -97,15 +111,29 @@ impl Turn<'_, '_> {
     ) -> Checking {
         let (file, fences) = (inode.attr.file, self.namespace.fences());
         let writers = self.view().writers(inode).into_iter().filter(|it| !fences.has_ended(*it));
-        let recall = |stamp| Recall::WriteLocks(vec![WriteLock { file, bytes: WHOLE_FILE, stamp }]);
-        self.check_rivals(id, holdings, file, writers, recall)
+        let writers = BTreeSet::from_iter(writers);
+        let mappers = self.namespace.uses().sessions(file, UseMode::Map);
+        let recall = |rival, stamp| match writers.contains(&rival) {
+            true => Recall::WriteLocks(vec![WriteLock { file, bytes: WHOLE_FILE, stamp }]),
+            false => Recall::Mapping(file, stamp),
+        };
+        self.check_rivals(id, holdings, file, writers.iter().copied().chain(mappers), recall)
+    }
+
+    /// A mapper has answered the recall with this stamp, and no longer has the file open to write.
+    pub fn on_no_rival(&mut self, session: SessionId, file: FileId, stamp: Stamp) {
+        let Leader { programs, waits, .. } = &mut *self.leader;
+        for (id, check) in programs.answered_by(file, stamp) {
+            if check.asked.contains(&session) && check.cleared.insert(session) {
+                waits.wake(id);
+            }
+        }
     }
 
     /// A session has answered the recall with this stamp, and still runs the file or has it open to write.
     pub fn on_still_used(&mut self, session: SessionId, file: FileId, stamp: Stamp) {
         let (Leader { programs, waits, .. }, now) = (&mut *self.leader, self.cx.now);
-        let checks = programs.checks.range_mut((file, OpId(0))..=(file, OpId(u64::MAX)));
-        for (&(_, id), check) in checks.filter(|(_, check)| check.stamp <= stamp) {
+        for (id, check) in programs.answered_by(file, stamp) {
             if check.stage == Stage::Asking {
                 (check.stage, check.resend_at) = (Stage::Waiting(session), now + RELEASE_DELAY);
                 waits.wake_at(id, check.resend_at);
@@ -123,15 +151,18 @@ impl Turn<'_, '_> {
         holdings: &mut Holdings,
         file: FileId,
         rivals: impl Iterator<Item = SessionId>,
-        recall: impl Fn(Stamp) -> Recall,
+        recall: impl Fn(SessionId, Stamp) -> Recall,
     ) -> Checking {
-        let (rivals, key) = (Vec::from_iter(rivals.take(ASKED_AT_ONCE)), (file, id));
         let (programs, locks) = (&mut self.leader.programs, &self.leader.write_locks);
+        let key = (file, id);
+        let check = programs.checks.get(&key);
+        let rivals = rivals.filter(|rival| check.is_none_or(|it| !it.cleared.contains(rival)));
+        let rivals = Vec::from_iter(rivals.take(ASKED_AT_ONCE));
         if rivals.is_empty() {
             programs.end_check(holdings);
             return Ok(Ok(()));
         }
-        let is_in_use = programs.checks.get(&key).is_some_and(|it| it.stage == Stage::InUse);
+        let is_in_use = check.is_some_and(|it| it.stage == Stage::InUse);
         if is_in_use || rivals.iter().any(|rival| locks.is_silent(*rival)) {
             programs.end_check(holdings);
             return Ok(Err(Errno::TextBusy));
@@ -149,7 +180,7 @@ impl Turn<'_, '_> {
         &mut self,
         key @ (_, id): (FileId, OpId),
         rivals: &[SessionId],
-        recall: impl Fn(Stamp) -> Recall,
+        recall: impl Fn(SessionId, Stamp) -> Recall,
     ) {
         let (leader, now) = (&mut *self.leader, self.cx.now);
         let check = leader.programs.checks.entry(key).or_insert_with(|| Check {
@@ -157,6 +188,7 @@ impl Turn<'_, '_> {
             stamp: leader.write_locks.new_stamp(),
             asked: BTreeSet::new(),
             resend_at: now,
+            cleared: BTreeSet::new(),
         });
         let mut asked_before = BTreeSet::new();
         if check.resend_at <= now {
@@ -174,7 +206,9 @@ impl Turn<'_, '_> {
         }
         for &rival in rivals.iter().filter(|rival| check.asked.insert(**rival)) {
             leader.write_locks.expect_word(now, rival);
-            self.cx.outputs.push(Output::Client(rival, FromShard::Recall(recall(check.stamp))));
+            self.cx
+                .outputs
+                .push(Output::Client(rival, FromShard::Recall(recall(rival, check.stamp))));
         }
         // A probe finds a rival that has moved to another relay, or shows that it is silent.
         rivals.iter().filter(|it| asked_before.contains(it)).for_each(|it| self.probe(*it));

@@ -130,7 +130,7 @@ impl OpenFiles {
     }
 
     /// How many handles have the file open for writing.
-    pub(super) fn writers(&self, file: FileId) -> usize {
+    pub fn writers(&self, file: FileId) -> usize {
         self.table.lock().rows.get(&file).map_or(0, |row| row.writers)
     }
 

@@ -134,6 +134,7 @@ fn a_silent_runner_holds_no_writer_up_and_refuses_all_until_it_is_fenced() {
 #[test]
 fn no_truncation_follows_a_start_into_the_log() {
     let (mut world, file) = used_file(UseMode::Map);
+    world.query(SHARD, Query::EndUse { file: file.file, mode: UseMode::Map }).unwrap();
     world.pass(2 * LEASE);
     world.is_slow = true;
     let start = world.ask_as(READER, Query::BeginUse { file: file.file, mode: UseMode::Run });

@@ -323,7 +323,9 @@ impl World {
                     Recall::Census(census) => self.censuses.push((id, session, census)),
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
                     Recall::Challenge(challenge) => self.challenges.push((id, session, challenge)),
-                    Recall::Program(_, stamp) => self.program_recalls.push((session, stamp)),
+                    Recall::Program(_, stamp) | Recall::Mapping(_, stamp) => {
+                        self.program_recalls.push((session, stamp))
+                    }
                     Recall::Pages(_) => self.page_recalls.push(session),
                     Recall::WriteLocks(locks) => {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))

@@ -58,6 +58,26 @@ fn a_file_that_another_mount_is_writing_is_not_run_until_it_is_closed() {
 }
 
 #[test]
+fn a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    with_own_descriptors(|| {
+        fs::write(&here, [fs::read("/bin/true").unwrap(), vec![0]].concat()).unwrap();
+        chmod(&here, 0o755);
+        let (_reader, mut mapping) = (File::open(&here).unwrap(), map(&open(&here)));
+        *mapping.last_mut().unwrap() = 7;
+        for program in [&there, &here] {
+            assert_eq!(errno(Command::new(program).status()), libc::ETXTBSY);
+        }
+        drop(mapping);
+        for program in [&there, &here] {
+            run(&mut Command::new(program));
+        }
+        assert_eq!(fs::read(&there).unwrap().last(), Some(&7));
+    });
+}
+
+#[test]
 fn a_write_waits_for_a_paused_mapper_whose_next_store_is_kept_though_it_equals_the_old_page() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
