@@ -34,3 +34,10 @@ A daemon that answers the shard while it leaves a `RELEASE` unread for 250 ms wo
 
 **Left.** A shard still learns of open files from reports, the census, purge watches and the hint of openers. A use for each plain open would put a sync into every read-only open, so those stay.
 Mounts of release 0.3, and all mounts at level 3, keep the unlogged protocol and its bugs.
+
+## An independent check
+
+It found two bugs, both fixed: [a deadlock of three mappers](bugs/resizing-mappers-deadlock.md), in one of nine mixes of calls on a mapped file,
+and [stores that a start discarded](bugs/start-discards-a-mappers-stores.md), among 18 cases that were compared with ext4 on one mount and on two.
+No call failed in 1,331 rounds of rewriting and running a program while two daemons shared one core with six busy loops, or in 240 starts on eight mounts.
+`execve` worked on `ro` and `kernel_cache` mounts, across a restart of all metadata servers, and just after their disks were filled.

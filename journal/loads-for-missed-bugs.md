@@ -54,3 +54,9 @@ long writes are whole.
 - **A failing disk from a sparse image on a full `tmpfs`.** Only blocks that were never written fail there, and the log zeroes its
   blocks ahead of time. ext4's own records failed in their place, and its journal stopped. The image is now a file that
   `shoal-check` serves over FUSE. It fails one write that fills a block, since a log's next append would write a partial block again.
+
+## An independent check
+
+Nine runs with the cures in place covered every load and `failed-syncs`, under faults. Eight broke no promise.
+In the ninth the machine's load reached 400 on 32 cores, and servers waited up to 3.8 s. The creates of `busy-parents` then queued for over 60 s,
+and one in the moved directory gave `ESTALE`: [a slow queue still defeats a move](bugs/busy-parent-makes-a-move-stale.md).

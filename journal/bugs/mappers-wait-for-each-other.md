@@ -9,7 +9,7 @@ And of 300 calls of `fallocate` by three mounts that had the file mapped, 9 took
 A kernel takes no size from a `stat` during its own `fallocate`, so two that both lacked a third's size waited out the lease. A paused mount was waited for twice: for its cache lock, and for its pages.
 
 **Fix.** From level 3 on a fetch asks no writer, and goes by the latest commit: beside another mount's pages each write is committed before it returns. Only the first fetch waits for writers.
-An `fallocate` that waits for other mounts has its kernel grow with the file meanwhile. And a mount that is a lease late already is waited for only until the writer's whole call has taken a lease.
+A mount whose `fallocate` waits for others [acknowledges without the size](resizing-mappers-deadlock.md). And a mount that is a lease late already is waited for only until the writer's whole call has taken a lease.
 
 The first wait is still there below level 3, for pages that are not yet fetched. It is also there if the source has stores to write back into the bytes that the other mount is writing:
 the kernel holds a page that it drops until it is written back (`fuse_launder_folio`). With three programs on each of two mounts, 4 of 12 writes took over 9 s. With one on each, none of 275 took a second.
