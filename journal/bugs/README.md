@@ -89,6 +89,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
+| [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) † | P34 | fixed |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) † | P24 | fixed |
 | [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) † | P30 | fixed |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) † | P12, P13 | fixed |
@@ -184,6 +185,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A part of one large write outlived its mount](large-write-in-part.md) † | P10, P27, P39 | **given up** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) † | P19 | **given up** |
 | [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) † | P48 | **partly fixed** |
+| [Three mappers that resized one file waited for each other for two minutes](resizing-mappers-deadlock.md) † | P48 | fixed |
 | [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) † | P56 | **partly fixed** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
