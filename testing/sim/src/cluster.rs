@@ -129,7 +129,11 @@ impl Cluster {
 
     /// Has an operator say `verb` of a server, as soon as the managers listen.
     pub fn operate(&mut self, server: Host, verb: Verb) {
-        let request = Request::Operate { server: self.world.name(server).into(), verb };
+        self.order(Request::Operate { server: self.world.name(server).into(), verb });
+    }
+
+    /// Has an operator send `request`, as soon as the managers listen.
+    pub fn order(&mut self, request: Request) {
         let (id, keys, managers) = (self.roster.cluster, self.keys.clone(), self.roster.managers());
         let host = self.world.add_host("operator".into());
         self.world.start(host, |env| async move {

@@ -6,8 +6,10 @@ use std::rc::Rc;
 
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::manager::Request;
 use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr};
+use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
 
 use crate::absence::kill_managers;
@@ -131,6 +133,40 @@ pub fn pause(cluster: &mut Cluster, user: &User, span: Millis) {
     cluster.world.set_paused(user.host, true);
     cluster.world.run_for(span);
     cluster.world.set_paused(user.host, false);
+}
+
+#[test]
+fn a_census_spares_an_idle_handles_file_as_soon_as_its_client_has_a_new_session() {
+    tell(|cluster, holder, writer| {
+        let store = async |client: &Client, path| {
+            let (owner, flags) = (Caller::new(1000, 1000), OpenFlags::WRITE.create(0o644));
+            let file = client.paths(&owner).open(path, flags).await?;
+            file.write(0, &BYTES).await.and(file.flush().await)
+        };
+        writer.run(cluster, async move |client| {
+            let one_file = SetLimit { account: Account::User(1000), bytes: None, inodes: Some(1) };
+            client.set_limit(&Caller::root(), one_file).await.unwrap();
+            let for_all = SetAttr { mode: Some(0o777), ..SetAttr::default() };
+            client.set_attr(&Caller::root(), FileId::ROOT, for_all).await.unwrap();
+            store(client, "/held").await.unwrap();
+        });
+        let held = holder.run(cluster, async |client| open(client, "/held").await);
+        let evicted = session(cluster, holder);
+        cluster.order(Request::EndSession(evicted));
+        while session(cluster, holder) == evicted {
+            cluster.world.run_for(200);
+            holder
+                .run(cluster, async |client| client.paths(&Caller::root()).stat("/").await)
+                .unwrap();
+        }
+        cluster.world.run_for(500);
+
+        writer.run(cluster, unlink);
+        let next = writer.run(cluster, async move |client| store(client, "/next").await);
+        cluster.world.run_for(COLLECTION);
+        assert!(is_readable(cluster, holder, held));
+        assert_eq!(next, Err(Errno::OverQuota));
+    });
 }
 
 #[test]

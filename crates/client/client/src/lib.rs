@@ -284,6 +284,7 @@ impl Client {
             }
             former.push(Arc::downgrade(&std::mem::replace(&mut current, new)));
             self.0.renewed.notify_waiters();
+            self.report_at_once();
         }
         Ok(self.current())
     }

@@ -1,5 +1,5 @@
 //! Tells shards which files are open, which keeps them readable if they are unlinked. It does so
-//! now and then, and at once in a shard's census.
+//! now and then, and at once in a shard's census or a new session.
 //!
 //! A file that stays open to read also has its access time renewed each day, or a purge would take
 //! it just after its close.
@@ -128,6 +128,12 @@ impl Client {
         self.0.reports.0.lock().answering.retain(|it| *it != (shard, census));
     }
 
+    /// For a new session, which no census asks about a file until it has reported that file.
+    pub(crate) fn report_at_once(&self) {
+        let (client, files) = (self.clone(), self.0.reports.0.lock().files());
+        self.0.runtime.spawn(async move { client.report(files).await });
+    }
+
     /// A shard without a leader holds up neither the others nor the next report.
     async fn report(&self, files: Vec<FileId>) {
         let by_shard = files.chunk_by(|one, next| one.shard() == next.shard());
@@ -189,7 +195,12 @@ impl Schedule {
             return Some((Vec::new(), *due));
         }
         *due = now + OPEN_REPORT_PERIOD;
-        Some((self.open.keys().map(|(_, file)| *file).collect(), *due))
+        let next = *due;
+        Some((self.files(), next))
+    }
+
+    fn files(&self) -> Vec<FileId> {
+        self.open.keys().map(|(_, file)| *file).collect()
     }
 }
 
