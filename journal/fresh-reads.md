@@ -14,3 +14,5 @@ The first keeps the promise as written. It was a wrong guess that it would serve
 The question is an `Intent`, and no new kind of query. So it is shared among a node's ranks and at the relays, and it names the writers that its client has found silent. Without those names, reading a dead job's files would cost 1.5 s on each shard.
 
 The price falls on a writer whose newest bytes are being followed: each such read has it commit, and ask for its lock again. `tail -f` has always cost that, by its `fstat`.
+
+An independent check had up to 16 followers on two mounts read one appender's log, through pauses of the writer, of a reader and of each metadata server, through a reader's eviction, and beside a writer of release 0.3 at both levels. None of about 37,000 reads was stale or wrong. A writer that was paused with unflushed bytes in four files, until its eviction, made one of 4,506 reads slow, by 1.8 s.

@@ -31,3 +31,8 @@ Two disguises are stored, and so stay: the reader `u64::MAX`, now private to `na
 
 Raising the oldest level that a build reads would refuse an old disk in a cluster that has gone on, which must catch up. So a build reads disks from level 1, and serves clusters from level 3.
 A server whose disk is marked below level 3 asks the managers before it opens anything, and stops with the command to run unless they say that the cluster has gone on. With the managers away it cannot tell, and stops too.
+
+## An independent check
+
+A mount of release 0.3 and two new ones ran on mixed servers at level 3, and then at level 4. Censuses, mappings, file locks and a split directory's set time worked in both directions, and all three mounts went on creating files through 16 s without managers, which takes challenges.
+The servers of a real cluster of release 0.2 (ff69997) stopped with the command to run and left their disks untouched, whether all were replaced or one of each role. By way of release 0.3 it reached level 4 with all its 70 names unchanged, and `fsck` found nothing. Its first census then waited 42 s, as for any cluster that has just come to level 3.

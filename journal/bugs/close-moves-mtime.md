@@ -17,3 +17,9 @@ The time is late by the request's way to the leader. That includes its repeats i
 **Test.** The stories in `testing/sim/src/mtimes.rs` and `crates/meta/shard/tests/stories/times.rs`.
 
 **Cost.** No request and no sync. About 12 bytes in each commit and 17 in its log record. In 50 prompt closes on a busy machine the time moved by a median of 0.16 ms from what the writer's `fstat` had shown, and by 2.9 ms in release 0.3.
+
+**Independent check.** `make`, git, rsync, `cp -a`, `tar -x` and vim worked, and a mount's clock that was 20 s off either way left the committed time right. Of 150 pairs of files that were written and closed one after the other, none had its times out of order. It found three things that ext4 does not do:
+
+- Two files were written back to back and then both closed. In 3 of 150 pairs the first had the later time, as its commit was longer on its way. `make` would build once too often. Release 0.3 went by the order of the closes.
+- `tar` says "file changed as we read it" if a file's earlier writes from tar's own node are committed while it reads. The change time moves then, as it always has. NFS commits before each `stat`, which would cost a sync for every `fstat` after a write.
+- On a node whose clock is behind, the writer's own `stat` may show no new time until the commit.

@@ -21,3 +21,5 @@ On ext4 an earlier study found 81 of 205 reads of 4 MiB torn.
 **Test.** `a_pread_of_more_pages_than_fit_in_a_request_shows_one_write`, and the others in `posix::long_reads`. Of reads of 3 MiB beside a writer, by `pread` and by `io_submit`, release 0.3 tore 14 of 14, and the cure none of 33.
 
 **Cost.** One look into `/proc` for each request of over a third of a MiB that ends within the file, and for smaller ones in a file that has changed since its open. On a busy machine, in dev builds, the median read of a hole of 1 MiB took 242 µs (232 in release 0.3), and of 16 MiB 8.1 ms (8.8).
+
+**Independent check.** None of about 9,300 reads of 4 or 5 MiB was torn. They ran beside long and short writes on the same mount and on another, truncations, mappings and a timer's signals; preloaded, as another user in a namespace of process ids; across the reader's eviction; and for 60 s after an unlink.

@@ -18,3 +18,6 @@ The range alone would not do: it is lost in a failover, and a paused client that
 `a_file_that_was_refunded_while_its_holder_was_silent_is_kept_and_counts_again_when_reported`. Two stories that asserted the long wait now run at level 3, where it remains.
 
 **Cost.** Sixteen bytes more for each client in each leader's memory, and one log record for each 1,024 files that are refunded. An account can be over its limit by the deleted files that a silent client had open.
+
+**Independent check.** A mount held five of 30 deleted files and was paused: one of release 0.3, a new one, and a new one across a metadata server's restart. The slowest create took 1.8 s. Each time the five files stayed readable, counted again, and were freed at their close.
+The stories fail without the deadline, the range, the second count or the master's recall. The range had brought in [a bug](census-misses-a-new-session.md).

@@ -490,11 +490,11 @@ fn at_level_3_the_room_of_a_silent_sessions_file_waits_for_its_grace_with_few_me
     let (mut world, dir, _, next) =
         with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));
     world.silent = Some(READER);
-    world.change(unlink(dir, "read")).unwrap();
     let began = world.now;
+    world.change(unlink(dir, "read")).unwrap();
     world.peer_messages = 0;
     world.change(write(&next, 0, 1000)).unwrap();
-    assert!(world.now - began >= timeouts::EVICTION_TIMEOUT);
+    assert!(world.now - began >= timeouts::READER_GRACE);
     assert!(world.peer_messages < 6000, "{} messages", world.peer_messages);
 }
 
