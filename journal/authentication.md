@@ -18,7 +18,7 @@ session has a secret of its own, and reconnecting after a failover costs a few B
 round trip, and one with the right key sends its requests behind its proof without waiting.
 
 **Rotation leaves the seal alone.** Deriving capabilities from the current generation would make every
-open file on 20,000 nodes fail at a revocation. The price is in `docs/use/security.md`.
+open file on 20,000 nodes fail at a revocation. The price is in `docs/admin/security.md`.
 
 **TLS without certificates.** Mutual TLS would be a second set of secrets, which expire, and sessions
 would still need proofs of their own. Instead the server asks for an anonymous TLS session in

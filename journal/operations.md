@@ -38,7 +38,7 @@ decodes a request; `shoal top` has the shards' own counts.
 
 ## Following the guide
 
-`docs/use/operating.md` has been followed six times. Each time there was a checkpoint from two clients, and
+`docs/admin/install.md` has been followed six times. Each time there was a checkpoint from two clients, and
 a host was lost and replaced with no harm to the files.
 
 | hosts | at | systemd | ssh | |
