@@ -1,10 +1,13 @@
 //! Work goes on while all managers are away, even if their last map had reached only some servers.
 
+use std::time::Duration;
+
 use fastrand::Rng;
 use shoal_client::{Client, OpenFlags};
-use shoal_proto::Caller;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
+use shoal_proto::{Caller, Errno};
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::server::Drive;
@@ -79,6 +82,26 @@ fn tell_only(cluster: &mut Cluster, informed: &[Host]) {
     cluster.start(informed[0]);
     cluster.world.run_for(1200);
     kill_managers(cluster);
+}
+
+#[test]
+fn no_allocation_waits_for_managers_that_are_away() {
+    async fn allocate(client: &Client, bytes: u64) -> Result<(), Errno> {
+        let file = crate::eviction::open(client, "/file").await;
+        timeout(Duration::from_secs(1), file.check_room(0..bytes)).await.expect("it has waited")
+    }
+    tell(|cluster, informed, uninformed| {
+        let space = informed.run(cluster, async |client| client.space().await.unwrap());
+        let too_many = 2 * space.data.total_bytes;
+        let refusal = informed.run(cluster, async move |client| allocate(client, too_many).await);
+        assert_eq!(refusal, Err(Errno::NoSpace));
+        kill_managers(cluster);
+        uninformed.run(cluster, async |client| allocate(client, 1).await.unwrap());
+        cluster.world.run_for(15_000);
+        for bytes in [1, too_many] {
+            informed.run(cluster, async move |client| allocate(client, bytes).await.unwrap());
+        }
+    });
 }
 
 #[test]

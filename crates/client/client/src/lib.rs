@@ -21,6 +21,7 @@ mod repeats;
 mod request;
 mod session_state;
 mod silent;
+mod space;
 mod uses;
 mod watch;
 
@@ -33,7 +34,6 @@ use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
 use shoal_file_data::Data;
 pub use shoal_file_data::{Snapshot, Sought, for_call};
-use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::FAILOVER_LIMIT;
@@ -57,14 +57,10 @@ use lookup::StripeAttrs;
 pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
+use space::KnownSpace;
 use uses::Uses;
 pub use uses::{Acknowledger, MappingHold, RunHold};
 pub use watch::LOOK_PERIOD;
-
-/// How long `statfs` waits for the managers.
-const SPACE_LIMIT: Duration = Duration::from_secs(2);
-/// How long an `fallocate` goes by free space that is enough for it.
-const SPACE_KEPT_FOR: Duration = Duration::from_secs(10);
 
 /// How a [`Client`] opens each of its sessions, and keeps file data.
 #[derive(Clone, Debug)]
@@ -101,9 +97,7 @@ struct Shared {
     reports: Reports,
     uses: Uses,
     losses: Arc<Losses>,
-    /// The managers' last word, for when they are down.
-    space: Mutex<Option<Capacity>>,
-    space_asked_at: Mutex<Option<tokio::time::Instant>>,
+    space: Mutex<KnownSpace>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
     /// The rounds of questions to a split directory's stripes.
     stripes: SingleFlight<(Caller, FileId), Result<StripeAttrs, Errno>>,
@@ -145,7 +139,6 @@ impl Client {
             uses: Uses::default(),
             losses,
             space: Mutex::default(),
-            space_asked_at: Mutex::default(),
             questions: SingleFlight::default(),
             stripes: SingleFlight::default(),
             first_changes: SingleFlight::default(),
@@ -212,27 +205,6 @@ impl Client {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.current().session.map()
-    }
-
-    /// As last known, if the managers do not answer.
-    pub async fn space(&self) -> Result<Capacity, Errno> {
-        let session = self.session_state().await?.session.clone();
-        let answer = session.ask_proxy(SPACE_LIMIT, &manager::Request::Space).await;
-        *self.0.space_asked_at.lock() = Some(tokio::time::Instant::now());
-        let mut known = self.0.space.lock();
-        if let Ok(manager::Answer::Space(space)) = answer {
-            *known = Some(space);
-        }
-        known.ok_or(Errno::TimedOut)
-    }
-
-    /// False if the object servers are known to have fewer `bytes` free.
-    async fn may_have_space(&self, bytes: u64) -> bool {
-        let fits = |space: Capacity| bytes <= space.data.free_bytes || space.data.total_bytes == 0;
-        let is_recent =
-            self.0.space_asked_at.lock().is_some_and(|it| it.elapsed() < SPACE_KEPT_FOR);
-        let known = *self.0.space.lock();
-        is_recent && known.is_none_or(fits) || self.space().await.ok().is_none_or(fits)
     }
 
     /// The state of the latest session, which may have ended.

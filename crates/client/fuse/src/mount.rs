@@ -185,7 +185,7 @@ impl Mount {
         if let Some(block) = &mut block {
             block.leave();
         }
-        volume.client.get_or_init(|| client);
+        volume.client.get_or_init(|| client).renew_space();
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
         let _losses = AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_losses()));
