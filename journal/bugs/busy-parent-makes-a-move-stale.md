@@ -13,7 +13,11 @@ The guess that queued renames starve the second as badly was wrong: they only de
 The first trial polled, closed after any kind of failure, and did not know of the rename lock. Its limit of 1 s is now 3 s, since the whole queue has to pass in that time.
 Stopping every walk would need no look at a stack, but one stuck lock would then slow the whole mount. That was not built.
 
-**Test.** `a_directory_follows_its_move_while_creates_queue_for_its_old_parent`. `a_directory_follows_its_move_while_renames_between_other_directories_queue` passes without the fix too.
+**An independent check** stopped one shard of twelve, so that a rename into it kept the kernel's rename lock, and then moved a working directory out of the root. Every absolute path on that node waited 3 s at the gate:
+12 calls of `stat` passed in 25 s, where release 0.3 made 1,999. Now the gates stop nobody while any call of the client's has had no answer for 3 s. A fixed rest after a vain wait would be simpler, but a failover would then defeat the next moves.
+
+**Test.** `walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock`, and
+`a_directory_follows_its_move_while_creates_queue_for_its_old_parent`. `a_directory_follows_its_move_while_renames_between_other_directories_queue` passes without the fix too.
 
 **Cost.** No request, and one read of a shared list for each step of a path. While a gate is closed each step reads its thread's stack once more, and those that it stops wait for the calls that had queued before them, 3 s at most.
 On a busy machine `getcwd` and a relative `open` were right within 0.1 s of the rename, beside 20 ranks and beside 128. A queue that takes more than 3 s to pass can still defeat the move.

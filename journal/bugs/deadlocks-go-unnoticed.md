@@ -28,3 +28,6 @@ The graph holds 65,536 waits, and 1,024 of one session, and a search visits 1,02
 
 **Cost.** No request for a lock that is free, a wait under 250 ms, or a waiter that holds no lock. Any other wait makes two more queries a second, and twenty while it seems to be in a cycle. Nothing is logged.
 Of two processes on two mounts one was told after 1.1 s, in each of five runs on a busy machine. ext4 tells at once.
+
+**An independent check** ran nine processes that lock in one order on three mounts, one of release 0.3, under signals, paused daemons and the death of each metadata server. Of 660 waits 201 gave `EINTR`, and none `EDEADLK`.
+A true cycle that began on servers of release 0.3 waited through level 3, and gave one `EDEADLK` once level 4 was active.

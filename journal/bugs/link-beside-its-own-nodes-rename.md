@@ -24,3 +24,5 @@ By reading, a narrow case is left. If *another* node gives a file its second nam
 `a_watcher_hears_of_a_files_end_when_its_last_name_goes_and_no_sooner`.
 
 **Cost.** No request, and nothing for a file with one name. For others, replies with the lower count read the remover's kernel stack, until one finds it gone on. If the remover computes without a break, that one reply waits about 0.1 s.
+
+**An independent check** made, replaced and removed 2,092 links of one file from two mounts, while metadata servers were killed and daemons paused. No `link` failed, all 4,184 counts were possible ones, and each mount counted one link at the end.

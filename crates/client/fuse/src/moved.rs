@@ -78,7 +78,8 @@ impl Volume {
         why: Purpose,
     ) -> Result<(), Errno> {
         if why == Purpose::Walk {
-            self.moves.gates.pass(inode, self.is_in(walker.thread, Activity::Rename)).await;
+            let is_rename = self.is_in(walker.thread, Activity::Rename);
+            self.moves.gates.pass(self.client(), inode, is_rename).await;
         }
         let may_hold_locks = why == Purpose::Unknown && !walker.trail.is_second_try();
         let patience = if may_hold_locks { SHORT_PATIENCE } else { PATIENCE };

@@ -40,6 +40,8 @@ pub struct Call {
     pub flow: Flow,
     pub is_create: bool,
     pub may_share: bool,
+    /// Its shard keeps the answer back until a file lock is free.
+    awaits_unlock: bool,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -137,6 +139,7 @@ impl Calls {
         let class = self.class_of(&new_call.ask);
         let is_create = matches!(&new_call.ask,
             Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
+        let awaits_unlock = matches!(new_call.ask, Ask::Query(Query::TestLock { wait: true, .. }));
         let expiry = Expiry::of(&new_call.ask);
         let (slot, body) = match new_call.ask {
             Ask::Query(query) => (None, Body::Query(query)),
@@ -163,6 +166,7 @@ impl Calls {
             flow,
             is_create,
             may_share: request.may_share(),
+            awaits_unlock,
             first_sent: now,
             via: None,
             due: now,
@@ -231,6 +235,11 @@ impl Calls {
 
     pub fn select(&self, wanted: impl Fn(&Call) -> bool) -> Vec<RequestSeq> {
         self.open.iter().filter(|(_, call)| wanted(call)).map(|(seq, _)| *seq).collect()
+    }
+
+    /// When the oldest call was sent that a shard should answer at once.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.open.values().find(|call| !call.awaits_unlock).map(|call| call.first_sent)
     }
 
     pub fn next_due(&self) -> Option<Time> {

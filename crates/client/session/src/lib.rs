@@ -326,6 +326,12 @@ impl Session {
         self.0.shared.lease.lock().holds(self.env().now())
     }
 
+    /// For how long its oldest call has had no answer. A wait for a file lock does not count.
+    pub fn longest_wait(&self) -> Duration {
+        let wait = self.0.shared.with(|retrier, now| Some(now - retrier.waiting_since()?));
+        wait.flatten().unwrap_or_default()
+    }
+
     /// Waits for [`Self::has_lease`], as long as a call would for its answer.
     pub async fn await_lease(&self) -> Result<(), Refusal> {
         tokio::select! {

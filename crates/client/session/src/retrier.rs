@@ -145,6 +145,10 @@ impl<W: Wires> Retrier<W> {
         self.wires.send(server, head, &Bytes::new());
     }
 
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.calls.waiting_since()
+    }
+
     pub fn send_heartbeat(&mut self, now: Time) {
         self.send_heartbeat_to(now, self.links.relay);
         // The last demand or its grant may have been lost, or the transfers under way be stuck.

@@ -7,10 +7,12 @@
 use std::time::Duration;
 
 use fuser::INodeNo;
+use shoal_client::Client;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// The lock's holder may be waiting for a shard that is down. A walk that needs neither goes on after this.
+/// The lock's holder may be waiting for a shard that is down, and then no queue runs empty. So a walk goes on
+/// once it, or any call of the client's, has waited this long.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// The old parent of each move that the kernel has refused.
@@ -30,13 +32,14 @@ impl Gates {
     }
 
     /// Before a walk steps through `dir`. A rename takes a lock of the whole mount, so any gate stops it.
-    pub async fn pass(&self, dir: INodeNo, is_rename: impl Future<Output = bool>) {
+    pub async fn pass(&self, client: &Client, dir: INodeNo, is_rename: impl Future<Output = bool>) {
         if self.0.borrow().is_empty() {
             return;
         }
         let (is_rename, mut closed) = (is_rename.await, self.0.subscribe());
         let is_open = |closed: &Vec<_>| !closed.iter().any(|it| is_rename || *it == dir);
-        let _goes_on_anyway = timeout(LONGEST_WAIT, closed.wait_for(is_open)).await;
+        let patience = LONGEST_WAIT.saturating_sub(client.session().longest_wait());
+        let _goes_on_anyway = timeout(patience, closed.wait_for(is_open)).await;
     }
 }
 

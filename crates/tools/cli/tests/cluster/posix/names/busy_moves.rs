@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use shoal_testkit::{cluster, hold, path_of};
 
@@ -56,4 +57,39 @@ fn a_directory_follows_its_move_while_renames_between_other_directories_queue() 
         }
         fs::rename(place(turn), place(turn + 1)).unwrap();
     });
+}
+
+/// A rename into a shard that is down keeps the kernel's rename lock, so the move is refused for 20 s.
+#[test]
+fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock() {
+    let cluster = cluster!(meta: 6, mounts: 2);
+    let ([here, there], status) = (&[0, 1].map(|it| cluster.mount(it)), cluster.json("status"));
+    let members = |shard: usize| status["shards"][shard]["members"].as_array().unwrap();
+    let outsiders =
+        |shard| Vec::from_iter(members(shard).iter().filter(|it| !members(0).contains(it)));
+    let doomed = (1..).find(|shard| outsiders(*shard).len() == 2).unwrap();
+    let majority = Vec::from_iter(outsiders(doomed).into_iter().map(|it| it.as_str().unwrap()));
+    let mut dirs =
+        (0u32..).map(|it| it.to_string()).inspect(|it| fs::create_dir(here.join(it)).unwrap());
+    let shard_of =
+        |dir: &str| cluster.json(&format!("getdirstripe /{dir}"))["stripes"][0]["shard"].take();
+    let [job, done, other, far] =
+        [0, 0, 0, doomed].map(|shard| dirs.find(|it| shard_of(it) == shard).unwrap());
+    let (held, file) = (hold(&here.join(&job)), here.join(other).join("file"));
+    let target = here.join(far).join("file");
+    fs::write(&file, "").and_then(|()| fs::write(&target, "")).unwrap();
+    majority.iter().for_each(|server| cluster.pause(server));
+    let (was_refused, is_refused) = thread::scope(|threads| {
+        threads.spawn(|| fs::rename(&file, &target));
+        thread::sleep(Duration::from_secs(3));
+        fs::rename(there.join(&job), there.join(&done).join("job")).unwrap();
+        let follower = threads.spawn(|| fs::metadata(path_of(&held).join("..")));
+        thread::sleep(Duration::from_secs(2));
+        let was_refused = !follower.is_finished();
+        (0..20).for_each(|_| _ = fs::metadata(here.join(&done)).unwrap());
+        let is_refused = !follower.is_finished();
+        majority.iter().for_each(|server| cluster.resume(server));
+        (was_refused, is_refused)
+    });
+    assert_eq!(is_refused, was_refused, "the walks have waited for the move");
 }
