@@ -32,6 +32,11 @@ The barrier is sent only once somebody waits, so an undisturbed stream is one lo
 
 Small writes also took about twice as long. Each at the end of the file now passes the append check, but the cause was not isolated. In the last row the lock of the lower slice recalls the writer of the upper one, which commits. More than two nodes were not measured.
 
+**An independent check** had three mounts make 326 overlapping writes of 3 MiB through io_uring, between truncations, while two servers were killed and a mount was evicted. No size or read showed a part of one.
+fio on four mounts wrote one file through io_uring and libaio in ten ways, with no error. Two mounts wrote up to a quota of 20 MiB at each step of an upgrade from release 0.3, and kept every synced byte within it.
+
+The suite found that a waiting write took about 280 KiB beside its bytes, where release 0.3 took 90. An `async fn` holds a future that it is given twice over, so the new wrappers had multiplied the write's. It is now pinned once.
+
 **What is left.** Each request is still a write of its own in these cases:
 
 - Any piece may be the last, so one that must be saved before its call returns is saved at once. That holds with `O_SYNC`, near a quota, and while another node maps the file to store into it.

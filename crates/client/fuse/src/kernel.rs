@@ -426,7 +426,9 @@ impl Filesystem for Kernel {
             let (volume, open, bytes) = (&volume, &*open, &*bytes);
             let request =
                 WriteRequest { volume, handle, open, user, thread, called, offset, bytes, flags };
-            let write = volume.unless_fenced(thread, for_call(called, request.serve(earlier)));
+            // An `async fn` holds a future that it is given twice over, so each wrapper would double this large one.
+            let serve = pin!(request.serve(earlier));
+            let write = volume.unless_fenced(thread, for_call(called, serve));
             changer.write(volume, open.file.id(), write).await.and(Ok(bytes.len() as u32))
         });
     }
