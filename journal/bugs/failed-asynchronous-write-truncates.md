@@ -9,8 +9,12 @@ that no commit had made, with the size of an earlier one. Release 0.3 has the bu
 The request is that of an `ftruncate`. In Linux 6.12 asynchronous writes with `O_DIRECT` take that way. On 7.3 those through io_uring did without `O_DIRECT` too.
 
 **Fix.** Before a truncation through a descriptor, the daemon reads its thread's kernel stack. If that shows a write, the daemon refuses, and the kernel ignores the error. To remember failed writes would not do, as a bad address fails before any request.
-A thread outside the daemon's namespace of process ids shows no stack. There the first truncation after a failed request on that descriptor is refused, and a bad address still truncates.
+A thread outside the daemon's namespace of process ids shows no stack. There the first truncation after a failed request on that descriptor may be the kernel's, unless it is to less than the kernel's size.
+It succeeds if the file has that size already, and else is refused. A bad address still truncates.
 
-**Test.** `a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts`.
+**An independent check** found that the first form refused each such truncation, so a program outside could not undo a failed write. Inside, 6,724 of 6,724 calls of `ftruncate` took effect beside 4,866 failing writes through the same descriptor, while servers were killed.
+
+**Test.** `a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts`, `a_refused_append_from_outside_the_daemons_container_cuts_nothing_off` and
+`a_program_outside_the_daemons_container_can_truncate_after_a_write_that_has_failed`.
 
 **Cost.** Two reads of a kernel stack for each truncation through a descriptor.

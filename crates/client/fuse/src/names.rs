@@ -19,7 +19,7 @@ use crate::removed::{Walker, unless_gone};
 use crate::threads::{Activity, Purpose};
 use crate::volume::Volume;
 use crate::walks::{Found, Retry, Trail};
-use crate::write_calls::check_truncation;
+use crate::write_calls::should_truncate;
 
 /// The source of a `link`, its target, and 40 symlinks on the way to each, all looked up twice.
 const MOST_NAMES: usize = 164;
@@ -212,8 +212,10 @@ impl Volume {
         mut set: SetAttr,
     ) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        if let (Some(handle), Some(_)) = (handle, set.size) {
-            check_truncation(self, thread, handle).await?;
+        if let (Some(handle), Some(size)) = (handle, set.size)
+            && !should_truncate(self, thread, handle, size).await?
+        {
+            return Ok(self.inode(&self.files.get(handle)?.file.stat().await?));
         }
         // This is all that we hear of `chown(-1, -1)`, which clears the setuid and setgid bits or is refused.
         // The kernel sends the same before a stranger's write, which must succeed.

@@ -371,9 +371,17 @@ pub struct Submitted {
 }
 
 /// The batch of an `io_submit` with these arguments, unless it is very long. This may block.
-pub fn submitted(thread: u32, [_, count, address, ..]: [u64; 6]) -> Option<Vec<Submitted>> {
-    let memory =
-        Process::new(thread as i32).ok()?.mem().ok().filter(|_| count <= MOST_SUBMITTED)?;
+pub fn submitted(thread: u32, arguments: [u64; 6]) -> Option<Vec<Submitted>> {
+    submitted_up_to(MOST_SUBMITTED, thread, arguments)
+}
+
+/// The same for a batch of at `most` so many requests.
+pub fn submitted_up_to(
+    most: u64,
+    thread: u32,
+    [_, count, address, ..]: [u64; 6],
+) -> Option<Vec<Submitted>> {
+    let memory = Process::new(thread as i32).ok()?.mem().ok().filter(|_| count <= most)?;
     let read = |block| {
         let [_, flags, kind, buffer, len, offset] = words(&memory, block, 6)?.try_into().ok()?;
         let arguments = [kind >> 32, buffer, len, offset, 0, flags >> 32];

@@ -8,6 +8,7 @@
 mod append;
 mod author;
 mod ending;
+mod intent;
 mod seen;
 
 use std::pin::pin;
@@ -27,7 +28,7 @@ use crate::files::OpenFile;
 use crate::threads::writes_one_buffer;
 use crate::users::User;
 use crate::volume::Volume;
-pub use append::{AppendGuard, check_truncation};
+pub use append::{AppendGuard, should_truncate};
 pub use author::Changer;
 use ending::Writer;
 pub use ending::is_barrier;
@@ -120,7 +121,9 @@ impl WriteRequest<'_> {
     /// `earlier` is the call, if this is not its first request.
     pub async fn serve(&self, earlier: Option<Call>) -> Result<(), Errno> {
         let outcome = self.write_piece(earlier).await;
-        self.open.appends.note_outcome(self.thread, outcome);
+        if self.thread == 0 {
+            Box::pin(self.note_blind_outcome(outcome)).await;
+        }
         outcome
     }
 
@@ -198,7 +201,7 @@ impl WriteRequest<'_> {
             unfinished = self.go_on(self.new_call(sight, whole, watch)).await?;
         } else if may_be_append {
             let whole = file.begin_long_write(Some(self.offset), len as u64).await?;
-            self.refuse_to_overwrite().await?;
+            self.check_append().await?;
             self.write(Manner::PieceOf(&whole), self.flags).await?;
         } else {
             self.write(Manner::Plain, self.flags).await?;
@@ -214,7 +217,7 @@ impl WriteRequest<'_> {
     async fn go_on(&self, mut call: Call) -> Result<Option<Call>, Errno> {
         let (limits, len, piece) =
             (*REQUEST_LIMITS, self.bytes.len(), Manner::PieceOf(&call.whole));
-        let may_go_on = match &call.sight {
+        let may_go_on = match &mut call.sight {
             Sight::Seen { seen, .. } => {
                 self.write(piece, seen.flags).await?;
                 self.end() < seen.end && (!seen.has_one_buffer() || limits.may_cut_buffer(len))
@@ -222,7 +225,7 @@ impl WriteRequest<'_> {
             Sight::Unseen { may_be_append } => {
                 call.whole.extend_to(self.end()).await;
                 if *may_be_append {
-                    self.refuse_to_overwrite().await?;
+                    *may_be_append = self.check_append().await?;
                 }
                 self.write(piece, self.flags).await?;
                 // Any piece may be the last, so what must be saved before the call returns is saved now.

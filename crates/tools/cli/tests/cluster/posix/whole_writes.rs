@@ -154,6 +154,12 @@ impl Ring {
         }
     }
 
+    /// Whether the daemon can read its entries, as from Linux 6.10 on.
+    fn shows_in_proc(&self) -> bool {
+        let entries = MmapOptions::new().offset(0x1000_0000).len(4096).map_raw(&self.0).unwrap();
+        File::open("/proc/self/mem").unwrap().read_at(&mut [0], entries.as_ptr() as u64).is_ok()
+    }
+
     /// As `pwritev2`, but an error is its negated number.
     fn write(&self, flags: i32, file: &File, bytes: &[u8], offset: u64) -> i32 {
         const IORING_OP_WRITE: u8 = 23;

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use shoal_testkit::{TestCluster, cluster, open};
+use shoal_testkit::{TestCluster, cluster, open, run};
 
 use super::{LARGE, MIB, Ring, first_committed, on_both, race};
+use crate::posix::{errno, fixture, remount_from_a_container};
 
 /// Tries again after each `EAGAIN`, and returns how many there were.
 fn append(ring: &Ring, file: &File, bytes: &[u8]) -> usize {
@@ -68,6 +70,73 @@ fn racing_appends_by_flag_through_io_uring_are_all_kept_though_others_look_at_th
         b"ab".map(|letter| log.iter().filter(|it| **it == letter).count()),
         [10 * RECORDS; 2]
     );
+}
+
+#[test]
+fn the_first_append_by_flag_of_each_descriptor_is_kept_though_others_look_at_the_size() {
+    const RECORDS: usize = 300;
+    if Ring::new().is_none_or(|it| !it.shows_in_proc()) {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    race(|side, letter, barrier| {
+        let (ring, path) = (Ring::new().unwrap(), &paths[side]);
+        let watched = open(path);
+        barrier.wait();
+        thread::scope(|threads| {
+            let appends = (0..RECORDS).map(|_| append(&ring, &open(path), &[letter]));
+            let appender = threads.spawn(|| appends.sum::<usize>());
+            while !appender.is_finished() {
+                watched.metadata().unwrap();
+            }
+        });
+    });
+    assert_eq!(fs::read(&paths[0]).unwrap().len(), 2 * RECORDS);
+}
+
+#[test]
+fn an_unseen_write_that_names_its_offset_is_not_refused_at_an_outdated_size() {
+    /// The program's status on a machine that lacks its call.
+    const UNAVAILABLE: i32 = 255;
+    let cluster = cluster!(mounts: 2);
+    let program = cluster.scratch("unseen_write");
+    run(Command::new("cc").arg(fixture("unseen_write.c")).arg("-o").arg(&program));
+    let is_wrong = |way: &&str| {
+        let [here, there] = on_both(&cluster, way);
+        let file = open(here);
+        fs::write(&there, "aa").unwrap();
+        let status = Command::new(&program).arg(way).stdout(file).status().unwrap();
+        let is_written = status.success() && fs::read_to_string(there).unwrap() == "ba";
+        !is_written && status.code() != Some(UNAVAILABLE)
+    };
+    assert_eq!(Vec::from_iter(["ring", "batch", "32-bit"].into_iter().filter(is_wrong)), [""; 0]);
+}
+
+#[test]
+fn a_program_outside_the_daemons_container_can_truncate_after_a_write_that_has_failed() {
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount_from_a_container(&cluster);
+    let file = open(cluster.mount(0).join("file"));
+    file.write_all_at(b"saved", 0).unwrap();
+    for len in [5, 2] {
+        assert_eq!(errno(file.write_at(b"far", 1 << 62)), libc::EFBIG);
+        file.set_len(len).unwrap();
+        assert_eq!(file.metadata().unwrap().len(), len);
+    }
+}
+
+#[test]
+fn a_refused_append_from_outside_the_daemons_container_cuts_nothing_off() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let [here, there] = on_both(&cluster, "log").map(open);
+    for round in 0..3 {
+        there.write_all_at(b"a", 2 * round).and_then(|()| there.sync_all()).unwrap();
+        assert_eq!(append(&ring, &here, b"b"), 1);
+    }
+    assert_eq!(fs::read_to_string(cluster.mount(0).join("log")).unwrap(), "ababab");
 }
 
 #[test]
