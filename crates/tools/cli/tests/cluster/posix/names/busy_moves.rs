@@ -76,8 +76,11 @@ fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_fr
     let [job, done, other, far] =
         [0, 0, 0, doomed].map(|shard| dirs.find(|it| shard_of(it) == shard).unwrap());
     let (held, file) = (hold(&here.join(&job)), here.join(other).join("file"));
-    let target = here.join(far).join("file");
+    let far = hold(&here.join(far));
+    let target = path_of(&far).join("file");
     fs::write(&file, "").and_then(|()| fs::write(&target, "")).unwrap();
+    // The rename's walk gets as far as the lock on the lease that this brings.
+    fs::metadata(&target).unwrap();
     majority.iter().for_each(|server| cluster.pause(server));
     let (was_refused, is_refused) = thread::scope(|threads| {
         threads.spawn(|| fs::rename(&file, &target));
