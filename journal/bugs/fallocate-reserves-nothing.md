@@ -16,6 +16,6 @@ A second form asked only while the relay vouched for the session. The simulator 
 
 **Test.** `fallocate_promises_no_more_space_than_there_is`, and in the simulator `an_allocation_is_refused_only_if_the_growth_would_pass_a_quota` and `no_allocation_waits_for_managers_that_are_away`.
 
-**Cost.** A mount asks for the free space at its start, once in 10 s while its programs grow files so, and before each refusal. Only the last makes a call wait, for 0.1 s at most.
+**Cost.** A mount asks for the free space at its start, once in 10 s while its programs grow files so, and before each refusal. Only the last makes a call wait. With the managers paused, a refusal took 0.21 s for its two checks, where the first form took 4 s.
 After a long rest, the first call goes by the old figure, and so may pass though the disks have filled since.
 Under a quota, a growth beyond the shard's allowance takes one query. A refusal takes a `stat` too.
