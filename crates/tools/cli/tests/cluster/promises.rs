@@ -130,6 +130,11 @@ fn check_loads(loads: &str, faults: usize) {
 }
 
 #[test]
+fn plain_reads_times_and_working_directories_are_right_through_an_eviction() {
+    check_loads("plain-readers modification-times busy-parents", 5);
+}
+
+#[test]
 fn remapped_files_large_mappings_and_long_writes_lose_nothing_through_an_eviction() {
     check_loads("remapped-files large-mappings long-writes", 5);
 }
