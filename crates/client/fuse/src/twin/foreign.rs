@@ -1,8 +1,8 @@
 //! Brings other clients' changes into a twin's pages.
 //!
-//! Nothing tells us of a pin, but a page that is pinned to be filled has been made dirty for that. So a changed
-//! page that has never been dirty is dropped, and fetched again if it is wanted. One that has been is given just
-//! the bytes that have changed. So is each end of a change, where a neighbour's slice may begin.
+//! Nothing tells us of a pin, and any page may get one just before its drop. So a page is given just the bytes
+//! that have changed, and is dropped only if that would take too long. A page that is pinned to be filled has
+//! been made dirty for that, so those that have been dirty have a [`Budget`] to themselves.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,6 +26,12 @@ const MOST_READS: usize = 256;
 const MOST_PATCHES: usize = 1 << 16;
 /// How many of those are under way at once.
 const PATCHES_AT_ONCE: usize = 256;
+
+/// What one catching up may still spend on patches, while a `stat` or a writer waits.
+struct Budget {
+    reads: usize,
+    patches: usize,
+}
 
 impl Twin {
     /// Has the size and the pages show at least what `attr` tells of.
@@ -94,23 +100,18 @@ impl Twin {
 
     async fn take_in(&self, changed: Vec<Range<u64>>, storer: &OpenFile) -> Result<(), Errno> {
         let originals = self.originals.get().ok_or(Errno::Io)?;
-        let (mut reads, mut patches) = (0..MOST_READS, MOST_PATCHES);
+        let mut budgets = [(); 2].map(|()| Budget { reads: MOST_READS, patches: MOST_PATCHES });
         for range in changed {
             // A drop would write them back too, but keep each locked for as long as that takes.
             self.flush(range.clone()).await?;
-            let (unpinned, maybe_pinned) = originals.split_by_pins(&range, IO_BYTES.into());
-            for pages in unpinned {
-                self.drop_pages(pages).await?;
-            }
-            for run in maybe_pinned {
-                let unpatched = match reads.next() {
-                    Some(_) => {
-                        self.patch_foreign(originals, storer, run.clone(), &mut patches).await.ok()
+            let by_history = originals.split_by_history(&range, IO_BYTES.into());
+            for (runs, budget) in by_history.into_iter().zip(&mut budgets) {
+                for run in runs {
+                    let unpatched =
+                        self.patch_foreign(originals, storer, run.clone(), budget).await;
+                    for pages in unpatched.unwrap_or_else(|_| [run].into()) {
+                        self.drop_pages(pages).await?;
                     }
-                    None => None,
-                };
-                for pages in unpatched.unwrap_or_else(|| [run].into()) {
-                    self.drop_pages(pages).await?;
                 }
             }
         }
@@ -123,8 +124,9 @@ impl Twin {
         originals: &Originals,
         storer: &OpenFile,
         run: Range<u64>,
-        patches_left: &mut usize,
+        budget: &mut Budget,
     ) -> Result<Vec<Range<u64>>, Errno> {
+        budget.reads = budget.reads.checked_sub(1).ok_or(Errno::Io)?;
         let run = run.start..self.size.read().shown.unwrap_or(0).clamp(run.start, run.end);
         // A read that finds the new bytes waits for this, so a store that follows it is not patched over.
         let (_whole, len) = (self.edits.begin(run.clone()), (run.end - run.start) as usize);
@@ -145,7 +147,7 @@ impl Twin {
                 None => unpatched.extend(originals.differing(start, page_size(), &theirs.bytes)),
             }
         }
-        *patches_left = patches_left.checked_sub(changes.len()).ok_or(Errno::Io)?;
+        budget.patches = budget.patches.checked_sub(changes.len()).ok_or(Errno::Io)?;
         for batch in changes.chunks(PATCHES_AT_ONCE) {
             let edits = {
                 // A store that has been written back meanwhile has come after the other client's change.

@@ -117,26 +117,13 @@ impl Originals {
         join(kept.map(|it| part(page_from(*it.0))), most)
     }
 
-    /// Divides the pages of a change: into ranges that can be dropped, and runs of at most `most` bytes
-    /// that may be pinned.
-    pub fn split_by_pins(
-        &self,
-        changed: &Range<u64>,
-        most: u64,
-    ) -> (Vec<Range<u64>>, Vec<Range<u64>>) {
-        let (mut unpinned, mut maybe_pinned) = (Vec::<Range<u64>>::new(), Vec::<Range<u64>>::new());
-        for (start, Page { history, .. }) in self.pages.lock().range(page_starts(changed)) {
-            let page = page_from(*start);
-            let is_an_end = page.start <= changed.start || changed.end <= page.end;
-            let last_pinned = maybe_pinned.last().map_or(0, |it| it.end);
-            match (history, unpinned.last_mut().filter(|it| it.end > last_pinned)) {
-                (History::Dropped, _) => {}
-                (History::Fetched, Some(range)) if !is_an_end => range.end = page.end,
-                (History::Fetched, None) if !is_an_end => unpinned.push(page),
-                _ => maybe_pinned.push(page),
-            }
-        }
-        (unpinned, join(maybe_pinned.into_iter(), most))
+    /// Divides the pages of a change into runs of at most `most` bytes: those that have been dirty, and the others.
+    pub fn split_by_history(&self, changed: &Range<u64>, most: u64) -> [Vec<Range<u64>>; 2] {
+        let pages = self.pages.lock();
+        [History::WrittenBack, History::Fetched].map(|history| {
+            let alike = pages.range(page_starts(changed)).filter(|it| it.1.history == history);
+            join(alike.map(|it| page_from(*it.0)), most)
+        })
     }
 
     /// Before the pages of `range` are dropped.
@@ -416,14 +403,14 @@ mod tests {
     }
 
     #[test]
-    fn a_change_drops_only_its_inner_pages_that_have_never_been_dirty() {
+    fn the_pages_of_a_change_that_have_been_dirty_are_told_from_the_others() {
         let originals = Copies::default().new_originals();
         let pages = |first: u64, end: u64| first * page_size() as u64..end * page_size() as u64;
         originals.fetch(0, 8 * page_size(), b"");
         originals.write_back(span(pages(3, 4).start, b"store"), vec![]);
         originals.note_drop(&pages(6, 7));
-        let due = (vec![pages(1, 3), pages(4, 6)], vec![pages(0, 1), pages(3, 4)]);
-        assert_eq!(originals.split_by_pins(&pages(0, 7), u64::MAX), due);
+        let due = [vec![pages(3, 4)], vec![pages(0, 3), pages(4, 6)]];
+        assert_eq!(originals.split_by_history(&pages(0, 7), u64::MAX), due);
     }
 
     #[test]
