@@ -61,3 +61,12 @@ By reading, a small mapping is dearer because its first fault reads ahead by 1 M
 - Shared mappings need Linux 6.9 and the host's `CAP_SYS_ADMIN`, where 6.6 was enough.
 - A writable mapping whose descriptor is closed does not keep its node from running the file. The daemon could refuse that, but the twin's release may be late, and a program that was just linked would then not start.
 - By reading: `sync_file_range` on a descriptor does not reach its mappings, and only one overlay fits on top of a mount.
+
+## An independent check
+
+It replayed some 30,000 random calls on a model: stores, loads, writes, cuts and holes from two mounts, and reads and writes into and out of the file's own mapping. All agreed.
+Six users went through 2,100 reused twins and saw nobody else's bytes. With 15,000 files mapped the daemon had 292 descriptors, and 36 once they were closed, when the kernel had freed the twins too.
+SQLite's WAL, `numpy.memmap`, /proc, `noexec` and 600 killed mappers showed no fault. After a killed daemon or an eviction, `msync` gave `EIO`.
+
+It found [three calls that passed over stores](bugs/stores-left-behind.md), and that another node's change [still lost plain reads](bugs/foreign-change-drops-every-page.md). These are fixed.
+A program that stores over another node's write as soon as a load shows it, before that write has returned, can get `EIO` from `msync`. So it can in release 0.3.

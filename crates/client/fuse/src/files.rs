@@ -116,7 +116,8 @@ impl Volume {
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
         let (open, called) = (self.files.get(handle)?, Instant::now());
-        let stores = if open.is_writable { open.flush_stores().await } else { Ok(()) };
+        // Also for a reader, whose `close` may end a lock under which another descriptor's mapping has stored.
+        let stores = open.flush_stores().await;
         let flushed = stores.and(open.file.flush().await).and(open.drop_lost_pages().await);
         let announced = Box::pin(open.file.announce(called)).await;
         open.has_told.fetch_or(flushed.is_err(), Relaxed);

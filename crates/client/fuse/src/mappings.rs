@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_client::MappingHold;
-use shoal_proto::{Errno, HashMap, SessionId};
+use shoal_proto::{Attr, Errno, HashMap, SessionId};
 use tokio::sync::{OnceCell, RwLock, watch};
 
+use crate::convert;
 use crate::files::OpenFile;
+use crate::notify::WHOLE_FILE;
 use crate::twin::{Nodes, Twin};
 
 /// The kernel's inodes that are open. None is an alias, so a file has one twin.
@@ -80,6 +82,20 @@ impl Mappings {
 
     pub fn of_twin(&self, node: INodeNo) -> Option<Arc<Mapping>> {
         self.get(self.nodes.get()?.borrower(node)?)
+    }
+
+    /// The file's twin, if that may have stores of which we have not heard.
+    pub fn twin_with_stores(&self, inode: INodeNo) -> Option<Arc<Twin>> {
+        self.get(inode)?.twin().filter(|it| it.may_have_stores(&WHOLE_FILE)).cloned()
+    }
+
+    /// As programs see them. Stores count as a block, since `tar --sparse` does not read a file that has none.
+    pub fn attributes(&self, attr: &Attr) -> FileAttr {
+        let mut shown = convert::attributes(attr);
+        if shown.blocks == 0 && self.twin_with_stores(shown.ino).is_some() {
+            shown.blocks = 1;
+        }
+        shown
     }
 
     pub fn all(&self) -> Vec<Arc<Mapping>> {

@@ -14,6 +14,7 @@ use crate::caller::is_confined_root;
 use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
+use crate::notify::WHOLE_FILE;
 use crate::permissions::guarded;
 use crate::removed::{Walker, unless_gone};
 use crate::threads::{Activity, Purpose};
@@ -234,6 +235,12 @@ impl Volume {
         }
         let called = tokio::time::Instant::now();
         let SetAttr { mode, uid, gid, size, accessed, modified, .. } = set;
+        if let (Some(_), None) = (modified, size)
+            && let Some(twin) = self.mappings.twin_with_stores(inode)
+        {
+            // Or their write-back would move the time again.
+            twin.flush(WHOLE_FILE).await?;
+        }
         let change = async {
             match handle {
                 // Whoever has a file open to write may truncate it, whatever its mode has become.
@@ -361,7 +368,7 @@ impl Volume {
     /// For a reply that has these attributes.
     pub fn inode(&self, attr: &Attr) -> Inode {
         self.inodes.lock().remember(attr);
-        let attr = convert::attributes(attr);
+        let attr = self.mappings.attributes(attr);
         Inode { attr, name_for: self.kernel_cache, attr_for: self.kernel_cache }
     }
 }

@@ -107,7 +107,7 @@ impl Volume {
             {
                 continue;
             }
-            let known = Known { name, answer: answer.map(|attr| stat(&attr)), proof };
+            let known = Known { name, answer: answer.map(|attr| self.shown(&attr)), proof };
             bytes += codec::encoded_len(&known);
             all.push(known);
             if bytes > KNOWN_BYTES {
@@ -163,7 +163,7 @@ impl Volume {
         let (dir, name) = self.walk_to_parent(guest, path).await?;
         let attr = self.client().stat_at(&guest.caller, dir, &name).await?;
         self.drop_stale_pages(&attr).await?;
-        Ok(Reply::Stat(stat(&attr)))
+        Ok(Reply::Stat(self.shown(&attr)))
     }
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
@@ -220,23 +220,23 @@ impl Volume {
         }
         Ok(dir)
     }
-}
 
-fn stat(attr: &Attr) -> Stat {
-    let shown = convert::attributes(attr);
-    Stat {
-        inode: shown.ino.0,
-        mode: convert::type_bits(attr.kind) as u16 | shown.perm,
-        links: shown.nlink,
-        uid: shown.uid,
-        gid: shown.gid,
-        device: shown.rdev,
-        size: shown.size,
-        blocks: shown.blocks,
-        block_bytes: shown.blksize,
-        accessed: attr.accessed,
-        modified: attr.modified,
-        changed: attr.changed,
-        has_acl: crate::acl::XATTRS.iter().any(|(kind, _)| attr.access.acl(*kind).is_some()),
+    fn shown(&self, attr: &Attr) -> Stat {
+        let shown = self.mappings.attributes(attr);
+        Stat {
+            inode: shown.ino.0,
+            mode: convert::type_bits(attr.kind) as u16 | shown.perm,
+            links: shown.nlink,
+            uid: shown.uid,
+            gid: shown.gid,
+            device: shown.rdev,
+            size: shown.size,
+            blocks: shown.blocks,
+            block_bytes: shown.blksize,
+            accessed: attr.accessed,
+            modified: attr.modified,
+            changed: attr.changed,
+            has_acl: crate::acl::XATTRS.iter().any(|(kind, _)| attr.access.acl(*kind).is_some()),
+        }
     }
 }

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
 use nix::fcntl::FcntlArg::F_SETLK;
@@ -286,4 +287,75 @@ fn two_mounts_that_read_into_neighbouring_slices_of_a_mapping_lose_no_byte() {
         }
     };
     thread::scope(|threads| (0..2).for_each(|mount| _ = threads.spawn(move || fill(mount))));
+}
+
+/// A read may pin any of them for the first time just before it would be dropped.
+#[test]
+fn another_mounts_change_keeps_also_the_pages_that_have_never_been_dirty() {
+    const PAGES: usize = 8;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [file, writer] = on_both(&cluster, "file").map(open);
+    file.set_len((PAGES * PAGE) as u64).unwrap();
+    let (mapping, halves) = (map(&file), [[1; PAGE / 2], [0; PAGE / 2]].concat().repeat(PAGES));
+    // Only a drop takes a page that is locked.
+    mapping.lock().unwrap();
+    writer.write_all_at(&halves, 0).and(file.metadata()).unwrap();
+    let (start, mut present) = (mapping.as_ptr().cast_mut().cast(), [0; PAGES]);
+    // SAFETY: the call fills in one byte for each page.
+    unsafe { libc::mincore(start, mapping.len(), present.as_mut_ptr()) };
+    assert_eq!(present, [1; PAGES]);
+    assert!(mapping[..] == halves);
+}
+
+#[test]
+fn a_lock_that_ends_at_the_close_of_a_reader_passes_its_stores_on() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&here, [0; PAGE]).unwrap();
+    with_own_descriptors(|| {
+        let (mut mapping, rival, mut found) = (map(&open(&here)), open(&there), [0]);
+        let holder = File::open(&here).unwrap();
+        holder.lock().unwrap();
+        mapping[0] = 1;
+        drop(holder);
+        rival.lock().and_then(|()| rival.read_exact_at(&mut found, 0)).unwrap();
+        assert_eq!(found, [1]);
+    });
+}
+
+/// Calls `check` while a new file has nothing but a store that has not been written back.
+fn with_only_a_store(check: impl FnOnce(&Path, MmapMut) + Send) {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let path = cluster.mount(0).join("file");
+    with_own_descriptors(|| {
+        open(&path).set_len(PAGE as u64).unwrap();
+        let mut mapping = map(&open(&path));
+        mapping[0] = 1;
+        check(&path, mapping);
+    });
+}
+
+/// `tar --sparse` does not read a file that has none.
+#[test]
+fn a_file_that_has_only_a_store_has_blocks() {
+    with_only_a_store(|path, _mapping| assert_ne!(fs::metadata(path).unwrap().blocks(), 0));
+}
+
+#[test]
+fn an_earlier_store_does_not_move_a_time_that_has_been_set() {
+    with_only_a_store(|path, mapping| {
+        let time = UNIX_EPOCH + Duration::from_secs(5);
+        let reader = File::open(path).unwrap();
+        reader.set_modified(time).and_then(|()| mapping.flush()).unwrap();
+        assert_eq!(reader.metadata().unwrap().modified().unwrap(), time);
+    });
 }
