@@ -20,3 +20,6 @@ If the mount is passed out of the container, the kernel does not say which outsi
 [their `getcwd`](bugs/getcwd-hidden-from-proc.md) is now right. Two small bugs stay for them: [hard-link-mappings](bugs/hard-link-mappings.md) and [empty-chown-is-not-refused](bugs/empty-chown-is-not-refused.md).
 
 **Cost.** Users lose their own writable mounts. A start takes two more short processes and a private mount; [sync.md](sync.md#cost) has the time of 300 starts with them.
+
+**An independent check.** All of 416 starts passed at a load of about 150 on 32 cores. But [a shell that had to be read from the disk](bugs/self-test-meets-a-page-fault.md) made the test fail.
+So did a `/dev` without `loop-control`, and the daemon now makes that node for itself.

@@ -40,3 +40,9 @@ One loop device and one thread for each mount. Before 6.18 it also takes a priva
 300 mounts started together in 8.1 s, against 7.2 s with release 0.3, and stopped in 0.6 s, against 0.3 s. No device was left. That is one run of each, of dev builds on a very busy machine.
 
 Every `sync` on a node waits for its Shoal mounts, also for a paused daemon.
+
+## An independent check
+
+On 6.1, three calls of `syncfs` waited out a pause of all object servers, and both open files outlasted a kill. Three kinds of line in `fstab` mounted, and left no device or process.
+The daemon was killed with its watchdogs at four moments. Three left nothing, and [one hung every `sync`](bugs/killed-daemon-hangs-sync.md). Before 6.18, [overlapping calls miss a failure](bugs/overlapping-syncfs-misses-the-error.md).
+On 7.3 a paused daemon's mount and a dead one's could be unmounted. A job whose namespace has the last copy of a mount cannot end while that mount's daemon is paused.

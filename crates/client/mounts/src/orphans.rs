@@ -9,6 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::sync::Once;
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
@@ -16,13 +17,18 @@ use nix::libc;
 use crate::{abort_switch, connections};
 
 /// Marks the private mount of this device, until this process closes any descriptor of its abort switch.
+/// A daemon's first claim also aborts what the earlier daemons of its config have left.
 pub fn claim_private(device: (u32, u32), config: &Path) -> io::Result<File> {
+    static FIRST: Once = Once::new();
+    FIRST.call_once(|| {
+        let _left_to_the_next = abort_orphans(config);
+    });
     let switch = abort_switch(device)?;
     fcntl(&switch, FcntlArg::F_SETLK(&mark(config)))?;
     Ok(switch)
 }
 
-/// Aborts the private mounts of this config's dead daemons. A daemon may call it only before its own claim.
+/// Aborts the private mounts of this config's dead daemons. That ends the caller's own claims.
 pub fn abort_orphans(config: &Path) -> io::Result<()> {
     let all = connections()?;
     for connection in fs::read_dir(format!("/proc/thread-self/fd/{}", all.as_raw_fd()))? {

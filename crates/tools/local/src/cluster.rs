@@ -249,7 +249,7 @@ impl Cluster {
             if let Some(node) =
                 node.filter(|it| it.role == Role::Mount && state(it) == State::Dying)
             {
-                abort(node.place.path());
+                abort(node.place.path(), &node.config);
             }
             Ok(node.map(|node| format!("{} has not exited", node.name)))
         })
@@ -295,7 +295,9 @@ fn clear(mountpoint: &Path) -> Result<(), Error> {
 
 /// A daemon that was killed together with its watchdog may not be able to exit without this. If it
 /// fails, the wait for that daemon tells.
-fn abort(mountpoint: &Path) {
+fn abort(mountpoint: &Path, config: &Path) {
     let table = shoal_mounts::mounts().unwrap_or_default();
     table.iter().filter(|mount| mount.mountpoint == mountpoint).for_each(|it| _ = it.abort());
+    // Its mount may have left the table.
+    _ = shoal_mounts::abort_orphans(config);
 }

@@ -53,7 +53,7 @@ impl BlockMount {
         options.push(format!("blksize={}", rustix::param::page_size()));
         let flags = translate(&config.mount_options, &mut options)?;
         let options = CString::new(options.join(","))?;
-        let tripwire = || Tripwire::new(volume.clone(), runtimes.names.clone());
+        let tripwire = || Tripwire::new(volume.clone(), runtimes.names.clone(), source.into());
         let (tripwire, backing) = Tripwire::is_needed().then(tripwire).transpose()?.unzip();
         let disk = with_own_directories(|| mount_as(source, backing, mountpoint, flags, &options))?;
         let device = disk.number();

@@ -8,9 +8,10 @@ use std::path::Path;
 use linux_raw_sys::loop_device::{
     LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config,
 };
-use rustix::fs::{CWD, FileType, MemfdFlags, Mode, makedev, memfd_create, mknodat};
+use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags, makedev, memfd_create, mknodat, openat};
 
-const CONTROL: &str = "/dev/loop-control";
+/// Major and minor of `/dev/loop-control`.
+const CONTROL: (u32, u32) = (10, 237);
 const MAJOR: u32 = 7;
 /// A try fails only if another program gets its device in that instant.
 const MOST_TRIES: usize = 10_000;
@@ -23,7 +24,7 @@ pub struct LoopDevice {
 
 /// What it takes to get a [`LoopDevice`] where neither `/dev` nor `/sys` is in sight.
 pub struct Control {
-    control: File,
+    control: OwnedFd,
     /// The kernel's list of block devices.
     devices: OwnedFd,
 }
@@ -41,10 +42,10 @@ impl LoopDevice {
 
 impl Control {
     pub fn open() -> io::Result<Self> {
-        let open = |path| {
-            File::open(path).map_err(|it| io::Error::new(it.kind(), format!("{path}: {it}")))
-        };
-        Ok(Self { control: open(CONTROL)?, devices: open("/sys/block")?.into() })
+        let about =
+            |subject| move |it: io::Error| io::Error::new(it.kind(), format!("{subject}: {it}"));
+        let control = open_control().map_err(about("the kernel's device loop-control"))?;
+        Ok(Self { control, devices: File::open("/sys/block").map_err(about("/sys/block"))?.into() })
     }
 
     /// Takes a free device, and makes its node at `node`. A container's `/dev` gets no new nodes.
@@ -77,13 +78,19 @@ impl Control {
         // SAFETY: this request has no argument.
         let index =
             checked(unsafe { libc::ioctl(self.control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })?;
-        let flags = rustix::fs::OFlags::CLOEXEC;
         let file =
-            rustix::fs::openat(&self.devices, format!("loop{index}/dev"), flags, Mode::empty())?;
+            openat(&self.devices, format!("loop{index}/dev"), OFlags::CLOEXEC, Mode::empty())?;
         let number = io::read_to_string(File::from(file))?;
         let minor = number.trim().split_once(':').and_then(|(_, minor)| minor.parse().ok());
         minor.ok_or_else(|| io::Error::other(format!("loop{index} has the number {number:?}")))
     }
+}
+
+/// By a node of our own, as a static `/dev` or a container's may have none. That also loads the module.
+fn open_control() -> io::Result<OwnedFd> {
+    let (folder, (major, minor)) = (shoal_mounts::private("tmpfs", [])?, CONTROL);
+    mknodat(&folder, "control", FileType::CharacterDevice, Mode::RUSR, makedev(major, minor))?;
+    Ok(openat(folder, "control", OFlags::CLOEXEC, Mode::empty())?)
 }
 
 /// The name of the device's empty file, which `losetup` shows.

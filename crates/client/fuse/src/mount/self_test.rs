@@ -85,7 +85,8 @@ fn try_procfs() -> io::Result<()> {
     let mut shell = Command::new("/bin/sh");
     shell.args(["-c", "read _"]).current_dir("/").uid(Caller::NOBODY).stdin(Stdio::piped());
     let mut stranger = shell.env_clear().stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-    let is_seen = blocked_call(stranger.id()).is_some()
+    // Only our right to look counts. The shell may not have got to its call yet, or wait for a page of its code.
+    let is_seen = fs::read(format!("/proc/{}/syscall", stranger.id())).is_ok()
         && File::open(format!("/proc/{}/mem", stranger.id())).is_ok();
     stranger.wait()?;
     require(is_seen, "this daemon cannot read the system calls of other users in /proc")

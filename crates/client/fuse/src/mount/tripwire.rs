@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -50,13 +51,19 @@ impl Tripwire {
     }
 
     /// Also returns the file that is to be behind the loop device.
-    pub fn new(volume: Arc<Volume>, runtime: Handle) -> io::Result<(Self, OwnedFd)> {
+    pub fn new(
+        volume: Arc<Volume>,
+        runtime: Handle,
+        config: PathBuf,
+    ) -> io::Result<(Self, OwnedFd)> {
         let (device, disarmed) = Default::default();
         let wire = Arc::new(Wire { device, disarmed, volume, runtime });
         let (session, root) = connection::private(Backing(wire.clone()), &[], Config::default())?;
         let device = descriptors::held(&root).map(|it| (it.stx_dev_major, it.stx_dev_minor))?;
         thread::Builder::new().name("tripwire".into()).spawn(move || {
             let _watchdog = watchdog::start(device)?;
+            // The daemon waits for this thread too, in its remounts.
+            let _claim = shoal_mounts::claim_private(device, &config)?;
             session.run()
         })?;
         let file = openat(root, "shoal", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;

@@ -44,7 +44,6 @@ pub fn mount(
     config: PathBuf,
     main_channel: OwnedFd,
 ) -> io::Result<Arc<Nodes>> {
-    let _left_to_the_next = shoal_mounts::abort_orphans(&config);
     // It has one thread, so that requests are begun in the kernel's order.
     let requests = Requests(Dispatcher { volume, runtime });
     let (session, root) = connection::private(requests, &[], fuser::Config::default())?;

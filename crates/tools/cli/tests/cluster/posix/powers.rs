@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::Duration;
 
-use shoal_testkit::{TestCluster, cluster, eventually};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::{Daemon, errno};
 
@@ -59,4 +59,38 @@ fn a_daemon_that_lacks_a_capability_still_makes_a_read_only_mount() {
         eventually("the change is seen", patience, is_seen);
     }
     assert_eq!(errno(fs::write(place.join("file"), "")), libc::EROFS);
+}
+
+/// Runs `script` in a mount namespace of its own. There `use_a_mount` mounts, writes and unmounts.
+fn run_apart(script: &str) {
+    let functions = r#"use_a_mount() {
+        "$0" mount --config "$CONFIG" place &
+        until mountpoint -q place; do kill -0 $!; sleep 0.1; done
+        echo text >place/file; kill $!; wait $!
+    }"#;
+    let cluster = cluster!();
+    let place = cluster.scratch("place");
+    fs::create_dir(&place).unwrap();
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "bash", "-ec", &format!("{functions}\n{script}")]);
+    shell.arg(cluster.local().program()).env("CONFIG", cluster.local().client_config());
+    run(shell.current_dir(place.parent().unwrap()));
+}
+
+/// The self-test looks at a shell, which is in no system call while it waits for a page of its code.
+#[test]
+fn a_daemon_passes_its_self_test_though_programs_must_be_read_from_the_disk() {
+    run_apart(
+        "dd if=/bin/sh of=sh bs=4k conv=fsync; chmod 755 sh; mount --bind sh /bin/sh
+        for _ in 1 2 3 4 5 6; do
+            dd if=sh of=/dev/null iflag=nocache bs=4k skip=4 count=20; use_a_mount
+        done",
+    );
+}
+
+#[test]
+fn a_daemon_mounts_though_dev_has_no_nodes_for_loop_devices() {
+    run_apart(
+        "mount -t tmpfs dev /dev; mknod /dev/null c 1 3; mknod /dev/fuse c 10 229; use_a_mount",
+    );
 }

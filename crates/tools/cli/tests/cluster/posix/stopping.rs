@@ -3,14 +3,16 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use memmap2::MmapMut;
-use nix::sys::signal::Signal;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, open, run, signal};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use procfs::process::Process;
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run, signal};
 
 use super::mappings::map;
 use super::users::as_user;
@@ -262,8 +264,7 @@ fn each_of_many_calls_of_syncfs_at_once_saves_what_was_written_before_it() {
     assert_eq!(paths.map(|[_, there]| fs::read(there).unwrap().len()), [20; 4]);
 }
 
-#[test]
-fn syncfs_fails_if_it_cannot_save_a_file() {
+fn beside_a_file_that_cannot_be_saved(use_mount: impl FnOnce(&Path)) {
     let cluster = cluster!(mounts: 2);
     chmod(&cluster.mount(1), 0o777);
     let write = || {
@@ -272,7 +273,61 @@ fn syncfs_fails_if_it_cannot_save_a_file() {
     };
     while_open(write, || {
         run(cluster.tool("setquota -u 1000 -B 1M").arg(cluster.mount(1)));
-        let synced = rustix::fs::syncfs(File::open(cluster.mount(0)).unwrap());
+        use_mount(&cluster.mount(0));
+    });
+}
+
+#[test]
+fn syncfs_fails_if_it_cannot_save_a_file() {
+    beside_a_file_that_cannot_be_saved(|mount| {
+        let synced = rustix::fs::syncfs(File::open(mount).unwrap());
         assert_eq!(synced, Err(rustix::io::Errno::IO));
+    });
+}
+
+#[test]
+fn each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved() {
+    beside_a_file_that_cannot_be_saved(|mount| {
+        let succeeds = |_: &u32| rustix::fs::syncfs(File::open(mount).unwrap()).is_ok();
+        let successes: usize = std::thread::scope(|threads| {
+            let callers = [(); 8].map(|()| threads.spawn(|| (0..25).filter(succeeds).count()));
+            callers.into_iter().map(|it| it.join().unwrap()).sum()
+        });
+        match super::kernel_is_at_least(6, 18) {
+            true => assert_eq!(successes, 0),
+            false => known_bug::always("overlapping-syncfs-misses-the-error", || {
+                (successes == 0).then_some(()).ok_or(format!("{successes} of 200 calls succeeded"))
+            }),
+        }
+    });
+}
+
+/// Before Linux 6.18 the daemon remounts to have idle names dropped, and a remount syncs.
+#[test]
+fn a_daemon_that_is_killed_with_its_watchdogs_in_its_own_sync_can_be_started_again() {
+    if super::tells_what_it_holds() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let daemon = cluster.local().pid(cluster.node("mount0")).unwrap();
+    let threads = || Process::new(daemon as i32).unwrap().tasks().unwrap().flatten();
+    let servers = cluster.names(shoal_testkit::Role::Object);
+    servers.iter().for_each(|it| cluster.pause(it));
+    let write = || {
+        let mut file = open(cluster.mount(0).join("file"));
+        file.write_all(&vec![7; 300_000]).and(Ok(file)).unwrap()
+    };
+    while_open(write, || {
+        drop(open(cluster.mount(0).join("idle")));
+        eventually("the daemon syncs", Duration::from_secs(120), || {
+            let stacks = threads().map(|it| fs::read_to_string(format!("/proc/{}/stack", it.tid)));
+            stacks.flatten().any(|it| it.contains("reconfigure") && it.contains("writeback"))
+        });
+        let watchdogs = Vec::from_iter(threads().flat_map(|it| it.children().unwrap_or_default()));
+        for process in watchdogs.into_iter().chain([daemon]) {
+            kill(Pid::from_raw(process as i32), Signal::SIGKILL).unwrap();
+        }
+        servers.iter().for_each(|it| cluster.resume(it));
+        cluster.local().start("mount0").unwrap();
     });
 }
