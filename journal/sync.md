@@ -44,5 +44,6 @@ Every `sync` on a node waits for its Shoal mounts, also for a paused daemon.
 ## An independent check
 
 On 6.1, three calls of `syncfs` waited out a pause of all object servers, and both open files outlasted a kill. Three kinds of line in `fstab` mounted, and left no device or process.
-The daemon was killed with its watchdogs at four moments. Three left nothing, and [one hung every `sync`](bugs/killed-daemon-hangs-sync.md). Before 6.18, [overlapping calls miss a failure](bugs/overlapping-syncfs-misses-the-error.md).
+The daemon was killed with its watchdogs at four moments. Three left nothing, and [one hung every `sync`](bugs/killed-daemon-hangs-sync.md).
+`syncfs` [passed over an earlier loss](bugs/syncfs-passes-over-a-loss.md), and on 6.12 [overlapping calls miss a failure](bugs/overlapping-syncfs-misses-the-error.md).
 On 7.3 a paused daemon's mount and a dead one's could be unmounted. A job whose namespace has the last copy of a mount cannot end while that mount's daemon is paused.

@@ -24,7 +24,7 @@ pub struct Unsaved(Mutex<BTreeSet<FileId>>);
 impl Unsaved {
     /// For a handle that is not going to be closed again.
     pub fn check(&self, open: &OpenFile) {
-        if open.file.has_lost_writes() && !open.has_told.load(Relaxed) {
+        if has_untold_losses(open) {
             self.note(open.file.id());
         }
     }
@@ -38,12 +38,17 @@ impl Unsaved {
     }
 }
 
+fn has_untold_losses(open: &OpenFile) -> bool {
+    open.file.has_lost_writes() && !open.has_told.load(Relaxed)
+}
+
 impl Volume {
-    /// As `syncfs`.
+    /// As `syncfs`. It also fails for writes that were lost earlier, until a `close` has told of them.
     pub async fn sync_all(&self) -> Result<(), Errno> {
         let has_stores = self.flush_all_stores(CALL_TIMEOUT).await.is_empty();
         let unsaved = self.client().sync_all(CALL_TIMEOUT).await;
-        (has_stores && unsaved.is_empty()).then_some(()).ok_or(Errno::Io)
+        let has_losses = self.files.all().iter().any(|(_, open)| has_untold_losses(open));
+        (has_stores && unsaved.is_empty() && !has_losses).then_some(()).ok_or(Errno::Io)
     }
 
     /// Has every mapping written back, and returns the files for which that fails.

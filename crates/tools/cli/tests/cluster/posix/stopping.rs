@@ -286,6 +286,17 @@ fn syncfs_fails_if_it_cannot_save_a_file() {
 }
 
 #[test]
+fn syncfs_fails_for_writes_that_were_lost_before_it_while_their_file_is_open() {
+    beside_a_file_that_cannot_be_saved(|mount| {
+        for second in 0..5 {
+            let synced = rustix::fs::syncfs(File::open(mount).unwrap());
+            assert_eq!(synced, Err(rustix::io::Errno::IO), "after {second} s");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    });
+}
+
+#[test]
 fn each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved() {
     beside_a_file_that_cannot_be_saved(|mount| {
         let succeeds = |_: &u32| rustix::fs::syncfs(File::open(mount).unwrap()).is_ok();
@@ -293,7 +304,7 @@ fn each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved() {
             let callers = [(); 8].map(|()| threads.spawn(|| (0..25).filter(succeeds).count()));
             callers.into_iter().map(|it| it.join().unwrap()).sum()
         });
-        match super::kernel_is_at_least(6, 18) {
+        match super::kernel_is_at_least(6, 18) || !super::kernel_is_at_least(6, 6) {
             true => assert_eq!(successes, 0),
             false => known_bug::always("overlapping-syncfs-misses-the-error", || {
                 (successes == 0).then_some(()).ok_or(format!("{successes} of 200 calls succeeded"))
