@@ -37,9 +37,31 @@ An empty, old or copied disk gets a new lineage. The mark keeps the earlier disk
 Each sync takes one more `pwrite` of about 60 bytes to the cache, and each write to the log about 12 bytes. In a loop of just those calls, on ext4 on a very busy machine, the `pwrite` took 5.4 µs at the median of 3,000 (14 µs at the 99th percentile), beside 1,370 µs for the sync.
 A busy server syncs its mark once a second, and an object server also before it deletes a log file.
 
+## An independent check
+
+It found two false alarms. Each stopped a sound cluster until a vouch.
+
+- **A snapshot from before the upgrade displaced the latest disk.** Release 0.3 counts nothing, so three such metadata disks were trusted, and caught up with each other. The witness stopped their shards, but the latest disks then came back old.
+  A disk that first comes with no count now displaces no trusted one: `a_snapshot_from_a_release_that_does_not_count_leaves_the_latest_disk_trusted`.
+- **A late mark missed a deleted log file.** Three object servers whose marks had gone back, as with restored system disks, were barred. The tail now counts only against a disk that has come no further than its mark:
+  `a_late_mark_misses_no_file_that_the_disk_has_deleted_since`.
+
+These raised no alarm, and every saved file read back:
+
+| trial, under load | kills | files |
+|---|---|---|
+| all servers at once, three of each role; in every other round their ext4 lost what was unsynced, and the marks did not | 27 | 227 |
+| the same with one metadata server and one object server | 42 | 311 |
+| those two on disks of 48 MiB that purged their logs, and were filled in every other round | 27 | 222 |
+| all servers, starting as release 0.3 and as 0.4 in turn | 11 | 404 |
+
+Device snapshots were caught on a lone metadata server, three of five metadata servers, two managers and three object servers. Each cluster stayed stopped across a restart, and went on by itself on its latest disks.
+No real reboot was tried.
+
 ## What is left
 
 - Whole machines that go back, or a mark on the same device as the data. The witnesses stay for those.
 - A loss of power together with a disk that goes back by less than the mark's last second.
-- A disk that release 0.3 wrote last.
+- A disk that release 0.3 wrote last, and the disk whose place it took.
+- By reading, two false alarms that take a vouch: a mark from before the disk's lineage, and the latest disk's return after an old one has started with no mark.
 - While one group on a replacement disk still waits, the earlier disk stays trusted, though it lacks what the other groups took meanwhile.

@@ -84,8 +84,8 @@ pub trait MarkStore: Send + Sync {
 struct Contents {
     /// The mark's own. If that has changed, the mark was copied, and the directory may be with it.
     birth: Birth,
-    /// The disk in use, last. Before it are those that may return because it has yet to catch up,
-    /// and those of other formations.
+    /// The disk in use, last. Before it are those that may return because it has yet to catch up
+    /// or is undated, and those of other formations.
     disks: Vec<KnownDisk>,
 }
 
@@ -97,6 +97,9 @@ struct KnownDisk {
     formation: Option<u64>,
     /// It stands until the disk has caught up.
     verdict: Verdict,
+    /// It first came with no progress. It may then be a snapshot from before an upgrade, which
+    /// catches up with peers as old as itself, so it displaces no trusted disk.
+    is_undated: bool,
 }
 
 impl Contents {
@@ -122,7 +125,9 @@ impl Contents {
             });
         };
         let known = &self.disks[place];
-        if found.progress < known.progress || !known.tail.is_none_or(has) {
+        // A disk that has come further than its mark may have deleted the tail's file.
+        let lacks_tail = found.progress == known.progress && !known.tail.is_none_or(has);
+        if found.progress < known.progress || lacks_tail {
             Err(Verdict::Old)
         } else if known.birth.is_some() && known.birth != found.birth {
             Err(known.verdict.max(Verdict::Copy))
@@ -161,16 +166,17 @@ impl Mark {
             birth: (store.role() != Role::Meta).then(|| store.birth_of_directory()),
             formation: store.formation(),
             verdict: Verdict::Trusted,
+            is_undated: progress.is_none(),
         };
         // A start that ended before its disk had taken the new lineage leaves no trace.
         contents
             .disks
             .retain(|it| it.progress.syncs > 0 || it.progress.lineage == found.progress.lineage);
-        let disk = match progress.map_or(Err(Verdict::Trusted), |_| contents.identify(&found, has))
+        let disk = match progress.map_or(Err(Verdict::Trusted), |_| contents.identify(&found, &has))
         {
             Ok(place) => {
-                let KnownDisk { tail, verdict, .. } = contents.disks.remove(place);
-                KnownDisk { tail, verdict, ..found }
+                let KnownDisk { tail, verdict, is_undated, .. } = contents.disks.remove(place);
+                KnownDisk { tail: tail.filter(|&tail| has(tail)), verdict, is_undated, ..found }
             }
             Err(verdict) => {
                 let progress = Progress { lineage: store.new_lineage(), syncs: 0 };
@@ -225,7 +231,7 @@ impl Mark {
         self.store.sync();
     }
 
-    /// The disk has caught up. From now on, any other of its formation is old.
+    /// The disk has caught up. From now on, any other of its formation is old, unless it may be later.
     pub fn note_caught_up(&self) {
         if self.has_caught_up.load(Relaxed) {
             return;
@@ -233,7 +239,11 @@ impl Mark {
         let formation @ Some(_) = self.store.formation() else { return };
         self.change(|contents| {
             let disk = KnownDisk { formation, verdict: Verdict::Trusted, ..*contents.in_use() };
-            contents.disks.retain(|known| ![None, formation].contains(&known.formation));
+            contents.disks.pop();
+            contents.disks.retain(|known| {
+                let may_be_later = disk.is_undated && known.verdict == Verdict::Trusted;
+                may_be_later || ![None, formation].contains(&known.formation)
+            });
             contents.disks.push(disk);
         });
         self.has_caught_up.store(true, Relaxed);

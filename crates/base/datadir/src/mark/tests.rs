@@ -77,6 +77,30 @@ fn a_loss_of_power_and_a_release_that_does_not_count_raise_no_alarm() {
     }
 }
 
+#[test]
+fn a_snapshot_from_a_release_that_does_not_count_leaves_the_latest_disk_trusted() {
+    let (host, mut latest) = settled();
+    let mut snapshot = Disk { progress: None, ..latest };
+    (0..2).for_each(|_| snapshot.start(&host).note_caught_up());
+    assert_eq!(latest.start(&host).verdict(), Verdict::Trusted);
+    latest.start(&host).note_caught_up();
+    assert_eq!(snapshot.start(&host).verdict(), Verdict::Old);
+}
+
+#[test]
+fn a_late_mark_misses_no_file_that_the_disk_has_deleted_since() {
+    let host = MemoryMark::default();
+    let start_without_files = |progress| {
+        Mark::open(host.beside(Role::Object, Birth(1), || Some(7)), Some(progress), |_| false)
+    };
+    let mark = start_without_files(Progress::default());
+    mark.note(mark.next());
+    mark.note_tail(Tail { file: 1, end: 4096 });
+    for _ in 0..2 {
+        assert_eq!(start_without_files(mark.next()).verdict(), Verdict::Trusted);
+    }
+}
+
 /// Starts a manager in `root`, on a disk that has synced all that it was asked to.
 fn start_in(root: &Path, progress: &mut Progress) -> Verdict {
     let stamp = Stamp { cluster: "ours".into(), server: NodeId(1), format: 1 };
