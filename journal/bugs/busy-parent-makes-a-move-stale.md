@@ -14,7 +14,7 @@ The first trial polled, closed after any kind of failure, and did not know of th
 Stopping every walk would need no look at a stack, but one stuck lock would then slow the whole mount. That was not built.
 
 **An independent check** stopped one shard of twelve, so that a rename into it kept the kernel's rename lock, and then moved a working directory out of the root. Every absolute path on that node waited 3 s at the gate:
-12 calls of `stat` passed in 25 s, where release 0.3 made 1,999. Now the gates stop nobody while any call of the client's has had no answer for 3 s. The same run then made 1,968. The test below that stages it also passes without that change. A fixed rest after a vain wait would be simpler, but a failover would then defeat the next moves.
+12 calls of `stat` passed in 25 s, where release 0.3 made 1,999. Now the gates stop nobody while any call of the client's has had no answer for 3 s. The same run then made 1,968. A fixed rest after a vain wait would be simpler, but a failover would then defeat the next moves.
 
 **Test.** `walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock`, and
 `a_directory_follows_its_move_while_creates_queue_for_its_old_parent`. `a_directory_follows_its_move_while_renames_between_other_directories_queue` passes without the fix too.

@@ -337,7 +337,8 @@ pub fn unless_splice_is_direct(
     let answer =
         unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &raw mut counts, 0) };
     match (answer, counts[0]) {
-        (0, 0) => check().unwrap(),
+        // Linux 6.5 brought both `cachestat` and the splicing out of the page cache.
+        (0, 0) | (-1, _) => check().unwrap(),
         _ => known_bug::always(bug, check),
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_testkit::{cluster, hold, path_of};
 
@@ -59,7 +59,7 @@ fn a_directory_follows_its_move_while_renames_between_other_directories_queue() 
     });
 }
 
-/// A rename into a shard that is down keeps the kernel's rename lock, so the move is refused for 20 s.
+/// A rename that needs a shard that is down keeps the kernel's rename lock, so the move is refused for 20 s.
 #[test]
 fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock() {
     let cluster = cluster!(meta: 6, mounts: 2);
@@ -73,26 +73,26 @@ fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_fr
         (0u32..).map(|it| it.to_string()).inspect(|it| fs::create_dir(here.join(it)).unwrap());
     let shard_of =
         |dir: &str| cluster.json(&format!("getdirstripe /{dir}"))["stripes"][0]["shard"].take();
-    let [job, done, other, far] =
-        [0, 0, 0, doomed].map(|shard| dirs.find(|it| shard_of(it) == shard).unwrap());
-    let (held, file) = (hold(&here.join(&job)), here.join(other).join("file"));
-    let far = hold(&here.join(far));
-    let target = path_of(&far).join("file");
-    fs::write(&file, "").and_then(|()| fs::write(&target, "")).unwrap();
-    // The rename's walk gets as far as the lock on the lease that this brings.
-    fs::metadata(&target).unwrap();
+    let [job, done, from, to, far] =
+        [0, 0, 0, 0, doomed].map(|shard| dirs.find(|it| shard_of(it) == shard).unwrap());
+    let held = hold(&here.join(&job));
+    // The inode stays on the doomed shard, which the rename first needs when it has the lock.
+    let [born, file, target] = [far, from, to].map(|dir| here.join(dir).join("file"));
+    fs::write(&born, "").and_then(|()| fs::rename(&born, &file)).unwrap();
     majority.iter().for_each(|server| cluster.pause(server));
-    let (was_refused, is_refused) = thread::scope(|threads| {
+    let (was_refused, quickest) = thread::scope(|threads| {
         threads.spawn(|| fs::rename(&file, &target));
         thread::sleep(Duration::from_secs(3));
         fs::rename(there.join(&job), there.join(&done).join("job")).unwrap();
         let follower = threads.spawn(|| fs::metadata(path_of(&held).join("..")));
         thread::sleep(Duration::from_secs(2));
         let was_refused = !follower.is_finished();
-        (0..20).for_each(|_| _ = fs::metadata(here.join(&done)).unwrap());
-        let is_refused = !follower.is_finished();
+        let walk =
+            |began: Instant| fs::metadata(here.join(&done)).map(|_| began.elapsed()).unwrap();
+        let quickest = (0..2).map(|_| walk(Instant::now())).min().unwrap();
         majority.iter().for_each(|server| cluster.resume(server));
-        (was_refused, is_refused)
+        (was_refused, quickest)
     });
-    assert_eq!(is_refused, was_refused, "the walks have waited for the move");
+    assert!(was_refused, "the rename has not kept the move from its lock");
+    assert!(quickest < Duration::from_secs(3), "each walk has waited out the gate's limit");
 }
