@@ -1,6 +1,6 @@
 # A directory that was moved out of a busy parent gave `ESTALE`
 
-Rank 2. Broke P22. Fixed.
+Rank 2. Broke P22. Partly fixed.
 
 **How it showed.** A program worked in `runs/one` while twenty ranks on its node created files in `runs`, and another node moved it to `done/one`. Each relative path then stalled for 20 s and gave `ESTALE`,
 and `getcwd` was wrong or failed, for as long as the ranks worked.

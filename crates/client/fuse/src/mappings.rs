@@ -44,6 +44,8 @@ pub struct Mapping {
     pub resizing: Arc<tokio::sync::Mutex<()>>,
     is_size_frozen: watch::Sender<bool>,
     pub openers: Mutex<BTreeMap<FileHandle, Opener>>,
+    /// Those of the openers at [`Stage::HalfReleased`], which each lock looks through.
+    half_released: Mutex<BTreeMap<FileHandle, Weak<OpenFile>>>,
     pub inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
 }
@@ -133,6 +135,7 @@ impl Mappings {
                 resizing: Arc::default(),
                 is_size_frozen: watch::Sender::default(),
                 openers: Mutex::default(),
+                half_released: Mutex::default(),
                 inode,
                 all: self.open.clone(),
             });
@@ -180,18 +183,19 @@ impl Mapping {
     /// Returns whether that was the handle's last release.
     pub fn release(&self, handle: FileHandle) -> bool {
         let mut openers = self.openers.lock();
-        match openers.get_mut(&handle).filter(|it| it.stage == Stage::Both) {
-            Some(opener) => opener.stage = Stage::HalfReleased,
-            None => drop(openers.remove(&handle)),
-        }
-        !openers.contains_key(&handle)
+        let Some(opener) = openers.get_mut(&handle).filter(|it| it.stage == Stage::Both) else {
+            openers.remove(&handle);
+            self.half_released.lock().remove(&handle);
+            return true;
+        };
+        opener.stage = Stage::HalfReleased;
+        self.half_released.lock().insert(handle, opener.open.clone());
+        false
     }
 
     /// The handles that only mappings keep, or whose second release is on its way.
     pub fn half_released(&self) -> Vec<Arc<OpenFile>> {
-        let openers = self.openers.lock();
-        let halves = openers.values().filter(|it| it.stage == Stage::HalfReleased);
-        halves.filter_map(|it| it.open.upgrade()).collect()
+        self.half_released.lock().values().filter_map(Weak::upgrade).collect()
     }
 
     /// The handles that can be mapped to store into, oldest first.

@@ -276,7 +276,7 @@ impl File {
         self.flush().await.and(self.end_locks().await)
     }
 
-    fn is_writable(&self) -> bool {
+    pub fn is_writable(&self) -> bool {
         self.flags.rights.contains(Rights::WRITE)
     }
 

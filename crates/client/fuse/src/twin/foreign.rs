@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::param::page_size;
 use shoal_client::{Client, File};
@@ -50,12 +51,12 @@ impl Twin {
             let (Freshness::Version(oldest), Some(storer)) = (oldest, mapping.storer()) else {
                 return self.drop_pages(WHOLE_FILE).await;
             };
-            let changed = match client.changes(attr.file, oldest, version).await {
-                None => self.differing_pages(&storer.file).await,
-                known => known,
+            let (changed, are_written) = match client.changes(attr.file, oldest, version).await {
+                None => (self.differing_pages(&storer.file).await, false),
+                known => (known, true),
             };
             self.ages.lock().fill(Freshness::Version(version));
-            self.take_in(changed.unwrap_or_else(|| [WHOLE_FILE].into()), &storer).await
+            self.take_in(changed.unwrap_or_else(|| [WHOLE_FILE].into()), are_written, &storer).await
         };
         Box::pin(self.renew_stale(Freshness::Version(version), renew)).await
     }
@@ -98,17 +99,26 @@ impl Twin {
         Some(differing)
     }
 
-    async fn take_in(&self, changed: Vec<Range<u64>>, storer: &OpenFile) -> Result<(), Errno> {
+    /// `are_written` if the others have written all of `changed`, and not just some of its bytes.
+    async fn take_in(
+        &self,
+        changed: Vec<Range<u64>>,
+        are_written: bool,
+        storer: &OpenFile,
+    ) -> Result<(), Errno> {
         let originals = self.originals.get().ok_or(Errno::Io)?;
         let mut budgets = [(); 2].map(|()| Budget { reads: MOST_READS, patches: MOST_PATCHES });
         for range in changed {
             // A drop would write them back too, but keep each locked for as long as that takes.
             self.flush(range.clone()).await?;
+            // Without stores to spare, a write goes into each page in one copy, as on a local disk.
+            let is_whole = are_written && !self.is_mapped_to_store.load(SeqCst);
+            let whole = if is_whole { range.clone() } else { 0..0 };
             let by_history = originals.split_by_history(&range, IO_BYTES.into());
             for (runs, budget) in by_history.into_iter().zip(&mut budgets) {
                 for run in runs {
                     let unpatched =
-                        self.patch_foreign(originals, storer, run.clone(), budget).await;
+                        self.patch_foreign(originals, storer, run.clone(), &whole, budget).await;
                     for pages in unpatched.unwrap_or_else(|_| [run].into()) {
                         self.drop_pages(pages).await?;
                     }
@@ -124,6 +134,7 @@ impl Twin {
         originals: &Originals,
         storer: &OpenFile,
         run: Range<u64>,
+        whole: &Range<u64>,
         budget: &mut Budget,
     ) -> Result<Vec<Range<u64>>, Errno> {
         budget.reads = budget.reads.checked_sub(1).ok_or(Errno::Io)?;
@@ -143,7 +154,7 @@ impl Twin {
             let page = start..run.end.min(start + page_size() as u64);
             let theirs = file.within(&page);
             match before.get(&start).filter(|_| theirs.range() == page) {
-                Some(copy) => foreign_changes(&copy.1, &theirs, &mut changes),
+                Some(copy) => foreign_changes(&copy.1, &theirs, whole, &mut changes),
                 None => unpatched.extend(originals.differing(start, page_size(), &theirs.bytes)),
             }
         }

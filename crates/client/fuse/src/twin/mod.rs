@@ -20,6 +20,7 @@ mod patch;
 mod requests;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -53,6 +54,8 @@ pub struct Twin {
     originals: OnceLock<Originals>,
     /// The session before which the kernel had no page.
     first_fetch: OnceLock<SessionId>,
+    /// A page has been fetched through a writable descriptor, or written back. No request tells of an `mmap`.
+    is_mapped_to_store: AtomicBool,
     ages: Mutex<PageAges>,
     /// A fetch or a write-back shares this while it sets originals.
     size: parking_lot::RwLock<Size>,
@@ -84,9 +87,20 @@ impl Size {
 
 impl Twin {
     pub fn new(node: Node) -> Self {
-        let (originals, first_fetch, ages, size, edits) = Default::default();
+        let (originals, first_fetch, is_mapped_to_store, ages, size, edits) = Default::default();
         let (turn, fetching, writing_back) = Default::default();
-        Self { node, originals, first_fetch, ages, size, edits, turn, fetching, writing_back }
+        Self {
+            node,
+            originals,
+            first_fetch,
+            is_mapped_to_store,
+            ages,
+            size,
+            edits,
+            turn,
+            fetching,
+            writing_back,
+        }
     }
 
     pub fn backing_id(&self) -> u32 {
@@ -124,6 +138,7 @@ impl Twin {
     async fn fetch(self: &Arc<Self>, file: &File, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let _fetching = self.fetching.read().await;
         self.node.note_fetch();
+        self.is_mapped_to_store.fetch_or(file.is_writable(), SeqCst);
         self.ages.lock().fill(Freshness::Version(file.committed_version()));
         let mut bytes = file.read_beside_writers(offset, len).await?;
         self.first_fetch.get_or_init(|| file.session());
@@ -154,6 +169,7 @@ impl Twin {
     /// Lays the stores in `pages` over the file. The kernel holds them meanwhile, so this never waits for it.
     /// The caller shares `writing_back`.
     async fn write_back(&self, open: &OpenFile, pages: Span) -> Result<(), Errno> {
+        self.is_mapped_to_store.store(true, SeqCst);
         let (offset, len) = (pages.offset, pages.bytes.len().next_multiple_of(page_size()));
         let stores = {
             let size = self.size.read();

@@ -286,11 +286,19 @@ impl Stores {
 
 /// Adds where `theirs` differs from the `original` of its page to `changes`. Equal bytes between two that differ
 /// count too, if each is in one word with either: no store of ours may be there, and a number should show whole.
-pub fn foreign_changes(original: &[u8], theirs: &Span, changes: &mut Vec<Range<u64>>) {
+/// So do all those within `whole`, so that a load meets one copy there and not many.
+pub fn foreign_changes(
+    original: &[u8],
+    theirs: &Span,
+    whole: &Range<u64>,
+    changes: &mut Vec<Range<u64>>,
+) {
     let word = |at: u64| at / WORD_BYTES as u64;
     let bytes = theirs.range().zip(theirs.bytes.iter().zip(original));
     for (at, _) in bytes.filter(|(_, (new, old))| new != old) {
-        match changes.last_mut().filter(|last| word(at) <= word(last.end - 1) + 1) {
+        let is_in_whole =
+            |last: &Range<u64>| whole.start.max(theirs.offset) < last.end && at < whole.end;
+        match changes.last_mut().filter(|it| word(at) <= word(it.end - 1) + 1 || is_in_whole(it)) {
             Some(last) => last.end = at + 1,
             None => changes.push(at..at + 1),
         }
@@ -398,8 +406,15 @@ mod tests {
     #[test]
     fn another_clients_change_covers_no_word_that_it_has_left_alone() {
         let mut changes = Vec::new();
-        foreign_changes(b"................", &span(0, b".b....b......bb."), &mut changes);
+        foreign_changes(b"................", &span(0, b".b....b......bb."), &(0..0), &mut changes);
         assert_eq!(changes, [1..7, 13..15]);
+    }
+
+    #[test]
+    fn a_whole_write_is_one_change_that_covers_no_word_outside_it() {
+        let (mut changes, theirs) = (Vec::new(), span(0, b"b........b..........b...........b"));
+        foreign_changes(&[b'.'; 33], &theirs, &(8..24), &mut changes);
+        assert_eq!(changes, [0..1, 9..21, 32..33]);
     }
 
     #[test]
