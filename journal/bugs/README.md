@@ -22,6 +22,8 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) † | P5, P32 | fixed |
 | [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
 | [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) † | P11, P27, P34 | fixed |
+| [Three calls passed over a mapping's stores](stores-left-behind.md) † | P33, P34 | fixed |
+| [`syncfs` succeeded after writes had been lost](syncfs-passes-over-a-loss.md) † | P5 | fixed |
 | [A mount that stopped dropped what it had not committed](umount-drops-mapped-stores.md) † | P5, P13 | fixed |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
@@ -73,6 +75,8 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) † | P28, P30 | **open** |
+| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) † | P5 | **open** before Linux 6.18 |
+| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | **partly fixed** |
 | [Two mappings of one file were different memory](hard-link-mappings.md) † | P32, P34 | **partly fixed** |
 | [A read of over 1 MiB could mix two writes](long-read-is-torn.md) † | P39 | **partly fixed** |
 | [A reader on another node never saw new bytes](reader-never-sees-more.md) † | P30, P36 | **partly fixed** |
@@ -81,15 +85,16 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
 | [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) † | P23 | fixed |
-| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
 | [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
 | [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) † | P40 | fixed |
+| [A daemon that was killed in its own remount hung every `sync`](killed-daemon-hangs-sync.md) † |  | fixed |
 | [A long write stalled beside a short write and an unlock](long-write-waits-for-an-unlock.md) † | P32 | fixed |
 | [Waiting writes held the memory that a long write needed](long-writes-run-out-of-room.md) † | P39 | fixed |
 | [`mmap` beside another thread's write hung for good](mmap-beside-a-write-hangs.md) † | P32 | fixed |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
+| [The self-test refused a sound machine](self-test-meets-a-page-fault.md) † |  | fixed |
 | [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) † | P34 | fixed |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) † | P24 | fixed |
 | [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) † | P30 | fixed |
