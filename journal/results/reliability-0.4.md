@@ -1,0 +1,80 @@
+# The independent check of release 0.4's bug fixes
+
+A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.
+The recorder and the scripts are those of [the check of release 0.3](reliability.md), and share no code with `shoal-check`. Every run is listed, and no limit, load or judge was changed.
+
+All ran on one machine with 32 cores and Linux 7.3, beside the whole test suite, at a load average of 35 to 115. The builds are release builds unless a row says otherwise.
+
+## Recorded runs
+
+Each run has all loads and all faults for 120 s, with over 150 programs on three mounts.
+
+| commit | seed | library | calls | faults | broken |
+|---|---|---|---|---|---|
+| A development build from before the reviews, run by an author of the code | 4001 | no | 267,620 | 19 | none |
+| 37297139 | 4101 | no | 342,944 | 15 | **P33, P66:** 1 torn load |
+| 37297139 | 4102 | preloaded | 599,246 | 18 | **P33, P66:** 2 torn loads |
+| bb9f6e8b | 4103 | no | 634,447 | 22 | **P33, P66:** 5 torn loads |
+
+### Torn loads
+
+A load from a read-only mapping showed a cell of 2 KiB that was no one write's. Each such load fell within a write of that cell. The judge allows that only beside a write of the load's own mount.
+
+The product had changed, and not the promise. Release 0.3 dropped a page that another node had changed. The new daemon [patched it in place](../bugs/foreign-change-drops-every-page.md), with a notification for each run of differing bytes,
+whenever its node had the file open for writing. The record does not keep the bytes, so a small program loaded one page in a loop, beside 200 synced writes of another mount:
+
+| | writes that were seen torn, with an idle read-write descriptor on the loading node | without one |
+|---|---|---|
+| ext4 | 0 | not run |
+| Release 0.3, development build | 3 | 3 |
+| 37297139 | 184 | 2 |
+
+No load had a stale byte, or one that was neither the old write's nor the new one's.
+
+## The scripts
+
+| commit | scripts | hold | fail | cannot run |
+|---|---|---|---|---|
+| 37297139 | The 14 of this release's bugs | 14 | | |
+
+**`many-flocks` found a regression.** With 72,000 holders of a shared lock, one more may cost twice what it does on a quiet file.
+
+| | cost | the last 52,000 opens and locks |
+|---|---|---|
+| Release 0.3, development build | 1.0 times | 7 s |
+| 37297139 | **2.2 times** | 34 s |
+| bb9f6e8b, under a profiler | **2.4 times** | 34 s |
+
+Before each lock the daemon walked all of the file's descriptors, to find those that only a mapping keeps.
+
+**Two scripts cannot run,** as they ask for the preload socket by release 0.2's attribute, which is gone. Copies with only that name changed hold at 37297139.
+
+| script | the project's test | as strict? |
+|---|---|---|
+| `read-only-bind` | `the_socket_leads_past_no_mount` | Yes, and it also tries a bound file and a later mount. |
+| `lingering-descriptor` | `a_descriptor_whose_close_lingers_holds_up_no_call` | For the bug, yes: its one socket lingers for an hour, and 100 writes must end in 60 s. The script has eight sockets, and a limit of 2 s for each call. |
+
+## What the new documents promise
+
+Beyond the numbered promises, the documents of 0.4 promise these. The recorder judges none of them, nor P78, P79 or the stronger P30.
+
+| promise | checked here by |
+|---|---|
+| A plain `read` sees other nodes' saved bytes (P30); a running program cannot be overwritten (P78); the time is the last write's (P79) | One script each, with no fault. [`shoal-check`](../loads-for-missed-bugs.md) judges them under faults. |
+| `sync` and `syncfs` save | A script |
+| A transfer into a mapping keeps its bytes; a writable mapping shows a write before that returns | Four scripts, one of them with a paused server |
+| A failed sync of a log loses nothing | A script |
+| A silent client holds up a quota for 1.5 s at most | A script with a paused bystander |
+| A `read` without its shard fails after 120 s | One trial at 37297139: `ETIMEDOUT` after 120 s. The documents had said 65 s. |
+| `EDEADLK`; `fallocate` checks for room; the self-test; the upgrade under running mounts | Not checked here |
+
+## Changed tests
+
+These were checked by reading.
+
+| test | change | verdict |
+|---|---|---|
+| `recalls_releases_and_peers_find_their_way` (2937b263) | Its lock has term 1, not 0. | As strict. At level 3 a recall of term 0 means a census, so the old lock was no real one. The assertions are the same. |
+| `a_server_must_read_the_pledged_level_and_a_client_any_that_is_served` (2937b263) | The oldest client is of level 3, not 1. | As strict. It follows the new rule, and still tries both sides of that bound. |
+| `no_truncation_follows_a_start_into_the_log` (a84f36bb) | The fixture's mapping ends before the start. | As strict. A mapping now refuses a start. Without one the start is logged but not applied when the truncation comes, which is the race. |
+| `the_pages_of_a_change_that_have_been_dirty_are_told_from_the_others` (a4dc7343) | It replaces a test of the function that was removed. | As strict. It has the same pages and an exact result, and still leaves out the dropped page and the one past the change. |
