@@ -3,7 +3,9 @@
 A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.
 The recorder and the scripts are those of [the check of release 0.3](reliability.md), and share no code with `shoal-check`. Every run is listed, and no limit, load or judge was changed.
 
-All ran on one machine with 32 cores and Linux 7.3, beside the whole test suite, at a load average of 35 to 115. The builds are release builds unless a row says otherwise.
+**The last build, 4fb18095, did not pass.** One of its four recorded runs had a wrong `ESTALE`, and one of the 14 scripts got an old path from `getcwd`. Both concern a directory that another node has moved. No run lost saved data.
+
+All ran on one machine with 32 cores and Linux 7.3, beside the whole test suite, at a load average of 29 to 141. The builds are release builds unless a row says otherwise.
 
 ## Recorded runs
 
@@ -15,6 +17,22 @@ Each run has all loads and all faults for 120 s, with over 150 programs on three
 | 37297139 | 4101 | no | 342,944 | 15 | **P33, P66:** 1 torn load |
 | 37297139 | 4102 | preloaded | 599,246 | 18 | **P33, P66:** 2 torn loads |
 | bb9f6e8b | 4103 | no | 634,447 | 22 | **P33, P66:** 5 torn loads |
+| bb9f6e8b | 4104 | preloaded | 632,223 | 17 | **P33, P66:** 2 torn loads |
+| bb9f6e8b | 4105 | no | 357,826 | 19 | none |
+| bb9f6e8b | 4106 | preloaded | 527,913 | 17 | **P33, P66:** 1 torn load |
+| A development build of aa895bfe's cures | 4107 | no | 592,991 | 18 | none |
+| 4fb18095 | 4108 | preloaded | 545,720 | 10 | none |
+| 4fb18095 | 4109 | no | 296,981 | 22 | none |
+| 4fb18095 | 4110 | preloaded | 483,460 | 14 | **P7, P11, P22:** 1 `ESTALE` |
+| 4fb18095 | 4111 | no | 572,739 | 16 | none |
+
+In seed 4111 a thread of the recorder failed as it restarted a node, by a race on `/proc`. The run went on to its end.
+
+### `ESTALE` across a partition
+
+In seed 4110 a program listed a tree by absolute paths, while another mount moved one of its directories. Just then a partition cut the program's mount off from three of the four metadata servers, for 13 s. The call gave `ESTALE` after 13.9 s. Nobody was evicted.
+
+This is the product's fault, and is open. By reading, the 10 s in which the daemon tries to have the kernel follow a move (`PATIENCE` in `fuse/src/moved.rs`) also count its waits for a shard. Release 0.3 has the same limit. The case was not staged.
 
 ### Torn loads
 
@@ -28,14 +46,27 @@ whenever its node had the file open for writing. The record does not keep the by
 | ext4 | 0 | not run |
 | Release 0.3, development build | 3 | 3 |
 | 37297139 | 184 | 2 |
+| A development build of aa895bfe's cures | 0 | 1 |
+| 4fb18095 | 1 | 0 |
 
 No load had a stale byte, or one that was neither the old write's nor the new one's.
+[The cure](../twins.md#two-regressions-that-the-last-checks-found) makes one copy for each page. A load can still meet that copy, so the judge may fail a rare run on it.
 
 ## The scripts
 
 | commit | scripts | hold | fail | cannot run |
 |---|---|---|---|---|
 | 37297139 | The 14 of this release's bugs | 14 | | |
+| 37297139 | The 137 of bugs that were cured before | 133 | **`many-flocks`** | 3, below |
+| A development build of aa895bfe's cures | `many-flocks`, and the 44 on shared files, eviction, pages and writes | 45 | | |
+| 4fb18095 | The 14 of this release's bugs | 13 | **`busy-parent-makes-a-move-stale`** | |
+| 4fb18095 | `many-flocks`, `closed-file-lock`, and the 18 on pages | 20 | | |
+
+The seven scripts for Linux 6.1 were not run.
+
+**`busy-parent-makes-a-move-stale` is open.** After the other node's `rename` had returned, `getcwd` gave the old path. The next `open` succeeded in 0.4 s, and `getcwd` was then right.
+The `rename` waits for a watcher only for its lease of about a second, and [the move](../bugs/busy-parent-makes-a-move-stale.md) needs all 20 queued creates to pass first.
+A copy of the script that stops the metadata servers for 60 of every 62 ms failed in the same way in 4 of 4 tries. Without those stops it held in 6 of 6, which does not undo the failure.
 
 **`many-flocks` found a regression.** With 72,000 holders of a shared lock, one more may cost twice what it does on a quiet file.
 
@@ -44,15 +75,18 @@ No load had a stale byte, or one that was neither the old write's nor the new on
 | Release 0.3, development build | 1.0 times | 7 s |
 | 37297139 | **2.2 times** | 34 s |
 | bb9f6e8b, under a profiler | **2.4 times** | 34 s |
+| A development build of aa895bfe's cures | 1.1 times | 11 s |
+| 4fb18095 | 1.2 times | not noted |
 
 Before each lock the daemon walked all of the file's descriptors, to find those that only a mapping keeps.
 
-**Two scripts cannot run,** as they ask for the preload socket by release 0.2's attribute, which is gone. Copies with only that name changed hold at 37297139.
+**Three scripts cannot run.** Two ask for the preload socket by release 0.2's attribute, which is gone. The third connects as a client of level 2, which is refused. Copies with only that name or level changed hold at 37297139 and at 4fb18095.
 
 | script | the project's test | as strict? |
 |---|---|---|
 | `read-only-bind` | `the_socket_leads_past_no_mount` | Yes, and it also tries a bound file and a later mount. |
 | `lingering-descriptor` | `a_descriptor_whose_close_lingers_holds_up_no_call` | For the bug, yes: its one socket lingers for an hour, and 100 writes must end in 60 s. The script has eight sockets, and a limit of 2 s for each call. |
+| `one-connection-fills-a-server` | `a_shard_holds_only_so_many_bytes_for_a_session_that_its_relay_has_lost_count_of` | Yes. It sends the same kind of request, and lets the shard hold 12 of 8 MiB, where the script allows 1 GiB. It counts requests, not memory. |
 
 ## What the new documents promise
 
