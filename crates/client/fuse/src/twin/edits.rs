@@ -31,6 +31,7 @@ struct Record {
 #[derive(Default)]
 struct Races {
     has_rival: bool,
+    forbids_stores: bool,
     /// What is being put into the pages.
     patch: Option<Span>,
     /// What write-backs have found in the edit's bytes.
@@ -85,6 +86,18 @@ impl Edits {
             Arc::new(Record { range, ended: CancellationToken::new(), races: races.into() });
         all.push(record.clone());
         Edit(self, record)
+    }
+
+    /// Begins an edit that may destroy what is stored into `range` meanwhile.
+    pub fn forbid_stores(&self, range: Range<u64>) -> Edit<'_> {
+        let edit = self.begin(range);
+        edit.1.races.lock().forbids_stores = true;
+        edit
+    }
+
+    /// Whether a write-back of `range` may lack a store, and so must fail.
+    pub fn forbids_stores(&self, range: &Range<u64>) -> bool {
+        self.0.lock().iter().any(|it| it.overlaps(range) && it.races.lock().forbids_stores)
     }
 
     /// The file may have changed in any bytes, as it does when writes are lost.

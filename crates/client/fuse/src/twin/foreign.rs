@@ -1,19 +1,22 @@
 //! Brings other clients' changes into a twin's pages.
 //!
-//! Nothing tells us of a pin, and any page may get one just before its drop. So a page is given just the bytes
-//! that have changed, and is dropped only if that would take too long. A page that is pinned to be filled has
-//! been made dirty for that, so those that have been dirty have a [`Budget`] to themselves.
+//! Nothing tells us of a store or of a pin. So a page is given just the words in which the file differs from its
+//! original, however long that takes.
+//!
+//! Only a page that has never been dirty may be treated more roughly: it gets its change in one copy, or is
+//! dropped to save time. A store or a pin makes it dirty first, so one that comes meanwhile shows in a
+//! write-back, which then fails.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use rustix::param::page_size;
-use shoal_client::{Client, File};
+use shoal_client::Client;
 use shoal_proto::{Attr, Errno};
 
 use super::Twin;
-use super::edits::Span;
+use super::edits::{Edit, Span};
 use super::originals::{Originals, foreign_changes};
 use crate::cached::Freshness;
 use crate::convert::IO_BYTES;
@@ -21,18 +24,10 @@ use crate::files::OpenFile;
 use crate::mappings::Mapping;
 use crate::notify::WHOLE_FILE;
 
-/// How many requests' worth of a file may be read to compare or patch pages, while a `stat` or a writer waits.
-const MOST_READS: usize = 256;
-/// In how many places pages may be patched meanwhile. Each takes a notification.
-const MOST_PATCHES: usize = 1 << 16;
-/// How many of those are under way at once.
+/// For how long one catching up patches also the pages that have never been dirty, while a writer waits.
+const PATCH_TIME: Duration = Duration::from_secs(10);
+/// How many patches are under way at once.
 const PATCHES_AT_ONCE: usize = 256;
-
-/// What one catching up may still spend on patches, while a `stat` or a writer waits.
-struct Budget {
-    reads: usize,
-    patches: usize,
-}
 
 impl Twin {
     /// Has the size and the pages show at least what `attr` tells of.
@@ -51,12 +46,9 @@ impl Twin {
             let (Freshness::Version(oldest), Some(storer)) = (oldest, mapping.storer()) else {
                 return self.drop_pages(WHOLE_FILE).await;
             };
-            let (changed, are_written) = match client.changes(attr.file, oldest, version).await {
-                None => (self.differing_pages(&storer.file).await, false),
-                known => (known, true),
-            };
+            let changed = client.changes(attr.file, oldest, version).await;
             self.ages.lock().fill(Freshness::Version(version));
-            self.take_in(changed.unwrap_or_else(|| [WHOLE_FILE].into()), are_written, &storer).await
+            self.take_in(changed.unwrap_or_else(|| [WHOLE_FILE].into()), &storer).await
         };
         Box::pin(self.renew_stale(Freshness::Version(version), renew)).await
     }
@@ -87,88 +79,82 @@ impl Twin {
         Ok(())
     }
 
-    /// Those whose originals are not what the file now has, unless there are too many to compare.
-    async fn differing_pages(&self, file: &File) -> Option<Vec<Range<u64>>> {
-        let originals = self.originals.get()?;
-        let (pieces, mut differing) = (originals.pieces(IO_BYTES.into()), Vec::new());
-        for offset in Some(pieces).filter(|it| it.len() <= MOST_READS)? {
-            // A page whose stores are on their way to the file differs too, which costs only a second look.
-            let bytes = file.read_beside_writers(offset, IO_BYTES as usize).await.ok()?;
-            differing.extend(originals.differing(offset, IO_BYTES as usize, &bytes));
-        }
-        Some(differing)
-    }
-
-    /// `are_written` if the others have written all of `changed`, and not just some of its bytes.
-    async fn take_in(
-        &self,
-        changed: Vec<Range<u64>>,
-        are_written: bool,
-        storer: &OpenFile,
-    ) -> Result<(), Errno> {
-        let originals = self.originals.get().ok_or(Errno::Io)?;
-        let mut budgets = [(); 2].map(|()| Budget { reads: MOST_READS, patches: MOST_PATCHES });
+    /// Every byte that the others have changed is in `changed`, which may have more.
+    async fn take_in(&self, changed: Vec<Range<u64>>, storer: &OpenFile) -> Result<(), Errno> {
+        let (originals, began) = (self.originals.get().ok_or(Errno::Io)?, Instant::now());
+        let page = page_size() as u64;
         for range in changed {
-            // A drop would write them back too, but keep each locked for as long as that takes.
-            self.flush(range.clone()).await?;
-            // Without stores to spare, a write goes into each page in one copy, as on a local disk.
-            let is_whole = are_written && !self.is_mapped_to_store.load(SeqCst);
-            let whole = if is_whole { range.clone() } else { 0..0 };
-            let by_history = originals.split_by_history(&range, IO_BYTES.into());
-            for (runs, budget) in by_history.into_iter().zip(&mut budgets) {
-                for run in runs {
-                    let unpatched =
-                        self.patch_foreign(originals, storer, run.clone(), &whole, budget).await;
-                    for pages in unpatched.unwrap_or_else(|_| [run].into()) {
-                        self.drop_pages(pages).await?;
-                    }
+            let pages = range.start - range.start % page..range.end.next_multiple_of(page);
+            for run in originals.runs(&pages, IO_BYTES.into()) {
+                self.flush(run.clone()).await?;
+                let patches = began.elapsed() < PATCH_TIME || originals.has_been_dirty(&run);
+                if !patches || self.patch_foreign(originals, storer, run.clone()).await.is_err() {
+                    self.give_up(run, storer).await?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Gives the pages of `run` the bytes in which the file differs from their originals. Returns those that it cannot.
+    /// Gives the pages of `run` the bytes in which the file differs from their originals.
     async fn patch_foreign(
         &self,
         originals: &Originals,
         storer: &OpenFile,
         run: Range<u64>,
-        whole: &Range<u64>,
-        budget: &mut Budget,
-    ) -> Result<Vec<Range<u64>>, Errno> {
-        budget.reads = budget.reads.checked_sub(1).ok_or(Errno::Io)?;
+    ) -> Result<(), Errno> {
         let run = run.start..self.size.read().shown.unwrap_or(0).clamp(run.start, run.end);
         // A read that finds the new bytes waits for this, so a store that follows it is not patched over.
         let (_whole, len) = (self.edits.begin(run.clone()), (run.end - run.start) as usize);
-        let starts = run.clone().step_by(page_size());
-        let before = BTreeMap::from_iter(
-            starts.clone().filter_map(|at| Some((at, originals.hold(at, None)?))),
-        );
+        let before = self.hold_originals(originals, run.clone()).await?;
         // The file then has every store that those have.
         self.await_write_backs(run.clone()).await?;
-        let bytes = storer.file.read_beside_writers(run.start, len).await?;
-        let file = Span { offset: run.start, bytes };
-        let (mut changes, mut unpatched) = (Vec::new(), Vec::new());
-        for start in starts {
-            let page = start..run.end.min(start + page_size() as u64);
-            let theirs = file.within(&page);
-            match before.get(&start).filter(|_| theirs.range() == page) {
-                Some(copy) => foreign_changes(&copy.1, &theirs, whole, &mut changes),
-                None => unpatched.extend(originals.differing(start, page_size(), &theirs.bytes)),
+        let mut bytes = Vec::from(storer.file.read_beside_writers(run.start, len).await?);
+        // A later cut fills its last page up with zeros, and takes those after that.
+        bytes.resize(bytes.len().next_multiple_of(page_size()).min(len), 0);
+        let file = Span { offset: run.start, bytes: bytes.into() };
+        self.drop_pages(file.range().end..run.end).await?;
+        let mut changes = Vec::new();
+        for start in file.range().step_by(page_size()) {
+            let theirs = file.within(&(start..start + page_size() as u64));
+            match before.get(&start) {
+                Some(copy) => changes.push(foreign_changes(&copy.1, &theirs)),
+                None if originals.lacking(&theirs).is_empty() => {}
+                None => self.give_up(theirs.range(), storer).await?,
             }
         }
-        budget.patches = budget.patches.checked_sub(changes.len()).ok_or(Errno::Io)?;
-        for batch in changes.chunks(PATCHES_AT_ONCE) {
+        let unstored = self.join_unless_stored(&run, &mut changes).await?;
+        for batch in changes.concat().chunks(PATCHES_AT_ONCE) {
             let edits = {
                 // A store that has been written back meanwhile has come after the other client's change.
                 let _no_write_back_begins = self.size.write();
-                let unstored = batch.iter().flat_map(|it| originals.unchanged_since(&before, it));
-                Vec::from_iter(unstored.map(|it| self.edits.begin(it)))
+                let due = batch.iter().flat_map(|it| originals.unchanged_since(&before, it));
+                Vec::from_iter(due.map(|it| self.edits.begin(it)))
             };
             let patches = Vec::from_iter(edits.iter().map(|it| (it, file.within(&it.range()))));
-            unpatched.extend(self.apply(originals, storer, patches).await?);
+            self.apply(originals, storer, patches).await?;
         }
-        Ok(unpatched)
+        if unstored.is_empty() { Ok(()) } else { self.flush(run).await }
+    }
+
+    /// While the file is mapped only to be read, makes one change of each page's, so that a load meets one copy
+    /// as on a local disk, and not hundreds. The caller must have the pages written back before it drops the result.
+    async fn join_unless_stored(
+        &self,
+        run: &Range<u64>,
+        by_page: &mut [Vec<Range<u64>>],
+    ) -> Result<Vec<Edit<'_>>, Errno> {
+        if self.is_mapped_to_store.load(SeqCst) || by_page.iter().all(|it| it.len() < 2) {
+            return Ok(Vec::new());
+        }
+        self.flush(run.clone()).await?;
+        let _no_write_back_begins = self.size.write();
+        let joins = !self.is_mapped_to_store.load(SeqCst);
+        let join = |changes: &mut Vec<Range<u64>>| {
+            let all = changes[0].start..changes[changes.len() - 1].end;
+            *changes = vec![all.clone()];
+            self.edits.forbid_stores(all)
+        };
+        Ok(by_page.iter_mut().filter(|it| joins && it.len() > 1).map(join).collect())
     }
 }

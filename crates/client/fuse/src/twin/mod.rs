@@ -177,10 +177,13 @@ impl Twin {
             if pages.bytes.is_empty() {
                 return Ok(());
             }
-            let patches = self.edits.note_pages(&pages);
-            self.originals.get().ok_or(Errno::Io)?.write_back(pages, patches)
+            let (is_whole, patches) =
+                (!self.edits.forbids_stores(&pages.range()), self.edits.note_pages(&pages));
+            let stores = self.originals.get().ok_or(Errno::Io)?.write_back(pages, patches);
+            is_whole.then_some(stores)
         };
         let merge = |file: &[u8], own_since| {
+            let stores = stores.as_ref().ok_or(Errno::Io)?;
             let is_shared = self.ages.lock().is_stale(Freshness::Version(own_since));
             stores.merge(file, is_shared).inspect(|it| self.edits.note_merge(offset, file, it))
         };
@@ -230,21 +233,24 @@ impl Twin {
         size: u64,
         cut: impl Future<Output = Result<Attr, Errno>>,
     ) -> Result<Attr, Errno> {
-        let _last_page = self.hold_original(size, mapping.storer().as_deref()).await;
+        let storer = mapping.storer();
+        let _last_page = self.hold_original(size, storer.as_deref()).await;
         // Or a store that the cut takes away would be refused, and the file's other writes with it.
         let no_write_backs = self.writing_back.write().await;
         let attr = cut.await?;
-        self.show_at_most(size);
+        self.show_at_most(size, storer.as_deref());
         drop(no_write_backs);
         self.take_size(client, mapping, &attr).await.and(Ok(attr))
     }
 
-    fn show_at_most(&self, end: u64) {
+    fn show_at_most(&self, end: u64, storer: Storer<'_>) {
         let mut size = self.size.write();
         if size.shown > Some(end) {
             (size.shown, size.is_settled) = (Some(end), false);
             if let Some(page) = self.originals.get().and_then(|it| it.cut(end)) {
+                // The page goes when the file grows.
                 size.note_short(page.start);
+                storer.inspect(|it| self.fail_if_pinned(&page, it));
             }
         }
     }
@@ -297,7 +303,10 @@ impl Twin {
         if self.has_size(new) {
             return Ok(());
         }
-        self.show_at_most(new);
+        if self.size.read().shown > Some(new) {
+            let _last_page = self.hold_original(new, storer).await;
+            self.show_at_most(new, storer);
+        }
         let (old, short_at) = {
             let mut size = self.size.write();
             size.is_settled = false;
@@ -342,6 +351,30 @@ impl Twin {
         }
         self.originals.get().inspect(|it| it.note_drop(&range));
         self.node.invalidate(range).await
+    }
+
+    /// Drops pages that are not patched, and loses no store or pinned page in silence.
+    async fn give_up(&self, range: Range<u64>, storer: &OpenFile) -> Result<(), Errno> {
+        let _dropping = {
+            let _no_write_back_begins = self.size.write();
+            self.edits.forbid_stores(range.clone())
+        };
+        self.fail_if_pinned(&range, storer);
+        self.drop_pages(range.clone()).await?;
+        self.await_write_backs(range).await
+    }
+
+    /// Before pages go. If one may be pinned, the file's descriptors fail from now on.
+    fn fail_if_pinned(&self, range: &Range<u64>, storer: &OpenFile) {
+        if self.originals.get().is_some_and(|it| it.has_been_dirty(range)) {
+            let file = storer.file.id();
+            tracing::warn!(
+                ?file,
+                ?range,
+                "a mapping's pages cannot be patched, so its file gives EIO"
+            );
+            storer.file.lose(Errno::Io);
+        }
     }
 
     /// How many pages have been given an original since the last [`Self::forget_evicted_pages`].

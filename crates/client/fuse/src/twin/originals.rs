@@ -6,6 +6,7 @@
 //! laid over the file.
 //!
 //! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
+//! A page that has no stores is its own copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -117,13 +118,9 @@ impl Originals {
         join(kept.map(|it| part(page_from(*it.0))), most)
     }
 
-    /// Divides the pages of a change into runs of at most `most` bytes: those that have been dirty, and the others.
-    pub fn split_by_history(&self, changed: &Range<u64>, most: u64) -> [Vec<Range<u64>>; 2] {
-        let pages = self.pages.lock();
-        [History::WrittenBack, History::Fetched].map(|history| {
-            let alike = pages.range(page_starts(changed)).filter(|it| it.1.history == history);
-            join(alike.map(|it| page_from(*it.0)), most)
-        })
+    /// Whether a page of `range` has been written back since its fetch, and so may be pinned.
+    pub fn has_been_dirty(&self, range: &Range<u64>) -> bool {
+        self.pages.lock().range(page_starts(range)).any(|it| it.1.history == History::WrittenBack)
     }
 
     /// Before the pages of `range` are dropped.
@@ -158,27 +155,30 @@ impl Originals {
         self.pages.lock().keys().map(|it| it - it % len).collect()
     }
 
-    /// The pages in `len` bytes whose originals are not what a fetch would give, which is `file`.
-    pub fn differing(&self, offset: u64, len: usize, file: &[u8]) -> Vec<Range<u64>> {
-        let differs = |start: usize| {
-            let at = offset + start as u64;
-            (self.digest_at(at)? != digest(&padded(page_at(file, start)))).then(|| page_from(at))
-        };
-        join((0..len).step_by(page_size()).filter_map(differs), u64::MAX)
-    }
-
     /// The pages whose originals are not known to have their part of `patch`.
     pub fn lacking(&self, patch: &Span) -> Vec<Range<u64>> {
-        let has_it = |at| Some(self.digest_at(at)? == digest(&self.patched(at, patch)?));
+        let has_it = |at| {
+            let (original, part) = (self.digest_at(at)?, patch.within(&page_from(at)));
+            Some(match self.copy(&original) {
+                Some(copy) => copy[(part.offset - at) as usize..].starts_with(&part.bytes),
+                None => part.offset == at && digest(&padded(&part.bytes)) == original,
+            })
+        };
         let starts = page_starts(&patch.range()).step_by(page_size());
         join(starts.filter(|at| has_it(*at) != Some(true)).map(page_from), u64::MAX)
     }
 
-    /// The pages have been given `patch`. Returns those whose originals cannot follow, for lack of a copy.
-    pub fn overlay(&self, patch: &Span) -> Vec<Range<u64>> {
-        let fails =
-            |at: &u64| self.patched(*at, patch).map(|page| self.keep(*at, page, |it| it)).is_none();
-        page_starts(&patch.range()).step_by(page_size()).filter(fails).map(page_from).collect()
+    /// The pages have been given `patches`. Returns those whose originals cannot follow, for lack of a copy.
+    pub fn overlay(&self, patches: &[Span]) -> Vec<Range<u64>> {
+        let mut by_page = BTreeMap::<u64, Vec<Span>>::new();
+        for patch in patches {
+            for at in page_starts(&patch.range()).step_by(page_size()) {
+                by_page.entry(at).or_default().push(patch.within(&page_from(at)));
+            }
+        }
+        let follow = |at, parts| self.patched(at, parts).map(|page| self.keep(at, page, |it| it));
+        let failed = by_page.iter().filter(|(at, parts)| follow(**at, parts).is_none());
+        failed.map(|it| page_from(*it.0)).collect()
     }
 
     /// The pages end at `end`. Returns the last, if its original cannot follow.
@@ -186,14 +186,14 @@ impl Originals {
         let _beyond = self.pages.lock().split_off(&end);
         let tail = end..end.next_multiple_of(page_size() as u64);
         let zeros = Span { offset: end, bytes: ZEROS.slice(..(tail.end - end) as usize) };
-        self.has_any(&tail).then(|| self.overlay(&zeros).pop())?
+        self.has_any(&tail).then(|| self.overlay(&[zeros]).pop())?
     }
 
-    /// Keeps a copy of the original at `offset`, if there still is one, or if `file` is that original.
-    pub fn hold(&self, offset: u64, file: Option<&[u8]>) -> Option<HeldCopy> {
+    /// Keeps a copy of the original at `offset`, if there still is one, or if `guess` is that original.
+    pub fn hold(&self, offset: u64, guess: Option<&[u8]>) -> Option<HeldCopy> {
         let wanted = self.digest_at(offset)?;
-        let of_file = || Some(file.map(padded).filter(|it| digest(it) == wanted)?.into());
-        let copy = Arc::new((wanted, self.copy(&wanted).or_else(of_file)?));
+        let guessed = || Some(guess.map(padded).filter(|it| digest(it) == wanted)?.into());
+        let copy = Arc::new((wanted, self.copy(&wanted).or_else(guessed)?));
         let mut held = self.held.lock();
         held.retain(|it| it.strong_count() > 0);
         held.push(Arc::downgrade(&copy));
@@ -226,14 +226,13 @@ impl Originals {
         cached.or_else(|| Some(held()?.1.clone()))
     }
 
-    /// The original at `offset` with its part of `patch`. It takes a copy, unless that part is all of it.
-    fn patched(&self, offset: u64, patch: &Span) -> Option<Vec<u8>> {
-        let part = patch.within(&page_from(offset));
-        if part.bytes.len() == page_size() {
-            return Some(part.bytes.to_vec());
+    /// The original at `offset` with these parts replaced. It takes a copy, unless one part is all of it.
+    fn patched(&self, offset: u64, parts: &[Span]) -> Option<Vec<u8>> {
+        let whole = parts.iter().map(|it| it.bytes.clone()).find(|it| it.len() == page_size());
+        let mut page = whole.or_else(|| self.copy(&self.digest_at(offset)?))?.to_vec();
+        for Span { offset: at, bytes } in parts {
+            page[(at - offset) as usize..][..bytes.len()].copy_from_slice(bytes);
         }
-        let mut page = self.copy(&self.digest_at(offset)?)?.to_vec();
-        page[(part.offset - offset) as usize..][..part.bytes.len()].copy_from_slice(&part.bytes);
         Some(page)
     }
 
@@ -284,25 +283,18 @@ impl Stores {
     }
 }
 
-/// Adds where `theirs` differs from the `original` of its page to `changes`. Equal bytes between two that differ
-/// count too, if each is in one word with either: no store of ours may be there, and a number should show whole.
-/// So do all those within `whole`, so that a load meets one copy there and not many.
-pub fn foreign_changes(
-    original: &[u8],
-    theirs: &Span,
-    whole: &Range<u64>,
-    changes: &mut Vec<Range<u64>>,
-) {
-    let word = |at: u64| at / WORD_BYTES as u64;
+/// Where `theirs` differs from the `original` of its page. Equal bytes between two that differ count too, if each
+/// is in one word with either: no store of ours may be there, and a number should show whole.
+pub fn foreign_changes(original: &[u8], theirs: &Span) -> Vec<Range<u64>> {
+    let (word, mut changes) = (|at: u64| at / WORD_BYTES as u64, Vec::<Range<u64>>::new());
     let bytes = theirs.range().zip(theirs.bytes.iter().zip(original));
     for (at, _) in bytes.filter(|(_, (new, old))| new != old) {
-        let is_in_whole =
-            |last: &Range<u64>| whole.start.max(theirs.offset) < last.end && at < whole.end;
-        match changes.last_mut().filter(|it| word(at) <= word(it.end - 1) + 1 || is_in_whole(it)) {
+        match changes.last_mut().filter(|last| word(at) <= word(last.end - 1) + 1) {
             Some(last) => last.end = at + 1,
             None => changes.push(at..at + 1),
         }
     }
+    changes
 }
 
 /// A store may leave a byte as it was, and is then not seen. Tells whether one may have met a byte that
@@ -405,27 +397,19 @@ mod tests {
 
     #[test]
     fn another_clients_change_covers_no_word_that_it_has_left_alone() {
-        let mut changes = Vec::new();
-        foreign_changes(b"................", &span(0, b".b....b......bb."), &(0..0), &mut changes);
+        let changes = foreign_changes(b"................", &span(0, b".b....b......bb."));
         assert_eq!(changes, [1..7, 13..15]);
     }
 
     #[test]
-    fn a_whole_write_is_one_change_that_covers_no_word_outside_it() {
-        let (mut changes, theirs) = (Vec::new(), span(0, b"b........b..........b...........b"));
-        foreign_changes(&[b'.'; 33], &theirs, &(8..24), &mut changes);
-        assert_eq!(changes, [0..1, 9..21, 32..33]);
-    }
-
-    #[test]
-    fn the_pages_of_a_change_that_have_been_dirty_are_told_from_the_others() {
-        let originals = Copies::default().new_originals();
-        let pages = |first: u64, end: u64| first * page_size() as u64..end * page_size() as u64;
-        originals.fetch(0, 8 * page_size(), b"");
-        originals.write_back(span(pages(3, 4).start, b"store"), vec![]);
-        originals.note_drop(&pages(6, 7));
-        let due = [vec![pages(3, 4)], vec![pages(0, 3), pages(4, 6)]];
-        assert_eq!(originals.split_by_history(&pages(0, 7), u64::MAX), due);
+    fn a_page_has_been_dirty_from_its_write_back_until_its_next_fetch() {
+        let originals = fetched(b"....");
+        assert!(!originals.has_been_dirty(&(0..1)));
+        originals.write_back(span(0, b"a..."), vec![]);
+        originals.overlay(&[span(2, b"ww")]);
+        assert!(originals.has_been_dirty(&(0..1)));
+        originals.fetch(0, page_size(), b"a.ww");
+        assert!(!originals.has_been_dirty(&(0..1)));
     }
 
     #[test]
@@ -467,7 +451,10 @@ mod tests {
     fn after_a_patch_a_store_of_the_old_value_is_seen() {
         let (originals, patch) = (fetched(b"...."), span(2, b"ww"));
         assert_eq!(originals.lacking(&patch), [page_from(0)]);
-        assert!(originals.overlay(&patch).is_empty() && originals.lacking(&patch).is_empty());
+        assert!(
+            originals.overlay(std::slice::from_ref(&patch)).is_empty()
+                && originals.lacking(&patch).is_empty()
+        );
         assert_eq!(
             originals.write_back(span(0, b"...w"), vec![]).merge(b"..ww", false).unwrap(),
             b"...w"

@@ -4,6 +4,7 @@
 //! holds while it waits for that write-back. So we patch, wait for the write-backs that may have missed that, and
 //! only then change the originals. If one of them leaves a doubt, the page has the last word.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -61,15 +62,43 @@ impl Twin {
         self.show(edit, bytes, storer.as_deref()).await
     }
 
-    /// Before the file changes in a part of the page that has `offset`, when it can no longer stand in for the original.
+    /// Before the file changes in a part of the page that has `offset`. Until then the file can stand in for the original.
     pub(super) async fn hold_original(&self, offset: u64, storer: Storer<'_>) -> Option<HeldCopy> {
         let start = Some(offset - offset % page_size() as u64).filter(|it| *it < offset)?;
         let originals = self.originals.get().filter(|it| it.has_any(&(start..offset)))?;
-        if let Some(copy) = originals.hold(start, None) {
+        if let Some((_, copy)) =
+            self.hold_originals(originals, start..offset).await.ok()?.pop_first()
+        {
             return Some(copy);
         }
         let page = storer?.file.read_beside_writers(start, page_size()).await.ok()?;
         originals.hold(start, Some(&page))
+    }
+
+    /// Keeps copies of the originals in `range`, by their offsets. Where a copy has gone, the page stands in for it.
+    /// Only a page is left out that is pinned and has been filled since its last write-back.
+    pub(super) async fn hold_originals(
+        &self,
+        originals: &Originals,
+        range: Range<u64>,
+    ) -> Result<BTreeMap<u64, HeldCopy>, Errno> {
+        let (page, mut held) = (page_size() as u64, BTreeMap::new());
+        let start = range.start - range.start % page;
+        let end = range.end.next_multiple_of(page).min(self.size.read().shown.unwrap_or(0));
+        let mut has_all = |pages: Option<Span>| {
+            let starts = (start..end).step_by(page_size());
+            for at in Vec::from_iter(starts.clone().filter(|at| !held.contains_key(at))) {
+                let guess = pages.as_ref().map(|it| it.within(&(at..at + page)).bytes);
+                held.extend(originals.hold(at, guess.as_deref()).map(|copy| (at, copy)));
+            }
+            held.len() == starts.count()
+        };
+        if !has_all(None) && !has_all(self.node.read(start..end).await.ok()) {
+            // The others have stores, and their write-back leaves a copy.
+            self.flush(start..end).await?;
+            has_all(None);
+        }
+        Ok(held)
     }
 
     /// Has the pages show an edit that the file has. The caller has the turn, and has waited for earlier fetches.
@@ -79,52 +108,49 @@ impl Twin {
         bytes: Option<&[u8]>,
         storer: Storer<'_>,
     ) -> Result<(), Errno> {
-        let unpatched = match self.originals.get().zip(storer) {
-            Some((originals, storer)) => self.patch(originals, storer, edit, bytes).await.ok(),
-            None => None,
+        let Some((originals, storer)) = self.originals.get().zip(storer) else {
+            return self.drop_pages(edit.range()).await;
         };
-        for range in unpatched.unwrap_or_else(|| [edit.range()].into()) {
-            self.drop_pages(range).await?;
+        for run in originals.runs(&edit.range(), IO_BYTES.into()) {
+            if self.patch(originals, storer, edit, bytes, run.clone()).await.is_err() {
+                self.give_up(run, storer).await?;
+            }
         }
         Ok(())
     }
 
-    /// Returns the pages that must go instead, as their originals are neither kept nor in the file.
+    /// Puts the part `run` of an edit into the pages.
     async fn patch(
         &self,
         originals: &Originals,
         storer: &OpenFile,
         edit: &Edit<'_>,
         bytes: Option<&[u8]>,
-    ) -> Result<Vec<Range<u64>>, Errno> {
-        let (start, mut unpatched) = (edit.range().start, Vec::new());
-        for run in originals.runs(&edit.range(), IO_BYTES.into()) {
-            let (offset, len) = (run.start, (run.end - run.start) as usize);
-            // A patch of a whole page brings it back, if it has gone.
-            self.ages.lock().fill(Freshness::Version(storer.file.committed_version()));
-            let is_latest = !edit.has_rival() && storer.file.own_end().is_some();
-            let bytes = match bytes.filter(|_| is_latest) {
-                Some(all) => Bytes::copy_from_slice(&all[(offset - start) as usize..][..len]),
-                None => storer.file.read_beside_writers(offset, len).await?,
-            };
-            unpatched
-                .extend(self.apply(originals, storer, vec![(edit, Span { offset, bytes })]).await?);
-        }
-        Ok(unpatched)
+        run: Range<u64>,
+    ) -> Result<(), Errno> {
+        let (offset, len) = (run.start, (run.end - run.start) as usize);
+        let hold = |at| Box::pin(self.hold_original(at, Some(storer)));
+        let _edges = [hold(run.start).await, hold(run.end).await];
+        // A patch of a whole page brings it back, if it has gone.
+        self.ages.lock().fill(Freshness::Version(storer.file.committed_version()));
+        let is_latest = !edit.has_rival() && storer.file.own_end().is_some();
+        let start = (offset - edit.range().start) as usize;
+        let bytes = match bytes.filter(|_| is_latest) {
+            Some(all) => Bytes::copy_from_slice(&all[start..][..len]),
+            None => storer.file.read_beside_writers(offset, len).await?,
+        };
+        self.apply(originals, storer, vec![(edit, Span { offset, bytes })]).await
     }
 
-    /// Puts patches into the pages and their originals. They are in the file's order. Returns the pages that must go.
+    /// Puts patches into the pages and their originals. They are in the file's order.
     pub(super) async fn apply(
         &self,
         originals: &Originals,
         storer: &OpenFile,
-        patches: Vec<(&Edit<'_>, Span)>,
-    ) -> Result<Vec<Range<u64>>, Errno> {
-        let Some((first, last)) = patches.first().zip(patches.last()) else {
-            return Ok(Vec::new());
-        };
-        let (all, mut lacking, mut unpatched) =
-            (first.1.offset..last.1.range().end, vec![], vec![]);
+        mut patches: Vec<(&Edit<'_>, Span)>,
+    ) -> Result<(), Errno> {
+        let Some((first, last)) = patches.first().zip(patches.last()) else { return Ok(()) };
+        let (all, mut lacking) = (first.1.offset..last.1.range().end, vec![]);
         for (edit, patch) in &patches {
             edit.begin_patch(patch.clone());
             // A page that was fetched after the change has it, and may have later stores.
@@ -132,37 +158,45 @@ impl Twin {
         }
         self.node.store(lacking).await?;
         self.await_write_backs(all).await?;
-        for (edit, patch) in patches {
-            unpatched.extend(self.settle(originals, storer, edit, patch).await?);
+        while !patches.is_empty() {
+            patches = self.settle(originals, storer, patches).await?;
         }
-        Ok(unpatched)
+        Ok(())
     }
 
-    /// Makes what the pages and the file agree on the originals. Returns the pages for which it cannot.
-    async fn settle(
+    /// Makes the originals of what the pages and the file are `believed` to have. Where a write-back has left a
+    /// doubt, gives the file the page's bytes instead, and returns those to be settled next.
+    async fn settle<'a>(
         &self,
         originals: &Originals,
         storer: &OpenFile,
-        edit: &Edit<'_>,
-        mut believed: Span,
-    ) -> Result<Vec<Range<u64>>, Errno> {
-        loop {
-            let doubt = {
-                let size = self.size.write();
-                let Some(doubt) = edit.take_doubt(&believed) else {
-                    return Ok(originals.overlay(&believed.within(&(0..size.shown.unwrap_or(0)))));
-                };
-                doubt
-            };
-            let pages = self.node.read(believed.range()).await?;
-            if doubt == Doubt::File || pages.bytes != believed.bytes {
+        believed: Vec<(&'a Edit<'a>, Span)>,
+    ) -> Result<Vec<(&'a Edit<'a>, Span)>, Errno> {
+        let (mut agreed, mut doubted, mut next) = (vec![], vec![], vec![]);
+        let without_originals = {
+            let size = self.size.write();
+            for (edit, span) in believed {
+                match edit.take_doubt(&span) {
+                    Some(doubt) => doubted.push((edit, span, doubt)),
+                    None => agreed.push(span.within(&(0..size.shown.unwrap_or(0)))),
+                }
+            }
+            originals.overlay(&agreed)
+        };
+        for page in without_originals {
+            self.give_up(page, storer).await?;
+        }
+        for (edit, span, doubt) in doubted {
+            let pages = self.node.read(span.range()).await?;
+            if doubt == Doubt::File || pages.bytes != span.bytes {
                 let merge = |file: &[u8], _| {
                     Ok(if edit.may_write(&pages) { &pages.bytes[..file.len()] } else { file }
                         .to_vec())
                 };
                 storer.merge_stores(pages.offset, pages.bytes.len(), &merge).await?;
             }
-            believed = pages;
+            next.push((edit, pages));
         }
+        Ok(next)
     }
 }

@@ -243,6 +243,59 @@ fn another_mounts_write_loses_no_asynchronous_read_into_the_same_page() {
     }
 }
 
+/// Loads more pages than the daemon keeps copies of.
+fn push_copies_out(beside: &Path) {
+    let path = beside.with_extension("large");
+    fs::write(&path, Vec::from_iter((0..17_u64 << 20).flat_map(u64::to_le_bytes))).unwrap();
+    let mapping = map(&open(&path));
+    mapping.advise(Advice::PopulateRead).unwrap();
+}
+
+#[test]
+fn another_mounts_write_loses_no_read_into_a_page_whose_copy_has_gone() {
+    if can_map_shared() {
+        let write = |output: &File, [here, there]: [PathBuf; 2]| {
+            // This writes the pinned page back, which would otherwise leave a new copy later.
+            output.sync_all().unwrap();
+            push_copies_out(&here);
+            open(&there).write_all_at(b"?", 0).and(output.metadata()).unwrap();
+        };
+        read_into_mapping(write).unwrap();
+    }
+}
+
+#[test]
+fn another_mounts_write_loses_no_read_into_a_mapping_however_many_patches_it_takes() {
+    if !can_map_shared() {
+        return;
+    }
+    const PAGES: usize = 300;
+    let cluster = cluster!(mounts: 3);
+    let [here, there] = on_both(&cluster, "output");
+    let input = cluster.mount(2).join("input");
+    fs::write(&input, [7; 4]).unwrap();
+    // 76,800 words, none beside another.
+    let mut due = [[1, 0, 0, 0], [0; 4], [0; 4], [0; 4]].concat().repeat(PAGES * PAGE / 16);
+    let filled = due.len() - 8..due.len() - 4;
+    with_own_descriptors(|| {
+        let (input, output) = (open(&input), open(&here));
+        output.set_len(due.len() as u64).unwrap();
+        let mut mapping = map(&output);
+        mapping.advise(Advice::PopulateWrite).unwrap();
+        cluster.pause("mount2");
+        thread::scope(|threads| {
+            threads.spawn(|| input.read_exact_at(&mut mapping[filled.clone()], 0).unwrap());
+            thread::sleep(Duration::from_millis(300));
+            let written = open(&there).write_all_at(&due, 0).and(output.metadata());
+            cluster.resume("mount2");
+            written.unwrap();
+        });
+        mapping.flush().unwrap();
+    });
+    due[filled].fill(7);
+    assert!(fs::read(&there).unwrap() == due, "the bytes of a read are not in the synced file");
+}
+
 /// A shard that has passed a mount over notes no changes for it, just as after a failover.
 #[test]
 fn where_the_shard_cannot_tell_only_the_pages_go_that_differ_from_the_file() {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
+use memmap2::{Advice, Mmap, MmapMut, MmapOptions, UncheckedAdvice};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::fcntl;
 use shoal_testkit::{cluster, eventually, open, run};
@@ -308,6 +308,44 @@ fn another_mounts_change_keeps_also_the_pages_that_have_never_been_dirty() {
     unsafe { libc::mincore(start, mapping.len(), present.as_mut_ptr()) };
     assert_eq!(present, [1; PAGES]);
     assert!(mapping[..] == halves);
+}
+
+/// No request tells the daemon of the writable mapping, as the read-only one has fetched every page.
+#[test]
+fn a_mappings_first_store_is_not_patched_over_in_silence() {
+    const LEN: usize = 8 << 20;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let mut kept = 0;
+    for round in 0..5 {
+        let [here, there] = on_both(&cluster, &round.to_string());
+        with_own_descriptors(|| {
+            let file = open(&here);
+            file.set_len(LEN as u64).unwrap();
+            // SAFETY: nothing is borrowed from it.
+            let reader = unsafe { Mmap::map(&File::open(&here).unwrap()) }.unwrap();
+            reader.advise(Advice::PopulateRead).unwrap();
+            let (ours, mut theirs) = (map(&file), map(&open(&there)));
+            // At once for the pages that are being patched, and well before its turn for the last.
+            let stored = if round == 0 { (1 << 20) - PAGE / 2 } else { LEN - PAGE / 2 };
+            theirs.chunks_mut(PAGE).for_each(|page| (page[0], page[PAGE - 1]) = (1, 1));
+            thread::scope(|threads| {
+                let writer = threads.spawn(|| theirs.flush().unwrap());
+                while cells(&ours)[0].load(SeqCst) == 0 && !writer.is_finished() {}
+                cells(&ours)[stored / 8].store(7, SeqCst);
+            });
+            match ours.flush() {
+                Ok(()) => {
+                    assert_eq!(number_at(&open(&there), stored as u64), 7, "in round {round}");
+                    kept += 1;
+                }
+                failed => assert_eq!(errno(failed), libc::EIO),
+            }
+        });
+    }
+    assert_ne!(kept, 0);
 }
 
 #[test]
