@@ -175,7 +175,7 @@ pub enum Releases {
     WriteLock(WriteLock),
     /// Deregisters as a writer of these files, up to these generations.
     Files(Vec<(FileId, Generation)>),
-    /// Nothing yet: it has heard a recall, and is committing.
+    /// Nothing yet: it has heard a recall, and is committing, or following the move of a watched directory.
     Pending,
     /// Nothing: the shards of its file locks have just promised to keep them.
     ChallengeMet(Challenge),

@@ -61,6 +61,8 @@ pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
 pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 /// How long a client that only reads waits for a writer that says nothing.
 pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
+/// How long the mover of a directory waits for a watcher that keeps saying that it is following the move.
+pub const WATCHER_LIMIT: Duration = scale(FAILOVER_LIMIT, 1, 2);
 /// The longest pause between two reports of a wait for an `fcntl` lock.
 pub const LOCK_WAIT_PERIOD: Duration = LEASE;
 /// The silence after which the deadlock detector forgets such a wait.

@@ -1,6 +1,7 @@
 //! All that lasts as long as one session, and the driver between that session and its cache.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::future::try_join_all;
@@ -34,6 +35,8 @@ pub struct SessionState {
     /// The files whose mappers are called.
     pub announced: broadcast::Sender<FileId>,
     pub watchers: Watchers,
+    /// How many changes have had their answer.
+    pub changes_answered: AtomicU64,
     /// Who answers a census, and the recall of a use.
     pub(crate) client: OnceLock<Weak<Shared>>,
     /// How many changes each shard has been sent whose callers have not seen them through.
@@ -60,6 +63,7 @@ impl SessionState {
             files: OpenFiles::new(losses),
             announced: broadcast::Sender::new(CALLS),
             watchers: Watchers::default(),
+            changes_answered: AtomicU64::default(),
             client: OnceLock::new(),
             unsettled: Mutex::default(),
             challengers: Mutex::default(),
@@ -119,7 +123,9 @@ impl SessionState {
             cache.take_releases(shard)
         });
         let outcome = self.session.change(shard, caller.clone(), released, change.clone());
-        self.learn(shard, topic, outcome).await
+        let result = self.learn(shard, topic, outcome).await;
+        self.changes_answered.fetch_add(1, Relaxed);
+        result
     }
 
     /// What the cache knows of a name.
@@ -190,7 +196,11 @@ impl SessionState {
                 self.with_cache(|cache, _| {
                     locks.iter().for_each(|it| cache.handle_recall(shard, *it))
                 });
+                let recalled = locks.len();
                 locks.retain(|recall| !self.watchers.take(*recall));
+                if locks.len() < recalled && !self.is_stalled() {
+                    self.session.release(shard, Releases::Pending);
+                }
                 if !locks.is_empty() {
                     self.session.release(shard, Releases::CacheLocks(locks));
                 }

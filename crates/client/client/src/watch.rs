@@ -1,8 +1,9 @@
 //! Tells a client of a change that it must pass on before it is asked, as a kernel asks nothing for `getcwd`.
 //!
-//! An alert comes after its change. So a watcher finds what is new, and the change waits for it as for
-//! any cache lock: no longer than a lease.
+//! An alert comes after its change. So a watcher finds what is new, and the change waits for it: for a lease
+//! if the watcher is silent or [stalled](Client::is_stalled), and else for as long as it is looking.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,10 +15,22 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
+use crate::session_state::SessionState;
 
 /// How often a watcher looks without an alert. None comes from a client that dies just after its `chown`.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
+
+impl SessionState {
+    /// The calls of a session that has ended wait for the next one.
+    fn longest_wait(&self) -> Duration {
+        if self.session.is_ended() { Duration::MAX } else { self.session.longest_wait() }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.longest_wait() >= STUCK_CLIENT_LIMIT
+    }
+}
 
 /// Who answers the recall of each `Watch` lock.
 #[derive(Default)]
@@ -40,6 +53,22 @@ impl Watchers {
 }
 
 impl Client {
+    /// For how long the oldest call has had no answer.
+    pub fn longest_wait(&self) -> Duration {
+        self.current().longest_wait()
+    }
+
+    /// Whether a call may keep its kernel's locks for long. Nobody is then made to wait for a watcher that needs
+    /// them, since the call may wait for that mover: two nodes can each move a directory that the other watches.
+    pub fn is_stalled(&self) -> bool {
+        self.current().is_stalled()
+    }
+
+    /// How many of the present session's changes have had their answer.
+    pub fn changes_answered(&self) -> u64 {
+        self.current().changes_answered.load(Relaxed)
+    }
+
     /// Runs `look` at once, and then before each [`Self::alert`] about `file` returns, or another client's
     /// move or removal of that directory. It never ends, and keeps a lease alive. A file has one watcher at a time.
     pub async fn watch<F: Future<Output = ()>>(&self, file: FileId, look: impl Fn() -> F) {

@@ -5,12 +5,14 @@
 //! only a call that holds none waits for it: one that is walking a path, or has come to its end.
 
 mod gates;
+mod patience;
 
 use std::ffi::OsStr;
 use std::future::ready;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,9 +21,10 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, openat, statx};
 use shoal_client::Attributes;
 use shoal_proto::{Caller, Errno, FileId, HashMap, Name};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use self::gates::Gates;
+use self::patience::{Headway, Holds, Patience, TICK, Verdict};
 use crate::inodes::Place;
 use crate::removed::{Walker, unless_gone};
 use crate::threads::{Activity, Purpose};
@@ -29,11 +32,6 @@ use crate::users::User;
 use crate::volume::Volume;
 use crate::walks::Retry;
 
-/// How long the kernel may go on refusing a move. It does while the old parent is locked, and during
-/// any rename between two directories.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// For a call that may itself hold those locks. `ESTALE` has it let go of them, and begin anew.
-const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// The kind of file handle that has a FUSE inode's number, and its generation.
 const FILEID_INO64_GEN: u32 = 0x81;
 const PAUSE: Duration = Duration::from_millis(1);
@@ -82,8 +80,8 @@ impl Volume {
             self.moves.gates.pass(self.client(), inode, is_rename).await;
         }
         let may_hold_locks = why == Purpose::Unknown && !walker.trail.is_second_try();
-        let patience = if may_hold_locks { SHORT_PATIENCE } else { PATIENCE };
-        match self.follow(&walker.caller, inode, patience).await {
+        let holds = if may_hold_locks { Holds::MaybeLocks } else { Holds::Nothing };
+        match self.follow(&walker.caller, inode, holds).await {
             Err(Errno::Stale) if may_hold_locks => {
                 Err(self.walks.retry(walker.thread, Retry::Moved))
             }
@@ -93,7 +91,7 @@ impl Volume {
 
     /// Has `getcwd` in the directory `inode` tell where it is, or fail.
     pub async fn keep_in_place(&self, caller: &Caller, inode: INodeNo) {
-        let is_lost = match self.follow(caller, inode, PATIENCE).await {
+        let is_lost = match self.follow(caller, inode, Holds::Nothing).await {
             Ok(()) => self.is_removed(caller, inode).await,
             Err(errno) => errno == Errno::Stale,
         };
@@ -113,7 +111,7 @@ impl Volume {
     pub async fn give_name_to(&self, caller: &Caller, inode: INodeNo) {
         let has_name = || self.inodes.lock().is_reachable(inode);
         if !has_name() {
-            let bring = self.bring(caller, inode, SHORT_PATIENCE, || ready(Ok(has_name())));
+            let bring = self.bring(caller, inode, Holds::Nothing, || ready(Ok(has_name())));
             let _or_getcwd_fails = bring.await;
         }
     }
@@ -136,14 +134,9 @@ impl Volume {
     }
 
     /// Returns once the kernel has the directory `inode` in the right parent, or fails.
-    async fn follow(
-        &self,
-        caller: &Caller,
-        inode: INodeNo,
-        patience: Duration,
-    ) -> Result<(), Errno> {
+    async fn follow(&self, caller: &Caller, inode: INodeNo, holds: Holds) -> Result<(), Errno> {
         let (dir, is_done) = (self.file(inode), || self.is_in_place(caller, inode));
-        if is_done().await? || Box::pin(self.bring(caller, inode, patience, is_done)).await? {
+        if is_done().await? || Box::pin(self.bring(caller, inode, holds, is_done)).await? {
             return Ok(());
         }
         let parent = unless_gone(self.client().parent(caller, dir).await)?;
@@ -158,7 +151,8 @@ impl Volume {
         let Some(entered) = self.inodes.lock().enter(inode) else { return Ok(()) };
         if !walker.trail.is_second_try()
             && self.is_by_name(walker, inode).await
-            && Box::pin(self.bring(&walker.caller, entered, PATIENCE, async || Ok(false))).await?
+            && Box::pin(self.bring(&walker.caller, entered, Holds::Nothing, async || Ok(false)))
+                .await?
         {
             return Err(self.walks.retry(walker.thread, Retry::Plain));
         }
@@ -198,13 +192,33 @@ impl Volume {
         &self,
         waiter: &Caller,
         inode: INodeNo,
-        patience: Duration,
+        holds: Holds,
         is_done: impl Fn() -> F,
     ) -> Result<bool, Errno> {
-        let (end, mut caller) = (Instant::now() + patience, Caller::root());
-        let (user, mut _gate) = (self.users.get(waiter.uid), None);
-        while Instant::now() < end {
-            let Ok(turn) = timeout_at(end, user.moving.lock()).await else { break };
+        let mut tries = pin!(self.keep_trying(waiter, inode, is_done));
+        let mut patience = Patience::new(holds, Headway::of(self.client()));
+        loop {
+            if let Ok(outcome) = timeout(TICK, &mut tries).await {
+                return outcome;
+            }
+            match patience.tick(Headway::of(self.client())) {
+                Verdict::Wait => {}
+                Verdict::Refused => return Ok(false),
+                Verdict::Overdue => return Err(Errno::TimedOut),
+            }
+        }
+    }
+
+    /// False if the kernel cannot be led to the directory's place.
+    async fn keep_trying<F: Future<Output = Result<bool, Errno>>>(
+        &self,
+        waiter: &Caller,
+        inode: INodeNo,
+        is_done: impl Fn() -> F,
+    ) -> Result<bool, Errno> {
+        let (user, mut caller, mut _gate) = (self.users.get(waiter.uid), Caller::root(), None);
+        loop {
+            let turn = user.moving.lock().await;
             if is_done().await? {
                 return Ok(true);
             }
@@ -216,7 +230,7 @@ impl Volume {
             let Some(parent) = unless_gone(self.client().parent(&caller, dir).await)? else {
                 break;
             };
-            match self.try_move(&user, &caller, inode, (dir, parent), end).await {
+            match self.try_move(&user, &caller, inode, (dir, parent)).await {
                 Ok(()) => return Ok(true),
                 Err(Errno::Denied) if caller.uid != waiter.uid => caller = waiter.clone(),
                 Err(Errno::Busy) => {
@@ -225,6 +239,7 @@ impl Volume {
                 }
                 // Something has moved again.
                 Err(Errno::Stale | Errno::NotFound) => {}
+                Err(Errno::TimedOut) => return Err(Errno::TimedOut),
                 Err(_) => break,
             }
             drop(turn);
@@ -240,7 +255,6 @@ impl Volume {
         caller: &Caller,
         inode: INodeNo,
         (mut dir, mut parent): (FileId, FileId),
-        end: Instant,
     ) -> Result<(), Errno> {
         let (mut names, mut stale) = (Vec::new(), Vec::new());
         while dir != FileId::ROOT {
@@ -275,7 +289,7 @@ impl Volume {
             Some(run_as_ours(&all, caller, walk))
         };
         // It may wait for the kernel's locks.
-        timeout_at(end, user.run_blocking(walk)).await.ok().flatten().ok_or(Errno::Io)?
+        user.run_blocking(walk).await.ok_or(Errno::Io)?
     }
 
     /// No shard keeps it with the directory. It is mostly one that the kernel knows.

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
-use shoal_proto::timeouts::{LEASE_WITH_DRIFT, RESEND_PERIOD};
+use shoal_proto::timeouts::{LEASE_WITH_DRIFT, RESEND_PERIOD, WATCHER_LIMIT};
 use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
 use smallvec::SmallVec;
 
@@ -63,8 +63,8 @@ pub struct Effects {
 struct Lease {
     /// The session's locks from before this stamp are void, on both sides.
     epoch: Stamp,
-    /// The client stops trusting its locks no later than this. It does not move while a recall
-    /// is unanswered.
+    /// The client stops trusting its locks no later than this. While a recall is unanswered,
+    /// only [`CacheLocks::hear_pending`] moves it.
     ends: Time,
     recalls: BTreeMap<LockKey, Recall>,
     recall_at: Time,
@@ -78,6 +78,7 @@ struct Recall {
     /// Of the grant that it is to end.
     stamp: Stamp,
     round: Round,
+    since: Time,
 }
 
 /// Who holds which cache lock, and until when each holder may trust it.
@@ -201,6 +202,7 @@ impl CacheLocks {
     /// Asks for every lock in `scope` back, but those of `spared`. A holder whose lease has
     /// lapsed is not asked, and loses all its locks instead.
     pub fn recall(&mut self, now: Time, scope: Scope, spared: Option<SessionId>) -> Round {
+        self.recall_watches_again(now, scope, spared);
         self.last_round.0 += 1;
         let holders: Vec<_> = self.holders(scope).filter(|held| Some(held.1) != spared).collect();
         for (key, session, serial) in holders {
@@ -214,13 +216,36 @@ impl CacheLocks {
                 continue;
             }
             let stamp = Stamp { serial, ..self.last_stamp };
-            lease.recalls.insert(key, Recall { stamp, round: self.last_round });
+            lease.recalls.insert(key, Recall { stamp, round: self.last_round, since: now });
             lease.recall_at = now;
             self.owing.insert(session);
             self.recalled.insert((key, self.last_round, session));
             self.poll_at = Some(now);
         }
         self.last_round
+    }
+
+    /// A watcher that still owes its answer may have looked before this alert's change. A later stamp
+    /// voids that answer, so the watcher looks again.
+    fn recall_watches_again(&mut self, now: Time, scope: Scope, spared: Option<SessionId>) {
+        let Scope::One(LockKey::Watch(_)) = scope else { return };
+        let owed = Vec::from_iter(self.owed_in(scope).filter(|it| Some(it.1) != spared));
+        for (key, session) in owed {
+            let lease = self.leases.get_mut(&session).expect("who owes has a lease");
+            self.last_stamp.serial += 1;
+            lease.recalls.entry(key).and_modify(|it| it.stamp = self.last_stamp);
+            (lease.recall_at, self.poll_at) = (now, Some(now));
+        }
+    }
+
+    /// Waits one more lease for a session that is at work on the recall of a watch, up to
+    /// [`WATCHER_LIMIT`] in all. The session is not told, so it trusts no lock for any longer.
+    pub fn hear_pending(&mut self, now: Time, session: SessionId) {
+        let Some(lease) = self.leases.get_mut(&session) else { return };
+        let watches = lease.recalls.iter().filter(|(key, _)| matches!(key, LockKey::Watch(_)));
+        if let Some(since) = watches.map(|(_, recall)| recall.since).min() {
+            lease.ends = lease.ends.max((now + LEASE_WITH_DRIFT).min(since + WATCHER_LIMIT));
+        }
     }
 
     /// Whether every lock in `scope` that was recalled in `round` or earlier has ended.

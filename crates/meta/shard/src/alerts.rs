@@ -3,9 +3,13 @@
 //! The directory's home recalls their locks once the change has applied there. If another shard took the
 //! request, the home says with its vote that it has watchers. It then holds back its acknowledgment of the
 //! commit, and that shard waits for it. After any other vote it takes no watcher until it has the outcome.
+//!
+//! Each wait lasts for as long as its other side shows life: a watcher by `Releases::Pending`, and a home
+//! by `Message::Alerting`. Both answer a repeated request, so they also show that their sender still hears.
 
 use shoal_locks::{Round, Scope};
 use shoal_namespace::{Step, TxnId};
+use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
@@ -24,7 +28,7 @@ pub struct AlertOp {
 }
 
 enum Waiter {
-    /// The change stands, so a home that is away is awaited only `until` then.
+    /// The change stands, so a home that is silent is awaited only `until` then.
     Mover {
         asker: Asker,
         homes: Vec<(TxnId, ShardId)>,
@@ -85,6 +89,23 @@ impl Turn<'_, '_> {
         // Or a repeat of the commit would be acknowledged at once.
         self.leader.txns.insert(txn, id);
         self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter: Waiter::Coordinator(txn) })));
+    }
+
+    /// For a repeat of a commit whose acknowledgment waits for watchers.
+    pub fn tell_of_alert(&mut self, txn: TxnId) {
+        if self.config.level >= Level::FOUR {
+            self.send(txn.coordinator, Message::Alerting(txn));
+        }
+    }
+
+    pub fn on_alerting(&mut self, txn: TxnId) {
+        for op in self.leader.ops.values_mut() {
+            if let Op::Alert(AlertOp { waiter: Waiter::Mover { homes, until, .. }, .. }) = &mut **op
+                && homes.iter().any(|(awaited, _)| *awaited == txn)
+            {
+                *until = self.cx.now + STUCK_CLIENT_LIMIT;
+            }
+        }
     }
 
     pub fn advance_alert(&mut self, id: OpId, op: &AlertOp) -> Result<(), Blocked> {

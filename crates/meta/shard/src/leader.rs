@@ -304,7 +304,7 @@ impl Turn<'_, '_> {
                 let files = files.into_iter().take(PAGE_ITEMS);
                 self.deregister(files.map(|(file, generation)| (file, session, generation)));
             }
-            Releases::Pending => {}
+            Releases::Pending => self.leader.cache_locks.hear_pending(self.cx.now, session),
             Releases::ChallengeMet(challenge) => self.on_challenge_met(session, challenge),
         }
     }
@@ -321,6 +321,7 @@ impl Turn<'_, '_> {
                 self.leader.deliveries.acknowledge(txn, from);
                 self.leader.waits.signal(Event::Acknowledged(txn));
             }
+            Message::Alerting(txn) => self.on_alerting(txn),
             Message::Inquire(txn) => self.on_inquiry(from, txn),
             Message::Join => self.leader.quotas.master.on_join(from),
             Message::Limits(limits) => self.on_limits(limits),

@@ -240,7 +240,9 @@ impl Turn<'_, '_> {
     pub fn on_outcome(&mut self, txn: TxnId, committed: Option<Ticket>) {
         if let Some(&id) = self.leader.txns.get(&txn) {
             let mut op = self.leader.ops.remove(&id).expect("a transaction has an operation");
-            if let Op::Part(part) = &mut *op
+            if matches!(*op, Op::Alert(_)) {
+                self.tell_of_alert(txn);
+            } else if let Op::Part(part) = &mut *op
                 && self.resolve(id, part, committed).is_ok()
             {
                 return;

@@ -41,6 +41,8 @@ pub enum Message {
     FallingHoldings(Stamp, Vec<Holding>, Vec<Amount>),
     /// A vote for a change that moves a directory which is watched.
     WatchedVote(TxnId, Ticket),
+    /// Answers a repeated commit that has applied, and whose `Resolved` waits for watchers. From level 4.
+    Alerting(TxnId),
 }
 
 #[test]

@@ -4,16 +4,13 @@
 //! lock. While calls queue for either, it is never free. A call walks its path before it queues, and holds
 //! no lock then. So its walk waits here, and the queue runs empty.
 
-use std::time::Duration;
-
 use fuser::INodeNo;
 use shoal_client::Client;
+use shoal_proto::timeouts::WATCHER_LIMIT;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-/// The lock's holder may be waiting for a shard that is down, and then no queue runs empty. So a walk goes on
-/// once it, or any call of the client's, has waited this long.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+use super::patience::TICK;
 
 /// The old parent of each move that the kernel has refused.
 #[derive(Default)]
@@ -32,14 +29,20 @@ impl Gates {
     }
 
     /// Before a walk steps through `dir`. A rename takes a lock of the whole mount, so any gate stops it.
+    ///
+    /// No queue runs empty behind a stalled call, so the walk then goes on. It also waits no longer than a mover.
     pub async fn pass(&self, client: &Client, dir: INodeNo, is_rename: impl Future<Output = bool>) {
         if self.0.borrow().is_empty() {
             return;
         }
         let (is_rename, mut closed) = (is_rename.await, self.0.subscribe());
         let is_open = |closed: &Vec<_>| !closed.iter().any(|it| is_rename || *it == dir);
-        let patience = LONGEST_WAIT.saturating_sub(client.session().longest_wait());
-        let _goes_on_anyway = timeout(patience, closed.wait_for(is_open)).await;
+        let end = Instant::now() + WATCHER_LIMIT;
+        while !client.is_stalled() && Instant::now() < end {
+            if timeout(TICK, closed.wait_for(is_open)).await.is_ok() {
+                return;
+            }
+        }
     }
 }
 

@@ -11,5 +11,6 @@ mod quotas;
 mod times;
 mod unfenced;
 mod uses;
+mod watchers;
 mod world;
 mod writers;

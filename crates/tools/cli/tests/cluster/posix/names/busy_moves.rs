@@ -7,7 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_testkit::{cluster, hold, path_of};
+use shoal_proto::timeouts::WATCHER_LIMIT;
+use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
+
+use super::moves::idle_in;
 
 const RANKS: usize = 20;
 
@@ -59,22 +62,31 @@ fn a_directory_follows_its_move_while_renames_between_other_directories_queue() 
     });
 }
 
-/// A rename that needs a shard that is down keeps the kernel's rename lock, so the move is refused for 20 s.
-#[test]
-fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock() {
-    let cluster = cluster!(meta: 6, mounts: 2);
-    let ([here, there], status) = (&[0, 1].map(|it| cluster.mount(it)), cluster.json("status"));
+fn shard_of(cluster: &TestCluster, dir: &str) -> serde_json::Value {
+    cluster.json(&format!("getdirstripe /{dir}"))["stripes"][0]["shard"].take()
+}
+
+/// Two servers without which a shard is down, but not the root's. Then four new directories in `root` that are
+/// on the root's shard, and one that is on that other.
+fn dirs_beside_a_doomed_shard(cluster: &TestCluster, root: &Path) -> (Vec<String>, [String; 5]) {
+    let status = cluster.json("status");
     let members = |shard: usize| status["shards"][shard]["members"].as_array().unwrap();
     let outsiders =
         |shard| Vec::from_iter(members(shard).iter().filter(|it| !members(0).contains(it)));
     let doomed = (1..).find(|shard| outsiders(*shard).len() == 2).unwrap();
-    let majority = Vec::from_iter(outsiders(doomed).into_iter().map(|it| it.as_str().unwrap()));
+    let majority = outsiders(doomed).into_iter().map(|it| it.as_str().unwrap().to_owned());
     let mut dirs =
-        (0u32..).map(|it| it.to_string()).inspect(|it| fs::create_dir(here.join(it)).unwrap());
-    let shard_of =
-        |dir: &str| cluster.json(&format!("getdirstripe /{dir}"))["stripes"][0]["shard"].take();
-    let [job, done, from, to, far] =
-        [0, 0, 0, 0, doomed].map(|shard| dirs.find(|it| shard_of(it) == shard).unwrap());
+        (0u32..).map(|it| it.to_string()).inspect(|it| fs::create_dir(root.join(it)).unwrap());
+    let on = |shard| dirs.find(|it| shard_of(cluster, it) == shard).unwrap();
+    (majority.collect(), [0, 0, 0, 0, doomed].map(on))
+}
+
+/// A rename that needs a shard that is down keeps the kernel's rename lock, so the move is refused.
+#[test]
+fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock() {
+    let cluster = cluster!(meta: 6, mounts: 2);
+    let [here, there] = &[0, 1].map(|it| cluster.mount(it));
+    let (majority, [job, done, from, to, far]) = dirs_beside_a_doomed_shard(&cluster, here);
     let held = hold(&here.join(&job));
     // The inode stays on the doomed shard, which the rename first needs when it has the lock.
     let [born, file, target] = [far, from, to].map(|dir| here.join(dir).join("file"));
@@ -95,4 +107,100 @@ fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_fr
     });
     assert!(was_refused, "the rename has not kept the move from its lock");
     assert!(quickest < Duration::from_secs(3), "each walk has waited out the gate's limit");
+}
+
+fn pause_shards_for(cluster: &TestCluster, span: Duration) {
+    cluster.names(Role::Meta).iter().for_each(|server| cluster.pause(server));
+    thread::sleep(span);
+    cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
+}
+
+/// The shards run for a moment in each 20 ms, and a create needs several such moments. So the queue takes
+/// many leases to pass, though no call is slow.
+#[test]
+fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_had_to_pass() {
+    const QUEUE: usize = 200;
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = &[0, 1].map(|it| cluster.mount(it));
+    ["runs/job", "done"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let (_idle, link) = idle_in(&here.join("runs/job"));
+    let (is_over, all_at_work) = (&AtomicBool::new(false), &Barrier::new(QUEUE + 1));
+    let told = thread::scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(Relaxed) {
+                pause_shards_for(&cluster, Duration::from_millis(20));
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for rank in 0..QUEUE {
+            threads.spawn(move || {
+                all_at_work.wait();
+                for turn in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                    File::create(here.join(format!("runs/{rank}.{turn}"))).unwrap();
+                }
+            });
+        }
+        all_at_work.wait();
+        let has_begun = || fs::read_dir(there.join("runs")).unwrap().count() > 5;
+        eventually("the queue has formed", Duration::from_secs(60), has_begun);
+        let renamed = fs::rename(there.join("runs/job"), there.join("done/job"));
+        let told = renamed.and_then(|()| fs::read_link(&link));
+        is_over.store(true, Relaxed);
+        told
+    });
+    assert_eq!(told.unwrap(), here.join("done/job"));
+}
+
+/// The daemon learns of the move, and then needs a shard that is away for longer than the kernel may refuse
+/// one. The new path is long, so no walk that was given up can still make the move in time.
+#[test]
+fn a_step_out_of_a_moved_directory_waits_for_a_shard_that_is_away_for_long() {
+    let cluster = cluster!(meta: 6, mounts: 2);
+    let there = cluster.mount(1);
+    let (majority, [job, _, _, _, far]) = dirs_beside_a_doomed_shard(&cluster, &there);
+    let new_parent = far + &"/d".repeat(40);
+    fs::create_dir_all(there.join(&new_parent)).unwrap();
+    fs::write(there.join(&new_parent).join("marker"), "").unwrap();
+    let held = hold(&cluster.mount(0).join(&job));
+    fs::rename(there.join(&job), there.join(&new_parent).join("job")).unwrap();
+    majority.iter().for_each(|server| cluster.pause(server));
+    let (has_waited, found) = thread::scope(|threads| {
+        let follower = threads.spawn(|| fs::metadata(path_of(&held).join("../marker")));
+        thread::sleep(Duration::from_secs(11));
+        let has_waited = !follower.is_finished();
+        majority.iter().for_each(|server| cluster.resume(server));
+        (has_waited, follower.join().unwrap())
+    });
+    found.unwrap();
+    assert!(has_waited, "the move has not needed the shard");
+}
+
+/// Each rename holds its kernel's rename lock, which that node needs to follow the other's.
+#[test]
+fn two_mounts_that_move_each_others_working_directories_do_not_wait_for_each_other_for_long() {
+    let cluster = cluster!(mounts: 2);
+    let roots = [0, 1].map(|it| cluster.mount(it));
+    let place = |mount: usize, turn: usize| format!("{mount}.{}/job", turn % 2);
+    for dir in ["0.0/job", "0.1", "1.0/job", "1.1"] {
+        fs::create_dir_all(roots[0].join(dir)).unwrap();
+    }
+    let idle = [0, 1].map(|mount| idle_in(&roots[mount].join(place(mount, 0))));
+    for turn in 0..2 {
+        let (began, together) = (Instant::now(), &Barrier::new(2));
+        thread::scope(|threads| {
+            for (root, other) in roots.iter().zip([1, 0]) {
+                threads.spawn(move || {
+                    let [from, to] = [turn, turn + 1].map(|it| root.join(place(other, it)));
+                    together.wait();
+                    fs::rename(from, to).unwrap();
+                });
+            }
+        });
+        assert!(began.elapsed() < WATCHER_LIMIT, "only the limit has ended the deadlock");
+        for (mount, (_, link)) in idle.iter().enumerate() {
+            let is_told =
+                || fs::read_link(link).unwrap() == roots[mount].join(place(mount, turn + 1));
+            eventually("the kernel is told", Duration::from_secs(60), is_told);
+        }
+    }
 }

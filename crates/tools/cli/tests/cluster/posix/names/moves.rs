@@ -58,7 +58,7 @@ fn a_directory_that_another_mount_has_moved_keeps_its_flock() {
 }
 
 /// A program that works in `dir`, and the link that tells what its `getcwd` would.
-fn idle_in(dir: &Path) -> (Daemon, PathBuf) {
+pub fn idle_in(dir: &Path) -> (Daemon, PathBuf) {
     let idle = Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap();
     let link = format!("/proc/{}/cwd", idle.id());
     (Daemon(idle), link.into())

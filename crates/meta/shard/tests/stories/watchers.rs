@@ -1,0 +1,85 @@
+//! How long the mover of a directory waits for a watcher that is slow to follow.
+
+use std::time::Duration;
+
+use shoal_proto::lock::Releases;
+use shoal_proto::meta::*;
+use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT, RESEND_PERIOD, WATCHER_LIMIT};
+use shoal_proto::*;
+
+use crate::world::*;
+
+const WATCHER: SessionId = SessionId(7);
+
+/// "old" is watched, and has its home on the root's shard or on another.
+fn world_with_watcher(is_home_apart: bool) -> World {
+    let mut world = World::new(2, 1);
+    let made = ["a", "b", "c", "d", "e", "f"].map(|text| (text, world.mkdir(ROOT, text)));
+    let (text, dir) =
+        *made.iter().find(|it| (it.1.shard() != ROOT.shard()) == is_home_apart).unwrap();
+    world.change(rename(ROOT, text, ROOT, "old")).unwrap();
+    world.pass(2 * LEASE);
+    let others = std::mem::replace(&mut world.session, WATCHER);
+    world.query(dir.shard(), Query::Watch(dir)).unwrap();
+    world.session = others;
+    world
+}
+
+/// The watcher says to each recall that it is at work.
+fn follow_for(world: &mut World, span: Duration) {
+    for _ in 0..span.as_millis() / RESEND_PERIOD.as_millis() {
+        for (shard, session, _) in std::mem::take(&mut world.recalls) {
+            world.release(shard, session, Releases::Pending);
+        }
+        world.pass(RESEND_PERIOD);
+    }
+}
+
+#[test]
+fn a_move_waits_for_a_watcher_at_work_until_it_answers_or_falls_silent() {
+    for (is_home_apart, falls_silent) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut world = world_with_watcher(is_home_apart);
+        let call = world.begin(rename(ROOT, "old", ROOT, "new"));
+        follow_for(&mut world, 8 * LEASE);
+        assert!(world.poll(&call).is_none(), "{is_home_apart}");
+        if falls_silent {
+            world.pass(LEASE_WITH_DRIFT);
+        } else {
+            world.pass(RESEND_PERIOD);
+            world.answer_recalls();
+            world.pass(LEASE / 10);
+        }
+        assert_eq!(world.poll(&call).unwrap().result, Ok(Answer::Done));
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn a_move_does_not_wait_for_ever_for_a_watcher_that_never_finishes() {
+    for is_home_apart in [false, true] {
+        let mut world = world_with_watcher(is_home_apart);
+        let call = world.begin(rename(ROOT, "old", ROOT, "new"));
+        follow_for(&mut world, WATCHER_LIMIT + LEASE);
+        assert_eq!(world.poll(&call).unwrap().result, Ok(Answer::Done));
+    }
+}
+
+#[test]
+fn a_look_from_before_a_second_move_does_not_answer_for_it() {
+    let mut world = world_with_watcher(false);
+    let first = world.begin(rename(ROOT, "old", ROOT, "new"));
+    world.pass(LEASE / 10);
+    let before = std::mem::take(&mut world.recalls);
+    let second = world.begin(rename(ROOT, "new", ROOT, "newer"));
+    world.pass(LEASE / 10);
+    let after = std::mem::replace(&mut world.recalls, before);
+    world.answer_recalls();
+    world.pass(LEASE / 10);
+    assert!(world.poll(&second).is_none());
+    world.recalls = after;
+    world.answer_recalls();
+    world.pass(LEASE / 10);
+    assert!([first, second].iter().all(|call| world.poll(call).is_some()));
+}
