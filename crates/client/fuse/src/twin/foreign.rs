@@ -3,9 +3,8 @@
 //! Nothing tells us of a store or of a pin. So a page is given just the words in which the file differs from its
 //! original, however long that takes.
 //!
-//! Only a page that has never been dirty may be treated more roughly: it gets its change in one copy, or is
-//! dropped to save time. A store or a pin makes it dirty first, so one that comes meanwhile shows in a
-//! write-back, which then fails.
+//! Only a page that has never been dirty may be dropped instead. A store or a pin makes it dirty first, so one
+//! that comes meanwhile shows in a write-back, which then fails.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,7 +15,7 @@ use shoal_client::Client;
 use shoal_proto::{Attr, Errno};
 
 use super::Twin;
-use super::edits::{Edit, Span};
+use super::edits::Span;
 use super::originals::{Originals, foreign_changes};
 use crate::cached::Freshness;
 use crate::convert::IO_BYTES;
@@ -87,7 +86,9 @@ impl Twin {
             let pages = range.start - range.start % page..range.end.next_multiple_of(page);
             for run in originals.runs(&pages, IO_BYTES.into()) {
                 self.flush(run.clone()).await?;
-                let patches = began.elapsed() < PATCH_TIME || originals.has_been_dirty(&run);
+                // A load waits for a page that was dropped, but sees a patch piece by piece.
+                let patches = self.is_mapped_to_store.load(SeqCst)
+                    && (began.elapsed() < PATCH_TIME || originals.has_been_dirty(&run));
                 if !patches || self.patch_foreign(originals, storer, run.clone()).await.is_err() {
                     self.give_up(run, storer).await?;
                 }
@@ -118,13 +119,12 @@ impl Twin {
         for start in file.range().step_by(page_size()) {
             let theirs = file.within(&(start..start + page_size() as u64));
             match before.get(&start) {
-                Some(copy) => changes.push(foreign_changes(&copy.1, &theirs)),
+                Some(copy) => changes.extend(foreign_changes(&copy.1, &theirs)),
                 None if originals.lacking(&theirs).is_empty() => {}
                 None => self.give_up(theirs.range(), storer).await?,
             }
         }
-        let unstored = self.join_unless_stored(&run, &mut changes).await?;
-        for batch in changes.concat().chunks(PATCHES_AT_ONCE) {
+        for batch in changes.chunks(PATCHES_AT_ONCE) {
             let edits = {
                 // A store that has been written back meanwhile has come after the other client's change.
                 let _no_write_back_begins = self.size.write();
@@ -134,27 +134,6 @@ impl Twin {
             let patches = Vec::from_iter(edits.iter().map(|it| (it, file.within(&it.range()))));
             self.apply(originals, storer, patches).await?;
         }
-        if unstored.is_empty() { Ok(()) } else { self.flush(run).await }
-    }
-
-    /// While the file is mapped only to be read, makes one change of each page's, so that a load meets one copy
-    /// as on a local disk, and not hundreds. The caller must have the pages written back before it drops the result.
-    async fn join_unless_stored(
-        &self,
-        run: &Range<u64>,
-        by_page: &mut [Vec<Range<u64>>],
-    ) -> Result<Vec<Edit<'_>>, Errno> {
-        if self.is_mapped_to_store.load(SeqCst) || by_page.iter().all(|it| it.len() < 2) {
-            return Ok(Vec::new());
-        }
-        self.flush(run.clone()).await?;
-        let _no_write_back_begins = self.size.write();
-        let joins = !self.is_mapped_to_store.load(SeqCst);
-        let join = |changes: &mut Vec<Range<u64>>| {
-            let all = changes[0].start..changes[changes.len() - 1].end;
-            *changes = vec![all.clone()];
-            self.edits.forbid_stores(all)
-        };
-        Ok(by_page.iter_mut().filter(|it| joins && it.len() > 1).map(join).collect())
+        Ok(())
     }
 }

@@ -27,6 +27,16 @@ fn cells(mapping: &MmapMut) -> &[AtomicU64] {
     unsafe { std::slice::from_raw_parts(mapping.as_ptr().cast(), mapping.len() / 8) }
 }
 
+/// 1 for each page that the kernel has, and 0 for the others.
+fn present_pages(mapping: &[u8]) -> Vec<u8> {
+    let mut present = vec![0; mapping.len() / PAGE];
+    // SAFETY: the call fills in one byte for each page.
+    unsafe {
+        libc::mincore(mapping.as_ptr().cast_mut().cast(), mapping.len(), present.as_mut_ptr())
+    };
+    present
+}
+
 /// It has touched more pages than the daemon keeps copies of.
 #[test]
 fn a_program_that_filters_a_large_file_in_place_and_cuts_it_keeps_every_record() {
@@ -303,11 +313,27 @@ fn another_mounts_change_keeps_also_the_pages_that_have_never_been_dirty() {
     // Only a drop takes a page that is locked.
     mapping.lock().unwrap();
     writer.write_all_at(&halves, 0).and(file.metadata()).unwrap();
-    let (start, mut present) = (mapping.as_ptr().cast_mut().cast(), [0; PAGES]);
-    // SAFETY: the call fills in one byte for each page.
-    unsafe { libc::mincore(start, mapping.len(), present.as_mut_ptr()) };
-    assert_eq!(present, [1; PAGES]);
+    assert_eq!(present_pages(&mapping), [1; PAGES]);
     assert!(mapping[..] == halves);
+}
+
+/// A load then waits for the whole page, where it would see a patch of 256 pieces.
+#[test]
+fn another_mounts_change_replaces_the_pages_of_a_file_that_is_only_mapped_to_be_read() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "file");
+    let [idle, writer] = paths.each_ref().map(open);
+    idle.set_len(2 * PAGE as u64).unwrap();
+    // SAFETY: nothing is borrowed from it across a change.
+    let mapping = unsafe { Mmap::map(&File::open(&paths[0]).unwrap()) }.unwrap();
+    mapping.lock().unwrap();
+    let cells = 1_u128.to_le_bytes().repeat(PAGE / 16);
+    writer.write_all_at(&cells, 0).and(idle.metadata()).unwrap();
+    assert_eq!(present_pages(&mapping), [0, 1]);
+    assert!(mapping[..PAGE] == cells);
 }
 
 /// No request tells the daemon of the writable mapping, as the read-only one has fetched every page.
@@ -328,7 +354,7 @@ fn a_mappings_first_store_is_not_patched_over_in_silence() {
             let reader = unsafe { Mmap::map(&File::open(&here).unwrap()) }.unwrap();
             reader.advise(Advice::PopulateRead).unwrap();
             let (ours, mut theirs) = (map(&file), map(&open(&there)));
-            // At once for the pages that are being patched, and well before its turn for the last.
+            // The daemon has just begun with the first MiB, and is far from the last.
             let stored = if round == 0 { (1 << 20) - PAGE / 2 } else { LEN - PAGE / 2 };
             theirs.chunks_mut(PAGE).for_each(|page| (page[0], page[PAGE - 1]) = (1, 1));
             thread::scope(|threads| {
