@@ -144,7 +144,7 @@ fn a_census_spares_an_idle_handles_file_as_soon_as_its_client_has_a_new_session(
             file.write(0, &BYTES).await.and(file.flush().await)
         };
         writer.run(cluster, async move |client| {
-            let one_file = SetLimit { account: Account::User(1000), bytes: None, inodes: Some(1) };
+            let one_file = SetLimit::hard(Account::User(1000), None, Some(1));
             client.set_limit(&Caller::root(), one_file).await.unwrap();
             let for_all = SetAttr { mode: Some(0o777), ..SetAttr::default() };
             client.set_attr(&Caller::root(), FileId::ROOT, for_all).await.unwrap();

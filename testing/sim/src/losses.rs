@@ -54,7 +54,7 @@ async fn open_own(client: &Client, flags: OpenFlags) -> File {
 }
 
 async fn limit(client: &Client, bytes: u64) {
-    let set = SetLimit { account: Account::User(user().uid), bytes: Some(bytes), inodes: None };
+    let set = SetLimit::hard(Account::User(user().uid), Some(bytes), None);
     client.set_limit(&Caller::root(), set).await.unwrap();
 }
 

@@ -300,7 +300,7 @@ async fn prepare(client: &Client, limits: BTreeMap<Account, Amount>) {
     for (account, Amount { bytes, inodes }) in limits {
         // Its directory is of the project too.
         let inodes = inodes as u64 + u64::from(matches!(account, Account::Project(_)));
-        let set = SetLimit { account, bytes: Some(bytes as u64), inodes: Some(inodes) };
+        let set = SetLimit::hard(account, Some(bytes as u64), Some(inodes));
         client.set_limit(&root, set).await.unwrap();
     }
 }

@@ -15,7 +15,7 @@ use crate::lock::{
     Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait, Recall,
     Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
-use crate::quota::{Account, BytesLeft, SetLimit, Usage};
+use crate::quota::{Account, BytesLeft, Policy, SetLimit, Usage};
 use crate::{
     Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
     Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -90,7 +90,7 @@ impl Request {
     pub fn may_share(&self) -> bool {
         let Body::Query(query) = &self.body else { return false };
         let is_alike_for_all = match query {
-            Query::Lookup { .. } | Query::Inode { .. } => true,
+            Query::Lookup { .. } | Query::Inode { .. } | Query::ProjectRoom(_) => true,
             Query::BeginUse { mode, .. } | Query::EndUse { mode, .. } => *mode == UseMode::Run,
             _ => false,
         };
@@ -262,6 +262,10 @@ pub enum Query {
     EndUse { file: FileId, mode: UseMode },
     /// The session maps the file, and has no page that is older than this version. Answer: `Done`.
     Acknowledge { file: FileId, version: u64 },
+    /// From level 4 on, to the quota master, as is the next. Answer: `Policies`, in the same order.
+    Policies(Vec<Account>),
+    /// Answer: `Usage` of that project with the limit that it can count on, or of nothing if it has no limit.
+    ProjectRoom(u32),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -522,6 +526,7 @@ pub enum Answer {
     HasMappers(bool),
     /// In place of `Committed`, for a write to a file that is under a limit on bytes.
     CommittedUnderQuota(Committed, BytesLeft),
+    Policies(Vec<Policy>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -725,7 +730,11 @@ impl Body {
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
-                Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",
+                Query::Scan { .. }
+                | Query::Usage { .. }
+                | Query::Policies(_)
+                | Query::ProjectRoom(_)
+                | Query::Report => "inspect",
             },
             Self::Change(_, change) => match change {
                 Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",

@@ -1,16 +1,22 @@
 //! Who uses how much, and how much they may. `docs/design/quotas.md` tells how shards keep to that.
 
+mod policy;
+mod statistics;
+
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
 
+pub use policy::{Grace, Policy, Rule, SetPolicy};
 use serde::{Deserialize, Serialize};
+pub use statistics::Statistics;
 
 use crate::{Access, ShardId};
 
 /// The shard that stores the limits, and shares them out.
 pub const QUOTA_MASTER: ShardId = ShardId(0);
 
-/// Every inode is charged to one of each kind. Those with an id of zero have no limit.
+/// Every inode is charged to one of each kind. Those with an id of zero have no limit, and
+/// stand for their kind's defaults where limits are set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Account {
     User(u32),
@@ -44,6 +50,19 @@ impl Account {
         id
     }
 
+    /// The account whose limits hold for those of this kind that have none of their own.
+    pub fn defaults(self) -> Self {
+        match self {
+            Self::User(_) => Self::User(0),
+            Self::Group(_) => Self::Group(0),
+            Self::Project(_) => Self::Project(0),
+        }
+    }
+
+    pub fn holds_defaults(self) -> bool {
+        self.id() == 0
+    }
+
     pub fn kind(self) -> &'static str {
         match self {
             Self::User(_) => "user",
@@ -75,6 +94,10 @@ impl Amount {
     pub fn new(bytes: u64, inodes: u64) -> Self {
         let [bytes, inodes] = [bytes, inodes].map(|count| count.try_into().unwrap_or(i64::MAX));
         Self { bytes, inodes }
+    }
+
+    pub fn parts(self) -> [i64; 2] {
+        [self.bytes, self.inodes]
     }
 
     pub fn covers(self, other: Self) -> bool {
@@ -123,28 +146,61 @@ impl Sub for Amount {
     }
 }
 
-/// What an account uses, on one shard or on all, and its limit on all.
+impl From<[i64; 2]> for Amount {
+    fn from([bytes, inodes]: [i64; 2]) -> Self {
+        Self { bytes, inodes }
+    }
+}
+
+/// What an account uses, on one shard or on all, and its working limit on all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Usage {
     pub account: Account,
     pub used: Amount,
     pub limit: Amount,
+    /// A client adds this for its users, from level 4 on.
+    #[serde(skip)]
+    pub policy: Option<Policy>,
+}
+crate::optional_fields!(Usage { policy });
+
+impl Usage {
+    pub fn new(account: Account, used: Amount, limit: Amount) -> Self {
+        Self { account, used, limit, policy: None }
+    }
 }
 
-/// New limits. One that is absent stays, and zero is no limit.
+/// New hard limits. One that is absent stays, and zero is no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct SetLimit {
     pub account: Account,
     pub bytes: Option<u64>,
     pub inodes: Option<u64>,
+    /// From level 4 on.
+    #[serde(skip)]
+    pub policy: Option<SetPolicy>,
 }
+crate::optional_fields!(SetLimit { policy });
 
 impl SetLimit {
-    pub fn apply(self, old: Amount) -> Amount {
-        let part = |new: Option<u64>, old: i64| match new {
-            Some(0) => u64::MAX,
-            new => new.unwrap_or(old.unsigned_abs()),
-        };
-        Amount::new(part(self.bytes, old.bytes), part(self.inodes, old.inodes))
+    pub fn hard(account: Account, bytes: Option<u64>, inodes: Option<u64>) -> Self {
+        Self { account, bytes, inodes, policy: None }
     }
+
+    /// Whether it asks only for what its account can have.
+    pub fn is_valid(self) -> bool {
+        match self.policy {
+            _ if !self.account.holds_defaults() => {
+                self.policy.is_none_or(|it| it.grace_time == [None; 2])
+            }
+            policy => policy.is_some_and(|it| !it.returns_to_default),
+        }
+    }
+}
+
+/// A limit as it is kept, from one as it is set.
+pub fn as_limit(count: u64) -> i64 {
+    i64::try_from(count).ok().filter(|count| *count > 0).unwrap_or(i64::MAX)
 }

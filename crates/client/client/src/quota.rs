@@ -1,10 +1,12 @@
 //! Setting quotas, and adding up what the shards say of them.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 
 use futures_util::future::try_join_all;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Change, PAGE_ITEMS, Query};
-use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, SetLimit, Usage};
+use shoal_proto::quota::{Account, Amount, Policy, QUOTA_MASTER, SetLimit, Usage, as_limit};
 use shoal_proto::timeouts::{CALL_TIMEOUT, RESEND_PERIOD};
 use shoal_proto::{Caller, Errno, ShardId};
 use tokio::time::{sleep, timeout};
@@ -13,8 +15,13 @@ use crate::Client;
 use crate::request::unpack;
 
 impl Client {
-    /// Returns once every shard keeps to the limit.
-    pub async fn set_limit(&self, caller: &Caller, set: SetLimit) -> Result<(), Errno> {
+    /// Returns once every shard keeps to the limit. Soft limits, grace times and defaults give `ENOTSUP` below level 4.
+    pub async fn set_limit(&self, caller: &Caller, mut set: SetLimit) -> Result<(), Errno> {
+        if self.map().has_level(Level::FOUR) {
+            set.policy.get_or_insert_default();
+        } else if set.policy.is_some() {
+            return Err(Errno::Unsupported);
+        }
         let limit = |page: &Vec<Usage>| {
             let usage = page.first().filter(|usage| usage.account == set.account);
             usage.map_or(Amount::UNLIMITED, |usage| usage.limit)
@@ -24,8 +31,14 @@ impl Client {
                 // Each time, since a rival may have replaced the limit before we have seen it everywhere.
                 self.change(QUOTA_MASTER, caller, Change::SetLimit(set)).await?;
                 sleep(RESEND_PERIOD / 10).await;
-                let pages = self.usage_by_shard(caller, set.account, 1).await?;
-                if pages.iter().map(limit).all(|limit| set.apply(limit) == limit) {
+                let policy = self.policies(caller, vec![set.account]).await?.pop();
+                let is_new = |limit: Amount| match policy {
+                    Some(policy) => limit == policy.working_limit(),
+                    None => zip([set.bytes, set.inodes], limit.parts())
+                        .all(|(new, limit)| new.is_none_or(|new| as_limit(new) == limit)),
+                };
+                if self.usage_by_shard(caller, set.account, 1).await?.iter().map(limit).all(is_new)
+                {
                     return Ok(());
                 }
             }
@@ -33,7 +46,7 @@ impl Client {
         timeout(CALL_TIMEOUT, spread).await.unwrap_or(Err(Errno::TimedOut))
     }
 
-    /// Up to `count` accounts from `first` on, of those that `caller` may see and that have a limit or have
+    /// Up to `count` accounts: `first`, and the next that `caller` may see and that have a limit or have
     /// used anything. Shards are asked one by one, so changes during the call may count or not.
     pub async fn usage(
         &self,
@@ -45,8 +58,37 @@ impl Client {
         for usage in self.usage_by_shard(caller, first, count).await?.into_iter().flatten() {
             sums.entry(usage.account).and_modify(|sum| sum.used += usage.used).or_insert(usage);
         }
-        let sums = sums.into_values().take(PAGE_ITEMS.min(count.into()));
-        Ok(sums.map(|sum| Usage { used: sum.used.positive(), ..sum }).collect())
+        sums.entry(first).or_insert(Usage::new(first, Amount::ZERO, Amount::UNLIMITED));
+        let mut sums = Vec::from_iter(sums.into_values().take(PAGE_ITEMS.min(count.into())));
+        let accounts = sums.iter().map(|sum| sum.account).collect();
+        let mut policies = self.policies(caller, accounts).await?.into_iter();
+        for sum in &mut sums {
+            (sum.used, sum.policy) = (sum.used.positive(), policies.next());
+        }
+        Ok(sums)
+    }
+
+    /// What a project uses, and the limit that it can count on. `None` if it has none.
+    pub(crate) async fn project_room(&self, project: u32) -> Result<Option<Usage>, Errno> {
+        if project == 0 || !self.map().has_level(Level::FOUR) {
+            return Ok(None);
+        }
+        // All ask in one name, so that a relay can ask once for all.
+        let answer = self.query(QUOTA_MASTER, &Caller::root(), Query::ProjectRoom(project)).await?;
+        unpack!(answer, Usage(mut usage) => usage.pop())
+    }
+
+    /// None below level 4.
+    async fn policies(
+        &self,
+        caller: &Caller,
+        accounts: Vec<Account>,
+    ) -> Result<Vec<Policy>, Errno> {
+        if !self.map().has_level(Level::FOUR) {
+            return Ok(Vec::new());
+        }
+        let answer = self.query(QUOTA_MASTER, caller, Query::Policies(accounts)).await?;
+        unpack!(answer, Policies(policies) => policies)
     }
 
     async fn usage_by_shard(

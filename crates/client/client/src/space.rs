@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_proto::Errno;
 use shoal_proto::manager::{self, Capacity, Space};
+use shoal_proto::quota::Statistics;
+use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::{Instant, timeout};
 
 use crate::Client;
@@ -23,6 +24,16 @@ pub struct KnownSpace {
 }
 
 impl Client {
+    /// Within the quota of the project of `file`. `df` must not hang, so it shows the whole file system if a shard
+    /// does not answer.
+    pub async fn statistics(&self, caller: &Caller, file: FileId) -> Result<Statistics, Errno> {
+        let room =
+            async { self.project_room(self.directory_access(caller, file).await?.project).await };
+        let (space, room) = tokio::join!(self.space(), timeout(ANSWER_TIMEOUT, room));
+        let whole = Statistics::new(space?);
+        Ok(if let Ok(Ok(Some(room))) = room { whole.within(room) } else { whole })
+    }
+
     /// As last known, if the managers do not answer.
     pub async fn space(&self) -> Result<Capacity, Errno> {
         self.ask_space().await?;

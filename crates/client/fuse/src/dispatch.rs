@@ -11,7 +11,7 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
 };
 use shoal_proto::lock::FileLock;
-use shoal_proto::manager::Capacity;
+use shoal_proto::quota::Statistics;
 use shoal_proto::{Caller, Errno, Name};
 use tokio::runtime::Handle;
 
@@ -187,14 +187,11 @@ replies! {
     ReplyLock: |reply, lock: FileLock| {
         reply.locked(lock.first, lock.last.min(locks::END), convert::lock_type(lock.mode), lock.pid)
     };
-    ReplyStatfs: |reply, capacity: Capacity| {
-        let Capacity { data, metadata, inodes } = capacity;
+    ReplyStatfs: |reply, statistics: Statistics| {
+        let Statistics { data, available_bytes, inodes, free_inodes } = statistics;
         let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);
         let (total, free) = (blocks(data.total_bytes), blocks(data.free_bytes));
-        // No byte can be stored without a change to its inode.
-        let available = if metadata.is_full() { 0 } else { free };
-        let free_inodes = metadata.room_for_inodes();
-        let inodes = inodes.saturating_add(free_inodes);
+        let available = blocks(available_bytes);
         let name_bytes = Name::MAX_LEN as u32;
         reply.statfs(total, free, available, inodes, free_inodes, BLOCK_BYTES, name_bytes, BLOCK_BYTES)
     };

@@ -547,8 +547,10 @@ impl Filesystem for Kernel {
         reply.send(self.names.volume.directories.remove(it).map(drop));
     }
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.names.serve(reply, |volume| async move { volume.client().space().await });
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            volume.client().statistics(&walker.caller, volume.file(inode)).await
+        });
     }
 
     fn getxattr(

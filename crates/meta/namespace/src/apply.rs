@@ -199,6 +199,9 @@ impl Writer<'_> {
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
             Record::Quotas(round) => self.shard.ledger.heed(self.store, round),
+            Record::Graces(all) => all.into_iter().for_each(|(account, graces)| {
+                crate::policies::set_graces(self.store, account, graces)
+            }),
             Record::Joined(limits) => self.shard.ledger.join(self.store, limits),
             Record::CountShards(shards) => self.shard.ledger.count_shards(self.store, shards),
             Record::Readers(sessions) => {
@@ -435,10 +438,7 @@ impl Writer<'_> {
                 COMPACTION_BAR.put(self.store, &(), &epoch.max(earlier));
             }
             Step::Reclaim(file) => self.reclaim(file),
-            Step::SetLimit(set) => {
-                let limit = set.apply(self.view().limit(set.account));
-                LIMITS.put(self.store, &set.account, &(set.account, limit));
-            }
+            Step::SetLimit(set) => crate::policies::set_limit(self.store, set),
         }
         None
     }

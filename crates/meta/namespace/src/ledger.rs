@@ -71,13 +71,19 @@ pub type Shortfall = SmallVec<[(Account, Amount); 3]>;
 pub struct Ledger {
     /// By all three accounts of an inode, so that a create alters one row.
     used: HashMap<[Account; 3], Amount>,
-    /// Only of accounts that have a limit.
+    /// Of the accounts that have a limit, and of those that are exempt from a default. A kind's id 0 has its default.
     allowances: BTreeMap<Account, Allowance>,
     round: Stamp,
     standing: Standing,
     /// The rows that the entry being applied has altered. Each is written once, at its end.
     unsaved_use: BTreeSet<[Account; 3]>,
     unsaved_allowances: BTreeSet<Account>,
+}
+
+impl Allowance {
+    fn spent(limit: Amount) -> Self {
+        Self { limit, left: Amount::ZERO }
+    }
 }
 
 impl Charge {
@@ -132,7 +138,18 @@ impl Ledger {
     }
 
     pub fn left(&self, account: Account) -> Amount {
-        self.allowances.get(&account).map_or(Amount::UNLIMITED, |allowance| allowance.left)
+        self.allowance(account).map_or(Amount::UNLIMITED, |allowance| allowance.left)
+    }
+
+    /// `None` if the account has no limit. Under a default, one that has yet to ask has nothing left.
+    fn allowance(&self, account: Account) -> Option<Allowance> {
+        let unasked =
+            || self.allowances.get(&account.defaults()).map(|it| Allowance::spent(it.limit));
+        self.allowances
+            .get(&account)
+            .copied()
+            .or_else(unasked)
+            .filter(|_| !account.holds_defaults())
     }
 
     /// The bytes that a file of these owners could gain at once, if they are limited.
@@ -143,7 +160,7 @@ impl Ledger {
     /// The same for each of the file's accounts.
     pub fn bytes_left(&self, access: &Access) -> Option<BytesLeft> {
         let left = Account::all_of(access).map(|account| {
-            let limited = self.allowances.get(&account).filter(|it| it.limit.bytes < i64::MAX);
+            let limited = self.allowance(account).filter(|it| it.limit.bytes < i64::MAX);
             limited.map(|allowance| allowance.left.bytes.unsigned_abs())
         });
         left.iter().any(Option::is_some).then_some(BytesLeft(left))
@@ -156,7 +173,7 @@ impl Ledger {
         let mut all = BTreeMap::new();
         for (account, used) in limited.chain(used).filter(|(account, _)| wanted(*account)) {
             let limit = self.allowances.get(&account).map_or(Amount::UNLIMITED, |it| it.limit);
-            all.entry(account).or_insert(Usage { account, used: Amount::ZERO, limit }).used += used;
+            all.entry(account).or_insert(Usage::new(account, Amount::ZERO, limit)).used += used;
         }
         all
     }
@@ -201,7 +218,7 @@ impl Ledger {
 
     fn uncovered(&self, charges: Option<(Charge, Charge)>) -> Shortfall {
         let needs = charges.into_iter().flat_map(|(before, after)| after.rise_from(before));
-        let is_limited = |account| self.allowances.contains_key(&account);
+        let is_limited = |account| self.allowance(account).is_some();
         let needs = needs.filter(|&(account, need)| need != Amount::ZERO && is_limited(account));
         let needs = Shortfall::from_iter(needs);
         let is_covered = needs.iter().all(|&(account, need)| self.left(account).covers(need));
@@ -279,13 +296,27 @@ impl Ledger {
             self.unsaved_allowances.insert(account);
         }
         for Count { account, limit, is_recall } in round.counts {
-            if limit == Amount::UNLIMITED {
+            let known = self.allowances.get(&account).map(|it| it.limit);
+            if account.holds_defaults() && known.unwrap_or(Amount::UNLIMITED) != limit {
+                self.recall_kind(account, limit);
+            }
+            let is_exempt =
+                !account.holds_defaults() && self.allowances.contains_key(&account.defaults());
+            if limit == Amount::UNLIMITED && !is_exempt {
                 self.allowances.remove(&account);
-            } else if is_recall || self.allowances.get(&account).is_none_or(|it| it.limit != limit)
-            {
-                self.allowances.insert(account, Allowance { limit, left: Amount::ZERO });
+            } else if is_recall || known != Some(limit) {
+                self.allowances.insert(account, Allowance::spent(limit));
             }
             self.unsaved_allowances.insert(account);
+        }
+    }
+
+    /// A default has changed, and only the master knows who follows it. So all of its kind must ask again.
+    fn recall_kind(&mut self, defaults: Account, limit: Amount) {
+        let kind = self.allowances.iter_mut().filter(|(it, _)| it.defaults() == defaults);
+        for (account, allowance) in kind {
+            *allowance = Allowance::spent(allowance.limit.min(limit));
+            self.unsaved_allowances.insert(*account);
         }
     }
 
@@ -293,7 +324,7 @@ impl Ledger {
     /// nothing to spend, so the first change asks, and hears of that.
     pub(crate) fn join(&mut self, store: &mut dyn Store, limits: Vec<(Account, Amount)>) {
         for (account, limit) in limits {
-            self.allowances.entry(account).or_insert(Allowance { limit, left: Amount::ZERO });
+            self.allowances.entry(account).or_insert(Allowance::spent(limit));
             self.unsaved_allowances.insert(account);
         }
         self.standing.has_joined = true;

@@ -12,6 +12,7 @@ mod file_locks;
 mod ledger;
 mod modified;
 pub mod plan;
+mod policies;
 mod record;
 mod replies;
 mod segment;

@@ -8,7 +8,7 @@ use shoal_proto::data::Object;
 use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
-use shoal_proto::quota::{Account, Amount};
+use shoal_proto::quota::{Account, Amount, Grace};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
 use crate::{Charge, FileUse, Registration, Round, Step, UseRequests, WriterChange};
@@ -70,6 +70,8 @@ pub enum Record {
     /// From level 4 on, as is the next.
     BeginUses(UseRequests),
     EndUses(UseRequests),
+    /// On the quota master, from level 4 on: how these accounts now stand with their soft limits.
+    Graces(Vec<(Account, [Grace; 2])>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::file_locks::Owner;
 use crate::ledger::{Allowance, Standing};
+use crate::policies::StoredRule;
 use crate::segment::Root;
 use crate::{Decision, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
@@ -69,6 +70,8 @@ pub const QUOTA_ROUND: Table<(), Stamp> = Table::new(b'Q');
 pub const QUOTA_STANDING: Table<(), Standing> = Table::new(b'J');
 /// On the quota master. A limit that is lifted keeps its row, so that every shard comes to hear of that.
 pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
+/// On the quota master, from level 4 on.
+pub const POLICIES: Table<Account, (Account, [StoredRule; 2])> = Table::new(b'P');
 
 /// The last change in each slot of each session, and what came of it.
 pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
@@ -278,6 +281,7 @@ fn it_is_encoded_as_listed() {
     check(QUOTA_ROUND);
     check(QUOTA_STANDING);
     check(LIMITS);
+    check(POLICIES);
     check(REPLIES);
     check(PREPARED);
     check(DECISIONS);

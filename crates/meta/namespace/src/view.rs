@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
-use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 use shoal_state_machine::Read;
 
@@ -142,16 +141,6 @@ impl View<'_> {
 
     pub fn readers(self) -> Vec<SessionId> {
         READERS.all(self.0, &())
-    }
-
-    /// Only the quota master knows.
-    pub fn limit(self, account: Account) -> Amount {
-        LIMITS.get(self.0, &account).map_or(Amount::UNLIMITED, |(_, limit)| limit)
-    }
-
-    /// Of every account that has ever had one.
-    pub fn limits(self) -> Vec<(Account, Amount)> {
-        LIMITS.all(self.0, &())
     }
 
     pub fn prepared(self) -> Vec<Prepared> {

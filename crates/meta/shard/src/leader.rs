@@ -253,7 +253,8 @@ impl Turn<'_, '_> {
         let is_operators = is_inspection
             || matches!(
                 body,
-                Body::Query(Query::Usage { .. }) | Body::Change(_, Change::SetLimit(_))
+                Body::Query(Query::Usage { .. } | Query::Policies(_))
+                    | Body::Change(_, Change::SetLimit(_))
             );
         if self.config.squash_root && !is_operators {
             caller = caller.squashed();
@@ -324,6 +325,10 @@ impl Turn<'_, '_> {
             Message::Alerting(txn) => self.on_alerting(txn),
             Message::Inquire(txn) => self.on_inquiry(from, txn),
             Message::Join => self.leader.quotas.master.on_join(from),
+            Message::Survey(stamp, first) => self.answer_survey(from, stamp, first),
+            Message::Surveyed(stamp, usage) => {
+                self.leader.quotas.surveyor.on_answer(from, stamp, usage)
+            }
             Message::Limits(limits) => self.on_limits(limits),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
 use shoal_proto::SessionId;
 use shoal_proto::lock::Stamp;
-use shoal_proto::quota::{Account, Amount};
+use shoal_proto::quota::{Account, Amount, Usage};
 
 use crate::claims::Age;
 use crate::quota::{Allotment, Holding, Want};
@@ -43,6 +43,9 @@ pub enum Message {
     WatchedVote(TxnId, Ticket),
     /// Answers a repeated commit that has applied, and whose `Resolved` waits for watchers. From level 4.
     Alerting(TxnId),
+    /// From the quota master, from level 4 on: what do the accounts from this one on use?
+    Survey(Stamp, Account),
+    Surveyed(Stamp, Vec<Usage>),
 }
 
 #[test]

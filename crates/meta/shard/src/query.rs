@@ -352,6 +352,12 @@ impl Turn<'_, '_> {
             Query::Usage { first, count } => {
                 Answer::Usage(self.usage(&reader.caller, first, count))
             }
+            Query::Policies(ref accounts) => {
+                Answer::Policies(self.policies(&reader.caller, accounts)?)
+            }
+            Query::ProjectRoom(project) => {
+                Answer::Usage(Vec::from_iter(self.project_room(id, reader.arrived, project)?))
+            }
             Query::Report => Answer::Report(Box::new(self.report())),
         })
     }

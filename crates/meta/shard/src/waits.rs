@@ -45,6 +45,8 @@ pub enum Event {
     Joined,
     /// The quota master has answered its wants.
     Allotted,
+    /// The quota master has added up what the projects use.
+    Surveyed,
 }
 
 #[derive(Default)]

@@ -160,8 +160,7 @@ impl Scene<'_> {
 
     /// Zero is no limit.
     fn limit(&self, bytes: usize) -> Result<(), Error> {
-        let set =
-            SetLimit { account: Account::User(USER), bytes: Some(bytes as u64), inodes: None };
+        let set = SetLimit::hard(Account::User(USER), Some(bytes as u64), None);
         let set = self.runtime.block_on(self.other.client.set_limit(&Caller::root(), set));
         Ok(set.map_err(io::Error::other)?)
     }

@@ -93,7 +93,7 @@ impl Setting<'_> {
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),
             Change::SetLimit(set) => {
                 require(caller.is_root(), Errno::NotPermitted)?;
-                require(self.shard == QUOTA_MASTER && set.account.id() != 0, Errno::Invalid)?;
+                require(self.shard == QUOTA_MASTER && set.is_valid(), Errno::Invalid)?;
                 planner.here(Step::SetLimit(*set))
             }
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),

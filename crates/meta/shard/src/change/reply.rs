@@ -39,6 +39,7 @@ impl Turn<'_, '_> {
             }
             Task::Request { change: Change::SetLimit(set), .. } if is_done => {
                 self.leader.quotas.master.announce(set.account);
+                self.leader.quotas.surveyor.review_soft_limits();
             }
             Task::Request { asker, .. }
                 if is_done && (!op.watched.is_empty() || self.is_watched(&op.moved)) =>

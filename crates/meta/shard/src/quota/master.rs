@@ -8,12 +8,12 @@
 //! All the accounts that a shard wants are counted together and granted together, and the shards take
 //! turns to come first in all of them. Else two changes could each get a part of what both need, for ever.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_namespace::{Count, Record, Round, View};
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::quota::{Account, Amount, QUOTA_MASTER};
+use shoal_proto::quota::{Account, Amount, Grace, QUOTA_MASTER};
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{ShardId, Time};
 
@@ -25,6 +25,8 @@ use crate::peer::Message;
 pub struct Master {
     /// The accounts of whose limits the shards are yet to be told.
     announced: BTreeSet<Account>,
+    /// Those to announce once the log has applied so far.
+    logging: VecDeque<(u64, Vec<Account>)>,
     /// The latest of each shard.
     wants: BTreeMap<ShardId, Vec<(Account, Want)>>,
     /// Whose needs are met first. Those of the next shards follow.
@@ -55,6 +57,10 @@ impl Master {
         self.announced.insert(account);
     }
 
+    pub fn announce_after(&mut self, position: u64, accounts: Vec<Account>) {
+        self.logging.push_back((position, accounts));
+    }
+
     pub fn on_join(&mut self, from: ShardId) {
         self.joiners.insert(from);
     }
@@ -83,22 +89,25 @@ impl Master {
         self.awaited.is_empty() && !is_idle
     }
 
-    fn begin_round(&mut self, stamp: Stamp, view: View<'_>) {
+    /// Returns the graces that the last round's counts have ended.
+    fn begin_round(&mut self, stamp: Stamp, view: View<'_>) -> Vec<(Account, [Grace; 2])> {
         let follows = std::mem::replace(&mut self.stamp, stamp);
         let round = Round { stamp, follows, ..Round::default() };
         let empty = Allotment { round, verdicts: Vec::new() };
         self.awaited = (0..self.shards).map(|shard| (ShardId(shard), empty.clone())).collect();
+        let mut graces = Vec::new();
         if self.counting.is_empty() {
             self.take_due();
         } else {
-            self.settle();
+            self.settle(view, &mut graces);
         }
         self.holdings.clear();
         self.falls = vec![Amount::ZERO; self.counting.len()];
         for (count, _) in &mut self.counting {
-            count.limit = view.limit(count.account);
+            count.limit = view.policy(count.account).working_limit();
             self.awaited.values_mut().for_each(|allotment| allotment.round.counts.push(*count));
         }
+        graces
     }
 
     /// Begins to count a page of announcements, and about a page of wants.
@@ -121,12 +130,16 @@ impl Master {
     }
 
     /// Puts the grants and verdicts of all that was counted in the next round, unless an account needs
-    /// a recall. Then all are counted again.
-    fn settle(&mut self) {
+    /// a recall or its limit is changing. Then all are counted again.
+    fn settle(&mut self, view: View<'_>, graces: &mut Vec<(Account, [Grace; 2])>) {
         let (mut shares, mut is_settled) = (Vec::new(), true);
         for (index, (count, demand)) in self.counting.iter_mut().enumerate() {
             let holdings = self.holdings.iter().map(|(shard, all)| (*shard, all[index]));
             let used = holdings.clone().fold(Amount::ZERO, |sum, (_, it)| sum + it.used);
+            let policy = view.policy(count.account);
+            let reviewed = policy.after_at_most(used);
+            graces.extend((reviewed != policy).then_some((count.account, reviewed.graces())));
+            is_settled &= reviewed.working_limit() == count.limit;
             let free = (count.limit - used).positive();
             let need = |shard| demand.get(&shard).map(|want| want.need.min(free));
             let mut claims = Vec::from_iter(holdings.map(|(at, it)| (at, it.left, need(at))));
@@ -142,7 +155,9 @@ impl Master {
             {
                 (count.is_recall, is_settled) = (true, false);
             }
-            let most_free = (count.limit - used + fall).positive();
+            // What is about to be freed may end an expired grace.
+            let most_free =
+                (policy.after_at_most(used - fall).working_limit() - used + fall).positive();
             shares.push((most_free, claims.into_iter().map(|(shard, ..)| shard).zip(grants)));
         }
         if !is_settled {
@@ -194,15 +209,20 @@ impl Turn<'_, '_> {
         }
         let shards = self.config.shards.max(self.namespace.ledger().standing().shards);
         self.admit_joiners(shards);
+        self.advance_survey(shards);
         let (now, view) = (self.cx.now, View(self.cx.store));
-        let master = &mut self.leader.quotas.master;
+        let (master, log) = (&mut self.leader.quotas.master, &self.leader.log);
+        while let Some((_, accounts)) = master.logging.pop_front_if(|it| log.has_applied(it.0)) {
+            master.announced.extend(accounts);
+        }
         // A new master cannot know whom the last one has told, and a new shard knows of no limit.
         if std::mem::replace(&mut master.shards, shards) < shards {
-            view.limits().into_iter().for_each(|(account, _)| master.announce(account));
+            master.announced.extend(view.accounts_with_policies());
         }
         if master.is_ready() {
             let stamp = self.new_txn().stamp;
-            self.leader.quotas.master.begin_round(stamp, View(self.cx.store));
+            let graces = self.leader.quotas.master.begin_round(stamp, View(self.cx.store));
+            self.log_graces(graces);
         } else if master.awaited.is_empty() || now < master.resend_at {
             return;
         }
@@ -224,7 +244,9 @@ impl Turn<'_, '_> {
             self.leader.quotas.master.counted_at = self.leader.log.end();
             return;
         }
-        let mut limits = self.view().limits();
+        let accounts = self.view().accounts_with_policies().into_iter();
+        let mut limits =
+            Vec::from_iter(accounts.map(|it| (it, self.view().policy(it).working_limit())));
         limits.retain(|(_, limit)| *limit != Amount::UNLIMITED);
         for shard in std::mem::take(&mut self.leader.quotas.master.joiners) {
             self.send(shard, Message::Limits(limits.clone()));

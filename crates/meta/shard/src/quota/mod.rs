@@ -2,6 +2,7 @@
 //! quota master for more, and logging its rounds.
 
 mod master;
+mod survey;
 mod unlinked;
 
 use std::collections::BTreeMap;
@@ -11,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use shoal_namespace::{Charge, Count, Record, Round, Shortfall, Step};
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, Usage};
+use shoal_proto::quota::{Account, Amount, Policy, QUOTA_MASTER, Usage};
 use shoal_proto::timeouts::RESEND_PERIOD;
-use shoal_proto::{Caller, FileId, HashMap, HashSet, Time};
+use shoal_proto::{Caller, Errno, FileId, HashMap, HashSet, Time};
+use survey::Surveyor;
 use unlinked::Unlinked;
 
 use crate::leader::{Blocked, Turn};
@@ -59,8 +61,9 @@ pub struct Quotas {
     /// The round in the log, and the position after it.
     logging: Option<(Allotment, u64)>,
     pub unlinked: Unlinked,
-    /// It has work only on the [`QUOTA_MASTER`].
+    /// These have work only on the [`QUOTA_MASTER`].
     pub master: Master,
+    pub surveyor: Surveyor,
 }
 
 impl Turn<'_, '_> {
@@ -207,12 +210,7 @@ impl Turn<'_, '_> {
 
     /// Without the unlinked files that nobody is known to have open.
     pub fn usage(&self, caller: &Caller, first: Account, count: u16) -> Vec<Usage> {
-        let is_visible = |account| match account {
-            Account::User(uid) => caller.is_root() || caller.uid == uid,
-            Account::Group(gid) => caller.is_root() || caller.is_in(gid),
-            Account::Project(_) => true,
-        };
-        let usage = self.namespace.ledger().usage(|it| first <= it && is_visible(it));
+        let usage = self.namespace.ledger().usage(|it| first <= it && is_visible(caller, it));
         let unheld = sums(self.leader.quotas.unlinked.unheld_charges());
         let shown = usage.into_values().map(|usage| Usage {
             used: usage.used - unheld.get(&usage.account).copied().unwrap_or_default(),
@@ -220,6 +218,27 @@ impl Turn<'_, '_> {
         });
         let shown = shown.filter(|it| it.used != Amount::ZERO || it.limit != Amount::UNLIMITED);
         shown.take(PAGE_ITEMS.min(count.into())).collect()
+    }
+
+    /// Anybody may see the defaults.
+    pub fn policies(&self, caller: &Caller, accounts: &[Account]) -> Result<Vec<Policy>, Errno> {
+        if self.config.id != QUOTA_MASTER || accounts.len() > PAGE_ITEMS {
+            return Err(Errno::Invalid);
+        }
+        let policy =
+            |&account: &Account| match account.holds_defaults() || is_visible(caller, account) {
+                true => Ok(self.view().policy(account)),
+                false => Err(Errno::NotPermitted),
+            };
+        accounts.iter().map(policy).collect()
+    }
+}
+
+fn is_visible(caller: &Caller, account: Account) -> bool {
+    match account {
+        Account::User(uid) => caller.is_root() || caller.uid == uid,
+        Account::Group(gid) => caller.is_root() || caller.is_in(gid),
+        Account::Project(_) => true,
     }
 }
 

@@ -1,5 +1,7 @@
 //! Limits that all shards keep to together.
 
+mod policies;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,7 +39,7 @@ fn as_root<T>(world: &mut World, act: impl FnOnce(&mut World) -> T) -> T {
 }
 
 fn limit(world: &mut World, account: Account, bytes: u64, inodes: u64) {
-    let set = SetLimit { account, bytes: Some(bytes), inodes: Some(inodes) };
+    let set = SetLimit::hard(account, Some(bytes), Some(inodes));
     as_root(world, |world| world.change(Change::SetLimit(set))).unwrap();
     world.pass(Duration::from_millis(100));
 }
@@ -241,7 +243,7 @@ fn a_limit_reaches_a_shard_that_is_added_later_and_can_be_lowered_and_lifted() {
     }
     world.change(unlink(dir, "0")).unwrap();
 
-    let lift = Change::SetLimit(SetLimit { account: ALICE, bytes: None, inodes: Some(0) });
+    let lift = Change::SetLimit(SetLimit::hard(ALICE, None, Some(0)));
     assert_eq!(world.change(lift.clone()), Err(Errno::NotPermitted.into()));
     as_root(&mut world, |world| world.change(lift)).unwrap();
     for rank in 10..30 {

@@ -294,3 +294,43 @@ fn a_file_that_has_long_been_held_keeps_its_room() {
     );
     assert_eq!(fs::read(path_of(&held)).unwrap().len(), 6 * MIB);
 }
+
+#[test]
+fn soft_limits_defaults_and_a_projects_room_are_set_and_shown_by_the_flags_of_lfs() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    let tool = |words: &str| run(cluster.tool(words).arg(&here));
+    let columns = |whose: &str| {
+        let table = tool(&format!("quota -q {whose}"));
+        Vec::from_iter(table.split_whitespace().skip(1)).join(" ")
+    };
+    let make = |user, name: &str| as_user(user, || store(&there.join(name), b""));
+    tool("setquota -U -i 2 -I 4");
+    assert_eq!(columns("-U"), "0 0 0 - 0 2 4 -");
+    assert_eq!(columns("-u 1000"), "0 0 0 - 0 2 4 -");
+    (0..3).for_each(|n| make(USER, &format!("a{n}")).unwrap());
+    assert!(columns("-u 1000").starts_with("0 0 0 - 3* 2 4 "));
+
+    tool("setquota -t -u --inode-grace 1 -b 1w4d");
+    assert_eq!(tool("quota -t -u").trim(), "Block grace time: 1w4d; Inode grace time: 1s");
+    eventually("expired", Duration::from_secs(60), || columns("-u 1000").ends_with("3* 2 4 none"));
+    // Setting anything returns once every shard has the working limit.
+    tool("setquota -u 1000 -D");
+    assert_eq!(errno(make(USER, "late")), libc::EDQUOT);
+    tool("setquota -u 1000 -i 0 -I 0");
+    (3..6).for_each(|n| make(USER, &format!("a{n}")).unwrap());
+    (0..6).for_each(|n| make(0, &format!("root{n}")).unwrap());
+
+    tool("project -p 17");
+    tool("setquota -p 17 -b 8M -B 20M -I 100");
+    store(&here.join("data"), &vec![1; 3 * MIB]).unwrap();
+    eventually("df has the project's room", Duration::from_secs(60), || {
+        let it = rustix::fs::statvfs(&there).unwrap();
+        let bytes = [it.f_blocks, it.f_bavail].map(|blocks| (blocks * it.f_frsize) as usize);
+        (bytes, it.f_files, it.f_ffree) == ([8 * MIB, 5 * MIB], 100, 98)
+    });
+    for wrong in ["-u 1000 -b 2M -B 1M", "-t -u 1000 -b 5", "-t -u -b soon", "-U -D", "-u 0 -b 1"] {
+        let outcome = cluster.tool(&format!("setquota {wrong}")).arg(&here).output().unwrap();
+        assert!(!outcome.status.success(), "{wrong}");
+    }
+}
