@@ -159,10 +159,8 @@ enum Check {
     RecoveryStorm {
         #[command(flatten)]
         stage: Stage,
-        #[arg(long, default_value_t = 19_200)]
-        clients: u32,
-        #[arg(long, default_value_t = 403_200)]
-        ranks: u64,
+        #[command(flatten)]
+        storm: Storm,
         #[command(flatten)]
         limits: Limits,
     },
@@ -356,8 +354,8 @@ fn main() -> anyhow::Result<()> {
         Check::OverlappingWrites { stage, series } => {
             stage.play(|dir| scenario::overlapping_writes(dir, &series))
         }
-        Check::RecoveryStorm { stage, clients, ranks, limits } => {
-            stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }, limits.slack))
+        Check::RecoveryStorm { stage, storm, limits } => {
+            stage.play(|dir| scenario::recovery_storm(dir, &storm, limits.slack))
         }
         Check::PartialFaults { stage, count, seed } => {
             stage.play(|dir| scenario::partial_faults(dir, count, seed))

@@ -97,3 +97,36 @@ impl Cut {
         run(Command::new("nft").args(["delete", "table", "ip", &self.0]))
     }
 }
+
+/// Traffic control on the loopback device, which is the sandbox's own.
+pub struct Shaper(());
+
+impl Shaper {
+    /// Slows nobody yet. Packets shrink to jumbo frames, or a queue would hold only two.
+    pub fn install() -> Result<Self, Error> {
+        run(Command::new("ip").args(["link", "set", "lo", "mtu", "9000"]))?;
+        tc("qdisc add dev lo root handle 1: htb direct_qlen 100000").map(Self)
+    }
+
+    /// Holds `victim` to so many bits a second, each way.
+    pub fn throttle(&self, victim: IpAddr, rate: u64) -> Result<(), Error> {
+        for (class, end) in [("1:1", "src"), ("1:2", "dst")] {
+            tc(&format!(
+                "class add dev lo parent 1: classid {class} htb rate {rate}bit burst 64k"
+            ))?;
+            tc(&format!("qdisc add dev lo parent {class} bfifo limit 150k"))?;
+            let packets = format!("protocol ip u32 match ip {end} {victim}");
+            tc(&format!("filter add dev lo parent 1: {packets} flowid {class}"))?;
+        }
+        Ok(())
+    }
+
+    pub fn remove(self) -> Result<(), Error> {
+        tc("qdisc delete dev lo root")?;
+        run(Command::new("ip").args(["link", "set", "lo", "mtu", "65536"]))
+    }
+}
+
+fn tc(arguments: &str) -> Result<(), Error> {
+    run(Command::new("tc").args(arguments.split_whitespace()))
+}

@@ -1,5 +1,10 @@
 //! One of eight metadata servers dies without a sound in the middle of a checkpoint, and with it
 //! some writers whose objects are stored and not yet committed.
+//!
+//! The same job also measures what faults add to it (`trials`), and that load alone is no fault (`flood`).
+
+mod flood;
+mod trials;
 
 use std::fs;
 use std::io::{self, Write};
@@ -16,6 +21,7 @@ use shoal_bench::door::{Calls, Library};
 use shoal_local::{Node, Role, Shape};
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 
+use self::trials::Strike;
 use crate::clock::seconds;
 use crate::history::Excuse;
 use crate::rig::Rig;
@@ -33,20 +39,76 @@ const DOOMED_WRITE_BYTES: usize = 64 << 20;
 /// About what one server logs for each create of the job: three eighths of the records.
 const LOG_BYTES_A_CREATE: u64 = 70;
 
-/// The size of the checkpoint.
-#[derive(Clone, Copy, Debug)]
+/// The checkpoint, and what befalls it.
+#[derive(clap::Args)]
 pub struct Storm {
-    pub clients: u32,
-    pub ranks: u64,
+    #[arg(long, default_value_t = 19_200)]
+    clients: u32,
+    #[arg(long, default_value_t = 403_200)]
+    ranks: u64,
+    /// With `mount`, the clients send the servers just what a plain mount would.
+    #[arg(long, default_value = "library", value_parser = ["library", "mount"])]
+    like: String,
+    /// Instead, measure what each of these adds to the slowest close, at moments drawn at random.
+    #[arg(long, value_delimiter = ',')]
+    strike: Vec<Strike>,
+    /// How many times each strike is tried. The worst counts.
+    #[arg(long, default_value_t = 10)]
+    trials: u32,
+    /// Seconds before each checkpoint of a trial.
+    #[arg(long, default_value_t = 3, value_name = "SECONDS")]
+    pause: u32,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Instead, write checkpoints beside a flood of creates for so long, with no fault, and count
+    /// the elections, the evictions and the servers that are stood down.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "strike")]
+    flood: Option<u64>,
 }
 
-/// Plays the scenario in `dir`. Its limit on time is multiplied by `slack`.
-pub fn recovery_storm(dir: &Path, storm: Storm, slack: u32) -> Result<Verdict, Error> {
+impl Storm {
+    fn job(&self) -> String {
+        let Self { clients, ranks, like, .. } = self;
+        format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --like {like}")
+    }
+}
+
+/// Plays the scenario in `dir`. Its limits on time are multiplied by `slack`.
+pub fn recovery_storm(dir: &Path, storm: &Storm, slack: u32) -> Result<Verdict, Error> {
+    match storm.flood {
+        Some(seconds) => flood::beside_a_flood(dir, storm, Duration::from_secs(seconds)),
+        None if storm.strike.is_empty() => die_with_writers(dir, storm, slack),
+        None => trials::strike_at_random(dir, storm, slack),
+    }
+}
+
+/// Every file of every round was made once, and read back.
+fn require_exact(rig: &Rig, report: &checkpoint::Report) {
+    let files = report.ranks * report.rounds.len() as u64;
+    let failed = Vec::from_iter(report.rounds.iter().map(|round| &round.failed));
+    let otherwise = format!("{} verified, {failed:?}", report.verified);
+    rig.require(Promise::ExactlyOnce, report.errors == 0 && report.verified == files, otherwise);
+}
+
+/// The lines with these words in the logs of `servers`, in order of time.
+fn logged<'a>(
+    rig: &Rig,
+    servers: impl Iterator<Item = &'a Node>,
+    words: &str,
+) -> Vec<(String, &'a Node)> {
+    let mut lines = Vec::new();
+    for server in servers {
+        let log = rig.cluster.log_tail(server, usize::MAX);
+        lines.extend(log.lines().filter(|it| it.contains(words)).map(|it| (it.to_owned(), server)));
+    }
+    lines.sort_by(|(a, _), (b, _)| a.cmp(b));
+    lines
+}
+
+fn die_with_writers(dir: &Path, storm: &Storm, slack: u32) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
     let victim = rig.cluster.node("meta3")?;
-    let Storm { clients, ranks } = storm;
-    let job =
-        format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --pause 3");
+    let (ranks, job) = (storm.ranks, format!("{} --pause 3", storm.job()));
     let (report, Death { cut, unix_s: died_unix_s, at: died }) = thread::scope(|scope| {
         let process = rig.begin_json(&job)?;
         let pid = Pid::from_raw(process.id() as i32);
@@ -56,12 +118,7 @@ pub fn recovery_storm(dir: &Path, storm: Storm, slack: u32) -> Result<Verdict, E
     })?;
 
     let round = &report.rounds[0];
-    let is_exact = report.errors == 0 && report.verified == ranks;
-    rig.require(
-        Promise::ExactlyOnce,
-        is_exact,
-        format!("{} verified, {:?}", report.verified, round.failed),
-    );
+    require_exact(&rig, &report);
     let answered_after = |unix_s: f64| -> u64 {
         let steps = ((unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
         round.creates_over_time.iter().skip(steps as usize).sum()
