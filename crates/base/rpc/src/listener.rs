@@ -68,7 +68,7 @@ impl Listener {
         let door = Door { connections, memory: Arc::new(Semaphore::new(LANE_MEMORY_BYTES)) };
         let earlier = self.lanes.lock().insert(lane, door);
         assert!(earlier.is_none(), "the {lane:?} lane was opened twice");
-        Incoming(incoming)
+        Incoming { connections: incoming, is_moved: false }
     }
 }
 
@@ -137,9 +137,17 @@ async fn greet(
 }
 
 /// The connections that come to one lane.
-pub struct Incoming(mpsc::Receiver<Connection>);
+pub struct Incoming {
+    connections: mpsc::Receiver<Connection>,
+    is_moved: bool,
+}
 
 impl Incoming {
+    /// For a lane that is served in another runtime than the listener, and must wait for nothing in that one.
+    pub fn moved(self) -> Self {
+        Self { is_moved: true, ..self }
+    }
+
     /// Runs a task for each connection. Dropping the future ends them all.
     pub async fn each<F>(mut self, mut attend: impl FnMut(Connection) -> F)
     where
@@ -150,8 +158,11 @@ impl Incoming {
             tokio::select! {
                 biased;
                 Some(_) = tasks.join_next() => {}
-                connection = self.0.recv() => {
-                    let Some(connection) = connection else { return };
+                connection = self.connections.recv() => {
+                    let Some(mut connection) = connection else { return };
+                    if self.is_moved && connection.move_here().is_err() {
+                        continue;
+                    }
                     let (peer, work) = (connection.peer(), Box::pin(attend(connection)));
                     tasks.spawn(async move {
                         use Closed::{Corrupt, Malformed, Oversized};
@@ -165,8 +176,7 @@ impl Incoming {
     }
 
     /// Takes what [`Link`](crate::Link)s send. Each connection's messages are handled in order, and
-    /// no more is read from it until `handle` is done. This may run in another runtime than the
-    /// listener, and then waits for nothing in that one.
+    /// no more is read from it until `handle` is done. The lane is [moved](Self::moved).
     pub async fn receive<Message, F>(
         self,
         handle: impl Fn(Identity, Message, Bytes) -> F + Send + Sync + 'static,
@@ -175,18 +185,20 @@ impl Incoming {
         F: Future<Output = ()> + Send,
     {
         let handle = Arc::new(handle);
-        self.each(|mut connection| {
-            let handle = handle.clone();
-            async move {
-                connection.move_here()?;
-                loop {
-                    for frame in connection.receive().await? {
-                        let (message, payload) = frame.open()?;
-                        connection.meanwhile(handle(connection.peer(), message, payload)).await?;
+        self.moved()
+            .each(|mut connection| {
+                let handle = handle.clone();
+                async move {
+                    loop {
+                        for frame in connection.receive().await? {
+                            let (message, payload) = frame.open()?;
+                            connection
+                                .meanwhile(handle(connection.peer(), message, payload))
+                                .await?;
+                        }
                     }
                 }
-            }
-        })
-        .await;
+            })
+            .await;
     }
 }

@@ -1,7 +1,7 @@
 //! Tries a server's links to its peers with something like work.
 //!
-//! A heartbeat is small and has a thread of its own, so it gets through where nothing else does. A
-//! probe waits for the threads that serve requests, and some are larger than a packet both ways.
+//! A heartbeat is small, so it gets through where nothing else does. Some probes are larger than a
+//! packet both ways. Both ends use their heartbeat threads, or a busy server would seem to have bad links.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,7 +64,9 @@ struct Exchange {
 impl Prober {
     pub(crate) fn start(endpoint: &Endpoint, listener: &Listener, me: NodeId, role: Role) -> Self {
         let (peers, mut tasks) = (Arc::default(), JoinSet::new());
-        tasks.spawn(listener.open(Lane::Probe).serve(|_, (), load| std::future::ready(((), load))));
+        let echoes = listener.open(Lane::Probe).moved();
+        let echoes = echoes.serve(|_, (), load| std::future::ready(((), load)));
+        tasks.spawn_on(echoes, &endpoint.env().heartbeat_thread());
         tasks.spawn(judge(endpoint.env().clone(), Arc::clone(&peers)));
         Self { endpoint: endpoint.clone(), me, role, peers, _tasks: tasks }
     }
@@ -147,7 +149,7 @@ impl Probe {
         let remote = Echo::new(endpoint, target.clone(), Lane::Probe);
         let (env, exchange) = (endpoint.env().clone(), Arc::<Mutex<Exchange>>::default());
         let shared = exchange.clone();
-        let task = tokio::spawn(async move {
+        let task = endpoint.env().heartbeat_thread().spawn(async move {
             loop {
                 let since = *shared.lock().unanswered_since.get_or_insert(env.now());
                 let load = if shared.lock().is_load_due { &LOAD[..] } else { &[] };

@@ -6,6 +6,7 @@
 //!                             └───── ManagerAgent ─────┘── heartbeats ──▶ managers
 //! ```
 
+mod blame;
 mod host;
 mod manager_agent;
 mod meter;

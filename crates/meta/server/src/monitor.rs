@@ -1,5 +1,5 @@
 //! Measures how long this server's work waits for its CPU, its disk and its link. The managers
-//! judge that against its peers.
+//! judge that against its peers, once the part that the server's own load explains is taken off (`blame`).
 //!
 //! A thin link or disk keeps up while there is no work, and would get its leads back in time for the
 //! next checkpoint. So while the server is stood down for one it gives that a load test, which
@@ -20,10 +20,12 @@ use shoal_raft::{Replicas, Status};
 use shoal_rpc::Env;
 use shoal_session::Prober;
 use shoal_shard::Shard;
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ServerDisk;
+use crate::blame::{Blame, WriteBacklog};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// How long a peak is remembered.
@@ -31,6 +33,8 @@ const MEMORY: Duration = Duration::from_secs(5);
 /// How often the process tries whether it is run, and over how long it adds up the time that it is not.
 const CPU_TICK: Duration = Duration::from_millis(20);
 const CPU_WINDOW: Duration = scale(SLOW_WAIT, 2, 1);
+/// The server is busy while the threads that serve requests were late for a quarter of this.
+const BUSY_WINDOW: Duration = scale(SLOW_WAIT, 1, 4);
 /// A pause counts for no more, or the first to wake from one that all had would be called slow.
 const LONGEST_STALL: Duration = scale(SLOW_WAIT, 1, 2);
 /// A link of 100 Mbit/s needs longer for this than the managers allow, and one of 1 Gbit/s a third of that.
@@ -46,19 +50,26 @@ const _: () = assert!(fit(&[TEST_PAUSE, TEST_TIMEOUT], MEMORY));
 #[derive(Default)]
 pub struct Monitor {
     /// One for each [`PERIOD`] of the last [`MEMORY`].
-    samples: RefCell<VecDeque<(Time, [Duration; Resource::ALL.len()])>>,
+    samples: RefCell<VecDeque<Sample>>,
     /// For each resource, when the load test that is under way began.
     tests: [Cell<Option<Time>>; Resource::ALL.len()],
     is_stood_down: Cell<bool>,
 }
 
+struct Sample {
+    taken: Time,
+    waits: [Duration; Resource::ALL.len()],
+    blamed: [Duration; Resource::ALL.len()],
+}
+
 impl Monitor {
+    /// A peak is of whole waits, so that a busy server's still raise the bar for its peers.
     pub fn waits(&self) -> Waits {
         let samples = self.samples.borrow();
         Resource::ALL.map(|resource| {
-            let mut waits = samples.iter().map(|(_, waits)| waits[resource as usize]);
-            let peak = waits.clone().max().unwrap_or_default();
-            Wait { present: waits.next_back().unwrap_or_default(), peak }
+            let peak = samples.iter().map(|it| it.waits[resource as usize]).max();
+            let present = samples.back().map(|it| it.blamed[resource as usize]);
+            Wait { present: present.unwrap_or_default(), peak: peak.unwrap_or_default() }
         })
     }
 
@@ -79,30 +90,45 @@ impl Monitor {
         let send = async |load| _ = timeout(TEST_TIMEOUT, prober.echo(load)).await;
         tokio::join!(
             biased;
-            self.sample(env, replicas),
+            self.sample(env, replicas, server_disk),
             self.test(env, Resource::Disk, write),
             self.test(env, Resource::Link, send),
         );
     }
 
-    async fn sample(&self, env: &Env, replicas: &Replicas<Shard>) {
-        let stalled = Arc::<Mutex<Duration>>::default();
-        // On the heartbeat thread, since the others are also late when they are only busy.
-        let clock = env.heartbeat_thread().spawn(time_stalls(env.clone(), stalled.clone()));
-        let _clock = AbortOnDropHandle::new(clock);
+    async fn sample(&self, env: &Env, replicas: &Replicas<Shard>, server_disk: &impl ServerDisk) {
+        // The heartbeat thread is late only if the process is not run. The others also when they are busy.
+        let unrun = Stalls::start(env, &env.heartbeat_thread(), CPU_WINDOW);
+        let behind = Stalls::start(env, &Handle::current(), BUSY_WINDOW);
+        let pass_mark = TEST_BYTES as f64 / RECOVERED_WAIT.as_secs_f64();
+        let mut writes = WriteBacklog::new(pass_mark, server_disk.bytes_written());
+        let (mut disk, mut link) = (Blame::default(), Blame::default());
         let gauges = Resource::ALL.map(|it| gauge!("shoal_wait_seconds", "resource" => it.name()));
         loop {
+            let before = env.now();
             sleep(PERIOD).await;
             let (now, statuses) = (env.now(), replicas.statuses());
+            let is_busy = behind.get(now) >= BUSY_WINDOW / 4;
+            let is_writing = writes.note(now - before, server_disk.bytes_written());
+            let (unrun, lag) = (unrun.get(now), lag(&statuses));
             let sync_delay = statuses.iter().map(|it| it.sync_delay).max().unwrap_or_default();
-            let mut waits = [*stalled.lock(), sync_delay, lag(&statuses)];
-            for ((wait, test), gauge) in waits.iter_mut().zip(&self.tests).zip(&gauges) {
+            let mut sample = Sample {
+                taken: now,
+                waits: [unrun, sync_delay, lag],
+                blamed: [
+                    unrun,
+                    disk.note(sync_delay, is_busy || is_writing),
+                    link.note(lag, is_busy),
+                ],
+            };
+            for (resource, (test, gauge)) in self.tests.iter().zip(&gauges).enumerate() {
+                let wait = &mut sample.waits[resource];
                 *wait = (now - test.get().unwrap_or(now)).max(*wait);
                 gauge.set(*wait);
             }
             let mut samples = self.samples.borrow_mut();
-            samples.retain(|(taken, _)| now - *taken < MEMORY);
-            samples.push_back((now, waits));
+            samples.retain(|it| now - it.taken < MEMORY);
+            samples.push_back(sample);
         }
     }
 
@@ -133,14 +159,35 @@ fn lag(statuses: &[Status]) -> Duration {
     lags.into_iter().nth_back(1).unwrap_or_default()
 }
 
-/// Keeps `stalled` at about how much of the last [`CPU_WINDOW`] the process was not run in.
-async fn time_stalls(env: Env, stalled: Arc<Mutex<Duration>>) {
-    loop {
-        let before = env.now();
-        sleep(CPU_TICK).await;
-        let took = (env.now() - before).min(LONGEST_STALL);
-        let mut stalled = stalled.lock();
-        let earlier = stalled.mul_f64(1.0 - took.div_duration_f64(CPU_WINDOW));
-        *stalled = earlier + took.saturating_sub(CPU_TICK);
+/// About how much of a window of time a runtime's timers were overdue in.
+struct Stalls {
+    /// That sum, and when it was last brought up to date.
+    state: Arc<Mutex<(Duration, Time)>>,
+    window: Duration,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Stalls {
+    fn start(env: &Env, runtime: &Handle, window: Duration) -> Self {
+        let state = Arc::new(Mutex::new((Duration::ZERO, env.now())));
+        let (env, shared) = (env.clone(), state.clone());
+        let task = runtime.spawn(async move {
+            loop {
+                sleep(CPU_TICK).await;
+                let (now, mut state) = (env.now(), shared.lock());
+                *state = (Self::at(now, *state, window), now);
+            }
+        });
+        Self { state, window, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// A stall counts while it lasts.
+    fn get(&self, now: Time) -> Duration {
+        Self::at(now, *self.state.lock(), self.window)
+    }
+
+    fn at(now: Time, (stalled, noted): (Duration, Time), window: Duration) -> Duration {
+        let took = (now - noted).min(LONGEST_STALL).min(window);
+        stalled.mul_f64(1.0 - took.div_duration_f64(window)) + took.saturating_sub(CPU_TICK)
     }
 }

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use nix::sys::resource::{UsageWho, getrusage};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::codec;
@@ -32,6 +33,11 @@ pub trait ServerDisk {
 
     /// Returns once the disk has synced these bytes, and keeps nothing.
     fn write_and_discard(&self, bytes: Bytes) -> impl Future<Output = io::Result<()>>;
+
+    /// All that the server has written since it started. A simulated disk has no work but its log's.
+    fn bytes_written(&self) -> u64 {
+        0
+    }
 
     /// A simulation shrinks them, to reach with few files what a server reaches with millions.
     fn thresholds(&self) -> Thresholds {
@@ -103,6 +109,10 @@ impl ServerDisk for Directory {
 
     fn space(&self) -> Space {
         shoal_node::space(&self.path)
+    }
+
+    fn bytes_written(&self) -> u64 {
+        getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_writes() as u64 * 512)
     }
 
     async fn write_and_discard(&self, bytes: Bytes) -> io::Result<()> {
