@@ -84,7 +84,7 @@ and two runs of the promise check failed on that. It took only an idle `O_RDWR` 
 
 Beside a writable mapping, a load can still see a write that is under way in many pieces. And by reading, the chosen cure can overwrite a store that comes before the first write-back of a writable mapping whose pages a read-only mapping has fetched,
 if it races with a foreign change on both sides of it in its page, and the shard's range for that change is wider than the bytes that were written. That is so for a write-back, and beyond 256 ranges.
-With the cure the spinning load saw 0 and 1 of 200 writes half done, in two runs. The test is `a_whole_write_is_one_change_that_covers_no_word_outside_it`.
+With the cure the spinning load saw 0 and 1 of 200 writes half done, in two runs. That loss was then staged, and [the first option replaced this cure](bugs/first-store-is-patched-over.md).
 
 **Each lock looked through all of its file's handles** for those that were half released. With 72,000 holders a lock cost 2.2 to 2.4 times as much as with none. Those handles now have a map of their own, and the ratio is 1.0.
-No test of the suite holds that, as it shows only in time.
+The test is `a_lock_looks_only_through_the_handles_that_are_half_released`.

@@ -11,12 +11,13 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
-| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) † | P5, P32 | **partly fixed** |
 | [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) † | P2, P58 | **partly fixed** |
 | [A server's open files grew with its age](table-files-outgrow-the-limit.md) † | P11, P54 | **partly fixed** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
 | [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) † | P13, P27 | fixed |
 | [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) † | P13 | fixed |
+| [A mapping's first store was patched over, and loads saw writes in pieces](first-store-is-patched-over.md) † | P33, P34 | fixed |
+| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) † | P5, P32 | fixed |
 | [A truncation dropped the stores of its own mount's mapping](own-cut-drops-stores.md) † | P32, P33 | fixed |
 | [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
 | [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) † | P5, P32 | fixed |

@@ -10,6 +10,7 @@ Breaks P34. Fixed, and in no release.
 A silent mapper refuses the start until its eviction, as a silent writer does.
 
 **Left.** A mapping whose first page is touched after the start, through a descriptor from before it, still loses the stores that are written back during the run. `msync` and `close` give `ETXTBSY`.
+By reading, no earlier refusal is better. `fuse_passthrough_mmap` sends no request. A refused fetch is a `SIGBUS`, also for a program that only loads, and a page that another mapping has fetched needs no fetch.
 
 **Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`.
 

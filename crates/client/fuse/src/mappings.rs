@@ -230,3 +230,36 @@ impl Drop for Mapping {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Every reader of an HDF5 file holds a `flock`.
+    #[test]
+    fn a_lock_looks_only_through_the_handles_that_are_half_released() {
+        let mapping = Mappings::default().of(INodeNo(2));
+        let opener = || Opener {
+            open: Weak::new(),
+            thread: 0,
+            mode: libc::O_RDONLY,
+            stage: Stage::Both,
+            stores_since: None,
+            is_fenced: false,
+            judged_in: SessionId::default(),
+        };
+        mapping.openers.lock().extend((0..72_000).map(|it| (FileHandle(it), opener())));
+        let were_last = [1, 2, 3, 2].map(|it| mapping.release(FileHandle(it)));
+        assert_eq!(were_last, [false, false, false, true]);
+        let openers = mapping.openers.lock();
+        assert_eq!((openers.len(), mapping.half_released.lock().len()), (71_999, 2));
+        // It cannot look at the other handles while we have them locked.
+        let (looker, (sender, looked)) = (mapping.clone(), mpsc::channel());
+        thread::spawn(move || sender.send(looker.half_released().len()));
+        assert_eq!(looked.recv_timeout(Duration::from_secs(60)), Ok(0));
+    }
+}
