@@ -92,7 +92,7 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     scalars! {
         deserialize_unit: "()", visit_unit();
         deserialize_bool: "bool", visit_bool(true);
-        deserialize_u8: "u8", visit_u8(1);
+        deserialize_u8: "u8", visit_u8(3);
         deserialize_u16: "u16", visit_u16(1);
         deserialize_u32: "u32", visit_u32(1);
         deserialize_i64: "i64", visit_i64(1);

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 
 use shoal_client::{Client, Options};
 use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
-use shoal_proto::NodeId;
 use shoal_proto::manager::{Request, Verb};
 use shoal_proto::map::Role;
+use shoal_proto::{NodeId, ReplicaCount};
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
 
@@ -56,9 +56,14 @@ impl Cluster {
         let rng = &mut world.rng.fork();
         let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
         let objects = if crate::PACK_SEEDS.contains(&seed) { 3..=11 } else { 3..=6 };
+        let has_five_metas = crate::FIVE_REPLICA_SEEDS.contains(&seed);
+        let replicas = match has_five_metas && (seed < crate::FIRST_SEED_TO_RECOUNT || rng.bool()) {
+            true => ReplicaCount::Five,
+            false => ReplicaCount::Three,
+        };
         let counts = [
-            (Role::Manager, 3),
-            (Role::Meta, rng.usize(3..=4)),
+            (Role::Manager, replicas.get()),
+            (Role::Meta, rng.usize(if has_five_metas { 5..=7 } else { 3..=4 })),
             (Role::Object, if domains.is_empty() { rng.usize(objects) } else { domains.len() }),
         ];
         for (role, count) in counts {
@@ -86,7 +91,7 @@ impl Cluster {
             inline_bytes: SMALL_BLOCK_BYTES,
             domains,
             keeps_marks: crate::slips::keeps_marks(seed),
-            roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
+            roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders, replicas },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
             strain: match seed {
@@ -125,6 +130,13 @@ impl Cluster {
         let host = self.world.add_host(format!("{role:?}{number}").to_lowercase());
         self.servers.insert(host, Server { role, drive: Drive::empty() });
         self.start(host);
+    }
+
+    /// Has an operator ask for the other count of replicas.
+    pub fn recount(&mut self) {
+        let is_three = self.roster.replicas == ReplicaCount::Three;
+        self.roster.replicas = if is_three { ReplicaCount::Five } else { ReplicaCount::Three };
+        self.order(Request::SetReplicas(self.roster.replicas));
     }
 
     /// Has an operator say `verb` of a server, as soon as the managers listen.

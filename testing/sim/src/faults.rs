@@ -1,7 +1,7 @@
 //! Draws faults, and undoes each after a while.
 //!
 //! Faults that lose nothing overlap freely. Of those that destroy what a disk had synced, a run has
-//! at most one for each role, which is what the redundancy covers.
+//! at most one for each role, which is what the redundancy covers. Five replicas may lose two disks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -43,6 +43,10 @@ pub enum Fault {
     Growth,
     /// An operator empties one.
     Drain,
+    /// An operator asks for five replicas in place of three, or the other way.
+    Recount,
+    /// Two managers or two metadata servers fall silent, and come back empty.
+    DoubleLoss,
     /// A manager's or metadata server's table is damaged, and its log is not.
     LostTable,
     /// The disks of some metadata servers are full for a while.
@@ -134,6 +138,14 @@ impl Nemesis {
 
     pub fn add_full_disks(&mut self) {
         self.repertoire.extend([Fault::FullDisks, Fault::CrampedDisk, Fault::CrampedDisk]);
+    }
+
+    pub fn add_double_losses(&mut self) {
+        self.repertoire.extend([Fault::DoubleLoss; 4]);
+    }
+
+    pub fn add_recounts(&mut self) {
+        self.repertoire.extend([Fault::Recount; 4]);
     }
 
     pub fn counts(&self) -> BTreeMap<Fault, u64> {
@@ -244,6 +256,19 @@ impl Nemesis {
             Fault::OldDisk | Fault::EmptyDisk | Fault::FlippedBit | Fault::LostTable => {
                 if !self.damage(cluster, fault, victim, until) {
                     return;
+                }
+            }
+            Fault::Recount => cluster.recount(),
+            Fault::DoubleLoss => {
+                let role = if rng.u8(..4) == 0 { Role::Manager } else { Role::Meta };
+                if self.damaged.contains(&role) {
+                    return;
+                }
+                self.damaged.push(role);
+                for host in rng.choose_multiple(cluster.hosts_of(Some(role)), 2) {
+                    cluster.world.network.set_dark(host, true);
+                    self.stop(cluster, host, until + rng.u64(..1500));
+                    cluster.put_in(host, Drive::empty());
                 }
             }
             Fault::FullDisks => {

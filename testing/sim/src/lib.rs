@@ -54,6 +54,8 @@ mod programs;
 mod quotas;
 #[cfg(test)]
 mod readers;
+#[cfg(test)]
+mod replicas;
 mod server;
 mod shared_files;
 mod slips;
@@ -104,6 +106,10 @@ pub const FIRST_SEED_TO_SLIP_OBJECTS: u64 = 6_500_000;
 pub const FIRST_SEED_TO_FORM_ANEW: u64 = 6_900_000;
 /// In these, metadata servers' disks are nearly full too.
 pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
+/// In these, shards have five replicas, and two disks of a role may be emptied.
+pub const FIVE_REPLICA_SEEDS: Range<u64> = 8_000_000..9_000_000;
+/// From this one of those on, an operator changes the count of replicas back and forth instead.
+pub const FIRST_SEED_TO_RECOUNT: u64 = 8_500_000;
 /// These begin by cutting each metadata server off, while a client lives on its leases.
 pub const OLD_LEASE_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
@@ -238,6 +244,13 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         if FULL_DISK_SEEDS.contains(&seed) {
             nemesis.add_full_disks();
+        }
+        if FIVE_REPLICA_SEEDS.contains(&seed) {
+            if seed < FIRST_SEED_TO_RECOUNT {
+                nemesis.add_double_losses()
+            } else {
+                nemesis.add_recounts()
+            }
         }
         nemesis.run(&mut cluster, STORM);
         if is_patient && PACK_SEEDS.contains(&seed) {

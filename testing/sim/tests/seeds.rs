@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
-    FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FULL_DISK_SEEDS, Fault,
-    JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_RECOUNT,
+    FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS,
+    FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS,
+    Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -60,6 +61,18 @@ fn every_promise_is_kept_when_metadata_disks_are_nearly_full() {
     let total = &*FULL_DISKS;
     assert!(total.faults[&Fault::FullDisks] >= 10, "{total:?}");
     assert!(total.faults[&Fault::CrampedDisk] >= 10, "{total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_when_two_of_five_replicas_are_lost() {
+    let total = pass(FIVE_REPLICA_SEEDS.start..FIVE_REPLICA_SEEDS.start + 24);
+    assert!(total.faults[&Fault::DoubleLoss] >= 8, "{total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_while_the_count_of_replicas_changes() {
+    let total = pass(FIRST_SEED_TO_RECOUNT..FIRST_SEED_TO_RECOUNT + 24);
+    assert!(total.faults[&Fault::Recount] >= 24, "{total:?}");
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret, random_b
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 use shoal_proto::map::Role;
-use shoal_proto::{NameKey, NodeId};
+use shoal_proto::{NameKey, NodeId, ReplicaCount};
 
 /// Tells one file system from all others, so that neither a node nor a disk can join the wrong one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub struct NodeConfig {
     /// How many shards the managers make for each metadata server.
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
+    /// How many replicas the managers give each shard of a new file system, if not three.
+    pub replicas: Option<ReplicaCount>,
     /// The most that an object server stores, if that is less than its disk holds.
     pub capacity_bytes: Option<u64>,
     /// How long an object server rests between two scrubs of its disk, if not five minutes.

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::NodeId;
 use shoal_proto::map::Role;
+use shoal_proto::{NodeId, ReplicaCount};
 
 use crate::{ClientConfig, ClusterId, DataSettings, NodeConfig, RoutePolicy};
 
@@ -29,6 +29,7 @@ pub struct Roster {
     pub cluster: ClusterId,
     /// The servers with which the file system starts, the managers among them.
     pub founders: Vec<Member>,
+    pub replicas: ReplicaCount,
 }
 
 impl Roster {
@@ -63,6 +64,8 @@ impl Roster {
             squash_root: false,
             tls: false,
             shards_per_server: NodeConfig::default_shards_per_server(),
+            // Release 0.3 refuses a key that it does not know.
+            replicas: Some(self.replicas).filter(|count| *count != ReplicaCount::default()),
             capacity_bytes: None,
             scrub_pause_s: None,
             metrics: None,

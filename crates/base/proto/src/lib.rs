@@ -35,7 +35,7 @@ pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
 pub use capability::{Capability, CapabilityKey};
 pub use errno::Errno;
 pub use id::{FileId, NodeId, RequestSeq, SessionId, ShardId, Slot, Term};
-pub use membership::{Membership, Position};
+pub use membership::{Membership, Position, ReplicaCount};
 pub use name::{Name, NameHash, NameKey, Stripes};
 pub use time::{Time, Timestamp};
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::level::{Level, Release, Switch};
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
-use crate::{Membership, NodeId, Position, SessionId, ShardId, Term};
+use crate::{Membership, NodeId, Position, ReplicaCount, SessionId, ShardId, Term};
 
 /// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,10 @@ pub enum Request {
     /// As `Heartbeat`, with the managers' clock as it is on an object
     /// server's disk. Answer: `AgedOrders`.
     AgedHeartbeat(Box<Heartbeat>, u64),
+    /// Answer: `Replicas`, the count that each shard should have.
+    Replicas,
+    /// From an operator. Answer: `Done`, once the count is logged. The shards then follow it.
+    SetReplicas(ReplicaCount),
 }
 
 /// An entry that each shard has committed. The managers keep the latest as a witness, for the case
@@ -122,6 +126,7 @@ pub enum Answer {
     WitnessedOrders(Box<Orders<MapUpdate>>, Commits, Ages),
     /// And the managers' clock. It ticks in their log about once a second, while object servers report.
     AgedOrders(Box<Orders<MapUpdate>>, u64),
+    Replicas(ReplicaCount),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.
@@ -145,7 +150,10 @@ pub enum Refusal {
         "the server is up, and has lost nothing; vouch only for one that `shoal status` tells you to"
     )]
     StillUp,
-    #[error("the managers are fixed; start a lost one again under its name, on an empty disk")]
+    #[error(
+        "no manager is ever removed, and there are five only after `shoal replicas 5`; \
+         start a lost one again under its name, on an empty disk"
+    )]
     IsManager,
     #[error(
         "this server's id or name is another's, or was forgotten; stop it, or give it new ones"
@@ -167,6 +175,8 @@ pub enum Refusal {
     /// To an object server. It must take no fragment.
     #[error("this server lacks its latest disk, and too many others may; see `shoal status`")]
     Barred,
+    #[error("{0} replicas take as many metadata servers that are neither drained nor gone")]
+    TooFewServers(ReplicaCount),
 }
 
 /// A server's sign of life, and all that it has to tell.

@@ -38,7 +38,7 @@ pub enum ManagerError {
     Unexpected,
 }
 
-/// The three managers, or some of their proxies, as one. Clones share their connections.
+/// The managers, or some of their proxies, as one. Clones share their connections.
 #[derive(Clone)]
 pub struct Managers {
     endpoint: Endpoint,

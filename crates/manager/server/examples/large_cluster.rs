@@ -68,7 +68,14 @@ impl World {
         let founders = (0..SERVERS).map(|id| (NodeId(id), profile(id))).collect();
         let (me, name_key) = (NodeId(SERVERS), NameKey(1));
         let mut world = Self {
-            manager: Manager::new(Config { me, name_key, founders, shards_per_server: 2, seed: 1 }),
+            manager: Manager::new(Config {
+                me,
+                name_key,
+                founders,
+                shards_per_server: 2,
+                replicas: Default::default(),
+                seed: 1,
+            }),
             store: MemoryStore::default(),
             now: Time::default(),
             servers: vec![Default::default(); SERVERS as usize],

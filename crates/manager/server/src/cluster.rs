@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shoal_proto::level::Level;
 use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Space, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
-use shoal_proto::{HashMap, NameKey, NodeId, ShardId};
+use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId};
 
 use crate::shards::{Planner, Seats};
 use crate::watch::Watch;
@@ -15,6 +16,7 @@ use crate::watch::Watch;
 /// had a leader. Until then its members may start it from nothing, and lose nothing by that, as no
 /// client knows of it. From then on they may not, so emptied disks never pass for a new shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Cluster {
     /// Tells this file system from one that emptied managers would form from the same files.
     pub formation: u64,
@@ -23,7 +25,11 @@ pub struct Cluster {
     pub shards: Vec<Seats>,
     pub vouched: BTreeSet<NodeId>,
     forgotten: BTreeSet<NodeId>,
+    #[serde(skip)]
+    pub replicas: ReplicaCount,
 }
+
+shoal_proto::optional_fields!(Cluster { replicas });
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
@@ -33,6 +39,7 @@ impl Cluster {
             shards: Vec::new(),
             vouched: BTreeSet::new(),
             forgotten: BTreeSet::new(),
+            replicas: ReplicaCount::default(),
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster
@@ -63,10 +70,29 @@ impl Cluster {
                 Err(Refusal::OtherLevel(self.map.level.target))
             }
             Some(node) if node.name == profile.name && node.role == profile.role => Ok(()),
-            None if profile.role == Role::Manager => Err(Refusal::IsManager),
+            None if profile.role == Role::Manager && !self.lacks_managers() => {
+                Err(Refusal::IsManager)
+            }
             None if !self.forgotten.contains(id) && self.find(&profile.name).is_none() => Ok(()),
             _ => Err(Refusal::Impostor),
         }
+    }
+
+    /// Whether the managers are too few to survive as many losses as the shards do.
+    pub fn lacks_managers(&self) -> bool {
+        let managers = self.map.nodes.values().filter(|node| node.role == Role::Manager);
+        managers.count() < self.replicas.get()
+    }
+
+    pub fn set_replicas(&mut self, count: ReplicaCount) -> Result<(), Refusal> {
+        let metas = self.map.nodes.values().filter(|node| node.role == Role::Meta && node.stays());
+        if !self.map.has_level(Level::FOUR) {
+            return Err(Refusal::NeedsLevel(Level::FOUR));
+        } else if count > self.replicas && metas.count() < count.get() {
+            return Err(Refusal::TooFewServers(count));
+        }
+        self.replicas = count;
+        Ok(())
     }
 
     /// Records that a vetted server is up, at this address.
@@ -167,6 +193,7 @@ impl Cluster {
             nodes: &self.map.nodes,
             shards: &mut self.shards,
             disks,
+            replicas: self.replicas,
             epoch: self.map.epoch + 1,
         }
     }

@@ -16,7 +16,7 @@ use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
 };
-use shoal_proto::{NodeId, SessionId, Term, Time, codec};
+use shoal_proto::{NodeId, ReplicaCount, SessionId, Term, Time, codec};
 use shoal_raft::Witness;
 use shoal_rpc::Identity;
 
@@ -82,6 +82,7 @@ enum Wish {
     Operate(String, Verb),
     SwitchOn(Level),
     OperateFor(String, Verb, String),
+    SetReplicas(ReplicaCount),
 }
 
 impl Wish {
@@ -320,6 +321,7 @@ impl<Ticket> Lead<Ticket> {
                 Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
             }
             (Request::Reasons, _) => Ok(Answer::Reasons(state.reasons.0.clone())),
+            (Request::Replicas, _) => Ok(Answer::Replicas(cluster.replicas)),
             _ if is_busy => Err(Refusal::NotReady),
             (Request::Status, _) => {
                 self.round += 1;
@@ -349,6 +351,9 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::SwitchOn(level), Identity::Server(_)) => {
                 return wait(ticket, Wish::SwitchOn(level));
+            }
+            (Request::SetReplicas(count), Identity::Server(_)) => {
+                return wait(ticket, Wish::SetReplicas(count));
             }
             _ => Err(Refusal::Denied),
         };
@@ -439,6 +444,7 @@ impl<Ticket> Lead<Ticket> {
     pub fn form(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config) {
         if self.in_flight.is_none() {
             let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
+            cluster.replicas = config.replicas;
             cluster.add_shards(config.shards_per_server);
             cluster.map_mut().succeed(&ClusterMap::blank(0, config.name_key));
             let record = Record { cluster: Some(cluster), ..Record::default() };
@@ -477,6 +483,7 @@ impl<Ticket> Lead<Ticket> {
             Wish::OperateFor(server, verb, reason) => {
                 reasons.operate(cluster, &server, verb, &reason).map(|()| Answer::Done)
             }
+            Wish::SetReplicas(count) => cluster.set_replicas(count).map(|()| Answer::Done),
             Wish::SwitchOn(level) => {
                 upgrade::begin(cluster, roll.watch, level).map(|()| Answer::Done)
             }

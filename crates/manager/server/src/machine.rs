@@ -2,7 +2,7 @@
 
 use shoal_proto::level::Level;
 use shoal_proto::manager::{Answer, Profile, Refusal, Reply, Request};
-use shoal_proto::{NameKey, NodeId, Term, Time};
+use shoal_proto::{NameKey, NodeId, ReplicaCount, Term, Time};
 use shoal_rpc::Identity;
 use shoal_state_machine::{Context, Machine, Read};
 
@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::lead::Lead;
 use crate::state::State;
 
-/// What all three managers must be given alike, but for `me` and the seed.
+/// What all managers must be given alike, but for `me` and the seed.
 #[derive(Clone)]
 pub struct Config {
     pub me: NodeId,
@@ -18,6 +18,8 @@ pub struct Config {
     /// The servers of a new cluster. Once it has formed, the log knows better.
     pub founders: Vec<(NodeId, Profile)>,
     pub shards_per_server: u16,
+    /// Of a new cluster's shards.
+    pub replicas: ReplicaCount,
     pub seed: u64,
 }
 

@@ -13,7 +13,7 @@ use shoal_proto::flow::Flow;
 use shoal_proto::manager::{
     Answer, Orders, Profile, Refusal, ReplicaState, Reply, Report, Request, Space, Verb,
 };
-use shoal_proto::map::Role;
+use shoal_proto::map::{ClusterMap, Role};
 use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas, Wait};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
@@ -57,20 +57,27 @@ async fn serve_until_displaced(
 ) -> Result<(), Error> {
     // An earlier release has it only there.
     let kept = State::load(&*platform.disk().table(GROUP)).cluster;
-    endpoint.pledge().assume(kept.map(|cluster| cluster.formation));
+    endpoint.pledge().assume(kept.as_ref().map(|cluster| cluster.formation));
     let listener = endpoint.listen(config.listen)?;
     let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
     let peers = Arc::new(Peers::new(&endpoint));
-    peers.link_to(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
+    let configured = Vec::from_iter(managers.clone().map(|it| (it.id, it.address.as_str())));
+    let mapped = kept.iter().flat_map(|cluster| managers_of(&cluster.map));
+    peers.link_to(mapped.chain(configured.iter().copied()));
     let host = Host { config: machine_config(&endpoint, config), peers: peers.clone() };
     let replicas = Arc::new(Replicas::start(config.id, platform, host));
     // Nobody can tell the managers whether they are new. If they only seem so, they form a file
     // system that the old one's nodes refuse: see `Seen::formation`.
-    let members: Vec<_> = managers.clone().map(|manager| manager.id).collect();
-    let place = |stood_down| {
-        replicas.place(GROUP, Placement { members: members.clone(), stood_down, is_new: true });
+    let place = |members: &[NodeId], stood_down| {
+        replicas.place(GROUP, Placement { members: members.into(), stood_down, is_new: true });
     };
-    place(BTreeSet::new());
+    // Once there is a map it says who the managers are, as the configurations may differ on that.
+    let seated = |map: &ClusterMap| Vec::from_iter(managers_of(map).map(|(id, _)| id));
+    let mut members = match &kept {
+        Some(cluster) => seated(&cluster.map),
+        None => managers.clone().map(|manager| manager.id).collect(),
+    };
+    place(&members, BTreeSet::new());
     tracing::info!(address = config.address(), "serving");
 
     let (called, name) = (replicas.clone(), config.name.clone());
@@ -108,13 +115,17 @@ async fn serve_until_displaced(
             // A leader that works badly could not log its own standing down, so each manager goes
             // by its own probes.
             let prober = reporter.prober();
-            place(if prober.is_cut_off() { [config.id].into() } else { prober.suspects() });
+            place(
+                &members,
+                if prober.is_cut_off() { [config.id].into() } else { prober.suspects() },
+            );
             let state =
                 replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
             if let Ok((Orders { map: Some(map), .. }, _)) =
                 reporter.report(space(), Report::Manager(state), Request::Heartbeat).await
             {
-                peers.set(&map, managers.clone().map(|it| (it.id, it.address.as_str())));
+                peers.set(&map, configured.iter().copied());
+                members = seated(&map);
             }
             reporter.pause().await;
         }
@@ -126,6 +137,11 @@ async fn serve_until_displaced(
         () = heartbeats => {}
     }
     Ok(())
+}
+
+fn managers_of(map: &ClusterMap) -> impl Iterator<Item = (NodeId, &str)> {
+    let managers = map.nodes.iter().filter(|(_, node)| node.role == Role::Manager);
+    managers.map(|(&id, node)| (id, node.address.as_str()))
 }
 
 /// A call that the queue has no room for is dropped, and its caller tries again.
@@ -154,6 +170,7 @@ fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
         name_key: config.cluster.name_key(),
         founders: config.founders.iter().cloned().map(founder).collect(),
         shards_per_server: config.shards_per_server,
+        replicas: config.replicas.unwrap_or_default(),
         seed: endpoint.env().random(),
     }
 }

@@ -3,15 +3,16 @@
 //! Placement is a local search: a replica moves only if that strictly lowers its [`Cost`], so the
 //! search ends, and a layout that is already good is left alone.
 
+mod copysets;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{Node, Role};
-use shoal_proto::{NodeId, ShardId};
-
-/// The size of a shard's Raft group, given as many servers.
-const REPLICAS: usize = 3;
+use shoal_proto::{NodeId, ReplicaCount, ShardId};
 
 /// Where one shard should be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,7 @@ pub struct Planner<'a> {
     pub shards: &'a mut Vec<Seats>,
     /// Of the servers that have told of theirs.
     pub disks: &'a BTreeMap<NodeId, Space>,
+    pub replicas: ReplicaCount,
     /// The epoch at which the plan will be published.
     pub epoch: u64,
 }
@@ -66,7 +68,9 @@ impl Planner<'_> {
     pub fn grow(&mut self, per_server: u16) {
         let first_new = self.shards.len();
         if first_new == 0 {
-            self.lay_out_ring(per_server);
+            let servers = Vec::from_iter(self.staying().map(|id| (id, &*self.nodes[&id].domain)));
+            let groups = copysets::lay_out(&servers, self.size(), per_server);
+            self.shards.extend(groups.into_iter().map(|members| Seats { members, moving: None }));
         }
         let wanted = self.staying().count() * usize::from(per_server);
         while self.is_calm() && self.shards.len() < wanted.min(ShardId::LIMIT.into()) {
@@ -87,37 +91,11 @@ impl Planner<'_> {
         }
     }
 
-    /// The first layout. In each lap of the ring every server leads one shard, whose followers are
-    /// the same distances ahead for all. So it is exactly even, and as each lap takes new
-    /// distances, a server's shards have different followers.
-    fn lay_out_ring(&mut self, laps: u16) {
-        let domain = |server: NodeId| &self.nodes[&server].domain;
-        let mut ring: Vec<_> = self.staying().collect();
-        ring.sort_by_cached_key(|&server| {
-            let earlier = self.staying().filter(|&id| id < server && domain(id) == domain(server));
-            (earlier.count(), domain(server))
-        });
-        let ahead = |from: usize, distance: usize| ring[(from + distance) % ring.len()];
-        let clashes = |a, b| {
-            (0..ring.len()).filter(|&at| domain(ahead(at, a)) == domain(ahead(at, b))).count()
-        };
-        let mut uses = vec![0; ring.len()];
-        for _ in 0..laps {
-            let mut distances = vec![0];
-            while distances.len() < REPLICAS.min(ring.len()) {
-                let free = (1..ring.len()).filter(|distance| !distances.contains(distance));
-                let cost = |&new: &usize| {
-                    (distances.iter().map(|&old| clashes(old, new)).sum::<usize>(), uses[new])
-                };
-                let distance = free.min_by_key(cost).expect("the ring is longer than `distances`");
-                uses[distance] += 1;
-                distances.push(distance);
-            }
-            self.shards.extend((0..ring.len()).map(|leader| Seats {
-                members: distances.iter().map(|&distance| ahead(leader, distance)).collect(),
-                moving: None,
-            }));
-        }
+    /// How many members a group is brought up to, as far as there are servers. Four would survive no
+    /// more than three do.
+    fn size(&self) -> usize {
+        let has_servers = self.staying().count() >= self.replicas.get();
+        if has_servers { self.replicas } else { ReplicaCount::Three }.get()
     }
 
     /// Changes at most one member of each of the first `born` shards, then evens out the leaders.
@@ -135,12 +113,16 @@ impl Planner<'_> {
         while self.pass_on_a_lead() {}
     }
 
-    /// The shard's members with one more, or with one exchanged for a cheaper, if that can be.
+    /// The shard's members with one more or one less, or with one exchanged for a cheaper, if that can be.
     /// The first `pinned` stay.
     fn improved(&self, shard: usize, pinned: usize) -> Option<Vec<NodeId>> {
         let mut members = self.shards[shard].members.clone();
-        if members.len() < REPLICAS {
+        if members.len() < self.size() {
             members.push(self.cheapest_newcomer(shard, &members)?);
+            return Some(members);
+        }
+        if members.len() > self.replicas.get() {
+            members.remove(self.spare_seat(shard));
             return Some(members);
         }
         let exchanges = (pinned..members.len()).filter_map(|seat| {
@@ -157,17 +139,33 @@ impl Planner<'_> {
         Some(members)
     }
 
-    /// One that seems to have room, if any does. Among equals, the one that shares the fewest groups with `others`: the more partners a
-    /// server has, the wider its load scatters when it dies.
+    /// The seat that a group can best do without. Its leader's goes only if it must.
+    fn spare_seat(&self, shard: usize) -> usize {
+        let members = &self.shards[shard].members;
+        let burden = |&seat: &usize| {
+            let mut others = members.clone();
+            let member = others.remove(seat);
+            let cost = self.cost(shard, member, &others);
+            (!self.nodes[&member].up, cost.is_leaving, seat > 0, cost)
+        };
+        (0..members.len()).max_by_key(burden).expect("a group has members")
+    }
+
+    /// One that seems to have room, if any does. Among equals, the one that makes the fewest new
+    /// pairs of servers that share a shard: see [`copysets`].
     fn cheapest_newcomer(&self, shard: usize, others: &[NodeId]) -> Option<NodeId> {
-        let shared = |server: NodeId| {
-            let partners = self.groups_of(server).flat_map(|(_, seats)| &seats.members);
-            partners.filter(|partner| others.contains(partner)).count()
+        let strangers = |server: NodeId| {
+            let is_partner = |id| self.groups_of(server).any(|(_, it)| it.members.contains(id));
+            others.iter().filter(|id| !is_partner(id)).count()
         };
         self.staying()
             .filter(|server| self.nodes[server].up && !self.shards[shard].members.contains(server))
             .min_by_key(|&server| {
-                (self.lacks_room(server, others), self.cost(shard, server, others), shared(server))
+                (
+                    self.lacks_room(server, others),
+                    self.cost(shard, server, others),
+                    strangers(server),
+                )
             })
     }
 
@@ -257,150 +255,5 @@ impl Planner<'_> {
     /// for the sake of evenness would likely have to be undone.
     fn is_calm(&self) -> bool {
         self.staying().all(|server| self.nodes[&server].up)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    struct Site {
-        nodes: BTreeMap<NodeId, Node>,
-        shards: Vec<Seats>,
-        disks: BTreeMap<NodeId, Space>,
-    }
-
-    impl Site {
-        fn new(servers: u32, domains: u32) -> Self {
-            let mut site =
-                Self { nodes: BTreeMap::new(), shards: Vec::new(), disks: BTreeMap::new() };
-            (0..servers).for_each(|id| site.add(id, id % domains));
-            assert_eq!(site.settle(), 0, "a new layout needs no mending");
-            site
-        }
-
-        fn add(&mut self, id: u32, domain: u32) {
-            let node = Node {
-                name: id.to_string(),
-                role: Role::Meta,
-                address: String::new(),
-                domain: domain.to_string(),
-                up: true,
-                gone: false,
-                draining: false,
-                in_maintenance: false,
-            };
-            self.nodes.insert(NodeId(id), node);
-        }
-
-        fn set(&mut self, id: u32, up: bool, gone: bool) {
-            let node = self.nodes.get_mut(&NodeId(id)).unwrap();
-            (node.up, node.gone) = (up, gone);
-        }
-
-        /// Plans, and lets each move finish, until there is none. Returns how many there were.
-        fn settle(&mut self) -> usize {
-            let mut planner = Planner {
-                nodes: &self.nodes,
-                shards: &mut self.shards,
-                disks: &self.disks,
-                epoch: 1,
-            };
-            planner.grow(2);
-            planner.mend(planner.shards.len());
-            match self.shards.iter_mut().filter_map(|seats| seats.moving.take()).count() {
-                0 => 0,
-                moves => moves + self.settle(),
-            }
-        }
-
-        /// The different numbers of seats, among the first `seats` of each group, that servers have.
-        fn loads(&self, seats: usize) -> BTreeSet<usize> {
-            let seated = || self.shards.iter().flat_map(|shard| shard.members.iter().take(seats));
-            let staying = self.nodes.iter().filter(|(_, node)| node.stays());
-            staying.map(|(id, _)| seated().filter(|member| *member == id).count()).collect()
-        }
-
-        fn spans_three_domains(&self) -> bool {
-            self.shards.iter().all(|seats| {
-                let domains = seats.members.iter().map(|member| &self.nodes[member].domain);
-                domains.collect::<BTreeSet<_>>().len() == 3
-            })
-        }
-    }
-
-    #[test]
-    fn a_new_layout_is_exactly_even() {
-        for (servers, domains) in (1..=33).map(|n| (n, n)).chain([(6, 3), (8, 4), (32, 4)]) {
-            let site = Site::new(servers, domains);
-            assert_eq!(site.loads(1), [2].into(), "{servers} servers");
-            assert_eq!(site.loads(3), [2 * servers.min(3) as usize].into(), "{servers} servers");
-            assert!(servers < 3 || site.spans_three_domains());
-        }
-    }
-
-    #[test]
-    fn no_server_inherits_two_leads_from_one_that_dies() {
-        for servers in [8, 16, 32] {
-            let site = Site::new(servers, servers);
-            for dead in site.nodes.keys() {
-                let orphaned = site.shards.iter().filter(|seats| seats.members[0] == *dead);
-                let heirs: BTreeSet<_> = orphaned.flat_map(|seats| &seats.members[1..]).collect();
-                assert_eq!(heirs.len(), 4, "server {dead} of {servers}");
-            }
-        }
-    }
-
-    #[test]
-    fn only_a_server_that_is_gone_is_replaced_and_it_gets_its_share_back() {
-        let mut site = Site::new(8, 8);
-        site.set(5, false, false);
-        assert_eq!(site.settle(), 0);
-
-        site.set(5, false, true);
-        assert_eq!(site.settle(), 6);
-        assert_eq!((site.loads(1), site.loads(3)), ([2, 3].into(), [6, 7].into()));
-
-        site.set(5, true, false);
-        assert_eq!(site.settle(), 6);
-        assert_eq!((site.loads(1), site.loads(3)), ([2].into(), [6].into()));
-    }
-
-    #[test]
-    fn the_seats_of_a_server_that_is_gone_go_to_those_that_have_room() {
-        let mut site = Site::new(8, 8);
-        for id in 0..8 {
-            let free_bytes = if id == 2 { 10 } else { 880 };
-            site.disks.insert(NodeId(id), Space { total_bytes: 1000, free_bytes });
-        }
-        site.set(5, false, true);
-        site.set(6, false, true);
-        site.settle();
-        assert_eq!(site.shards.iter().filter(|it| it.members.contains(&NodeId(2))).count(), 6);
-        assert!(site.shards.iter().all(|it| it.members.iter().all(|id| site.nodes[id].up)));
-    }
-
-    #[test]
-    fn a_spare_takes_over_shards_and_a_further_server_brings_new_ones() {
-        let mut site = Site::new(3, 3);
-        site.set(0, false, true);
-        assert_eq!(site.settle(), 0, "there is nowhere to go");
-        site.add(3, 3);
-        assert_eq!((site.settle(), site.shards.len()), (6, 6));
-        site.add(4, 4);
-        site.settle();
-        assert_eq!((site.shards.len(), site.loads(1), site.loads(3)), (8, [2].into(), [6].into()));
-    }
-
-    #[test]
-    fn groups_span_three_domains_again_when_a_lost_one_returns() {
-        let mut site = Site::new(6, 3);
-        [0, 3].into_iter().for_each(|id| site.set(id, false, true));
-        assert_eq!(site.settle(), 12);
-        [0, 3].into_iter().for_each(|id| site.set(id, true, false));
-        site.settle();
-        assert!(site.spans_three_domains());
     }
 }

@@ -81,6 +81,7 @@ impl World {
             name_key: NameKey(1),
             founders,
             shards_per_server: 2,
+            replicas: Default::default(),
             seed: 9,
         };
         let mut world = Self {

@@ -116,7 +116,7 @@ fn configure(path: &Path) -> anyhow::Result<NodeConfig> {
     };
     // Nobody answers there.
     let founders = vec![member(0, Role::Manager, "127.0.77.1:1")];
-    let roster = Roster { cluster: ClusterId::generate(), founders };
+    let roster = Roster { cluster: ClusterId::generate(), founders, replicas: Default::default() };
     let (data, keys) = (path.with_file_name("data"), path.with_file_name("server.key"));
     ServerKeys::generate().save(&keys)?;
     let config = roster.node(member(1, Role::Object, ADDRESS), ADDRESS.parse()?, data, keys);

@@ -9,6 +9,7 @@ use std::{fs, thread};
 
 use nix::sys::signal::Signal;
 use serde::Deserialize;
+use shoal_proto::ReplicaCount;
 
 use crate::error::At;
 use crate::plan::{self, Plan};
@@ -54,6 +55,17 @@ impl Cluster {
 
     /// Makes a cluster in `dir`, or gives the one that is there this shape. Starts nothing.
     pub fn create(program: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
+        Self::create_with(program, dir, shape, None)
+    }
+
+    /// As [`Self::create`], with managers for so many replicas. A cluster that has run before must
+    /// also be told the count, by `shoal replicas`.
+    pub fn create_with(
+        program: &Path,
+        dir: &Path,
+        shape: Shape,
+        replicas: Option<ReplicaCount>,
+    ) -> Result<Self, Error> {
         if let Err(Error::NoCluster(_)) = folder::claim(dir) {
             folder::make(dir)?;
         }
@@ -69,6 +81,7 @@ impl Cluster {
             Err(error) => return Err(error),
         };
         plan.shape = shape;
+        plan.set_replicas(replicas.unwrap_or(plan.replicas));
         plan.save(dir)?;
         Self::open(program, dir)
     }
@@ -83,6 +96,10 @@ impl Cluster {
 
     pub fn shape(&self) -> Shape {
         self.plan.shape
+    }
+
+    pub fn replicas(&self) -> ReplicaCount {
+        self.plan.replicas
     }
 
     pub fn client_config(&self) -> PathBuf {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClusterId, Member, NodeConfig, Roster, ServerKeys, file};
-use shoal_proto::{NodeId, map};
+use shoal_proto::{NodeId, ReplicaCount, map};
 
 use crate::{Error, folder};
 
@@ -14,12 +14,11 @@ pub const FILE: &str = "plan.toml";
 const SERVER_KEY: &str = "config/server.key";
 const CLIENT_KEY: &str = "config/client.key";
 
-const MANAGERS: usize = 3;
 const MOST_OF_A_ROLE: usize = 1000;
 /// Servers listen on the cluster's port, and serve their metrics on the next.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 
-/// How many nodes there are of each role, beside the three managers.
+/// How many nodes there are of each role, beside the managers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub meta: usize,
@@ -72,6 +71,12 @@ pub(crate) struct Plan {
     pub shape: Shape,
     /// The servers that the file system was first formed from.
     founders: Shape,
+    /// As last asked for here. `shoal replicas` may have changed it since.
+    #[serde(default)]
+    pub replicas: ReplicaCount,
+    /// As many as there have ever been replicas, since no manager is removed.
+    #[serde(default)]
+    managers: ReplicaCount,
 }
 
 impl Role {
@@ -127,25 +132,19 @@ impl Shape {
         self.meta >= Self::SMALLEST.meta && self.object >= Self::SMALLEST.object
     }
 
-    fn count(self, role: Role) -> usize {
-        match role {
-            Role::Manager => MANAGERS,
-            Role::Meta => self.meta,
-            Role::Object => self.object,
-            Role::Mount => self.mounts,
-        }
-    }
-
     /// Whether a cluster may have this shape, having had `before`.
     pub(crate) fn check(self, before: Self) -> Result<(), Error> {
-        for (role, what) in [(Role::Meta, "metadata servers"), (Role::Object, "object servers")] {
-            if self.count(role) < before.count(role) {
-                return Err(Error::Shrinks(before.count(role), what));
-            } else if self.count(role) == 0 {
+        for (count, had, what) in [
+            (self.meta, before.meta, "metadata servers"),
+            (self.object, before.object, "object servers"),
+        ] {
+            if count < had {
+                return Err(Error::Shrinks(had, what));
+            } else if count == 0 {
                 return Err(Error::TooFew(what));
             }
         }
-        let fits = Role::ALL.iter().all(|&role| self.count(role) <= MOST_OF_A_ROLE);
+        let fits = self.meta.max(self.object).max(self.mounts) <= MOST_OF_A_ROLE;
         fits.then_some(()).ok_or(Error::TooMany(MOST_OF_A_ROLE))
     }
 }
@@ -168,7 +167,12 @@ impl Plan {
         let port = std::iter::repeat_with(|| fastrand::u16(PORTS))
             .find(|&port| !is_taken(port) && !is_taken(port + 1))
             .expect("the draws never end");
-        Ok(Self { cluster: ClusterId::generate(), network, port, shape, founders: shape })
+        let (cluster, (replicas, managers)) = (ClusterId::generate(), Default::default());
+        Ok(Self { cluster, network, port, shape, founders: shape, replicas, managers })
+    }
+
+    pub fn set_replicas(&mut self, count: ReplicaCount) {
+        (self.replicas, self.managers) = (count, self.managers.max(count));
     }
 
     pub fn load(dir: &Path) -> Result<Self, Error> {
@@ -180,10 +184,14 @@ impl Plan {
     /// the plan itself.
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         let founders = self.lay_out(dir, self.founders).filter_map(|node| node.member()).collect();
-        let roster = Roster { cluster: self.cluster, founders };
+        let roster = Roster { cluster: self.cluster, founders, replicas: self.replicas };
         let client = roster.client(dir.join(CLIENT_KEY));
         if !dir.join("client.toml").exists() {
             client.save(&dir.join("client.toml"))?;
+        }
+        let is_added = |node: Node| node.role == Role::Manager && !node.config.exists();
+        if dir.join(FILE).exists() && self.lay_out(dir, self.shape).any(is_added) {
+            self.announce_managers(dir, &roster.managers())?;
         }
         for node in self.lay_out(dir, self.shape).filter(|node| !node.config.exists()) {
             let ip = node.address.ip();
@@ -198,6 +206,22 @@ impl Plan {
             }
         }
         Ok(file::write(&dir.join(FILE), self)?)
+    }
+
+    /// Any of them may come to lead, and whoever has no map yet must find it.
+    fn announce_managers(&self, dir: &Path, managers: &[String]) -> Result<(), Error> {
+        let tell_client = |path: &Path| {
+            ClientConfig { managers: managers.into(), ..file::read(path)? }.save(path)
+        };
+        for Node { role, config, .. } in self.nodes(dir).iter().filter(|it| it.config.exists()) {
+            match role {
+                Role::Mount => tell_client(config)?,
+                _ => {
+                    NodeConfig { managers: managers.into(), ..file::read(config)? }.save(config)?
+                }
+            }
+        }
+        Ok(tell_client(&dir.join("client.toml"))?)
     }
 
     /// Points the configs into `dir`, if the cluster has been moved or copied there. A copy would
@@ -231,8 +255,9 @@ impl Plan {
     }
 
     fn lay_out(&self, dir: &Path, shape: Shape) -> impl Iterator<Item = Node> {
-        Role::ALL.into_iter().flat_map(move |role| {
-            (0..shape.count(role)).map(move |number| self.node(dir, role, number))
+        let counts = [self.managers.get(), shape.meta, shape.object, shape.mounts];
+        Role::ALL.into_iter().zip(counts).flat_map(move |(role, count)| {
+            (0..count).map(move |number| self.node(dir, role, number))
         })
     }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 use shoal_config::NodeConfig;
+use shoal_proto::ReplicaCount;
 use shoal_proto::map::Role;
 
 /// How far above its own port a server's metrics are.
@@ -19,6 +20,8 @@ pub struct Description {
     pub tls: bool,
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
+    #[serde(default)]
+    pub replicas: ReplicaCount,
     pub mount_metrics_port: Option<u16>,
     manager: Vec<Section>,
     meta: Vec<Section>,
@@ -59,15 +62,8 @@ impl Description {
         let mut servers = Vec::new();
         for (role, sections, default_port) in roles {
             let of_role = servers_of(role, sections, default_port)?;
-            match (role, of_role.len()) {
-                (Role::Manager, 3) | (Role::Meta | Role::Object, 3..) => servers.extend(of_role),
-                (Role::Manager, count) => return Err(format!("it takes 3 managers, not {count}")),
-                _ => {
-                    return Err(format!(
-                        "it takes at least 3 {role} servers to survive losing one"
-                    ));
-                }
-            }
+            self.check_count(role, of_role.len())?;
+            servers.extend(of_role);
         }
         let (mut ports, mut disks) = (BTreeSet::new(), BTreeSet::new());
         for Server { name, host, port, metrics_port, disk, .. } in &servers {
@@ -79,6 +75,21 @@ impl Description {
             }
         }
         Ok(servers)
+    }
+
+    fn check_count(&self, role: Role, count: usize) -> Result<(), String> {
+        let replicas = self.replicas.get();
+        match (role, count) {
+            (Role::Manager, 5) => Ok(()),
+            (Role::Manager, _) if count != replicas => {
+                Err(format!("it takes {replicas} managers, not {count}"))
+            }
+            (_, ..3) => Err(format!("it takes at least 3 {role} servers to survive losing one")),
+            (Role::Meta, _) if count < replicas => {
+                Err(format!("{replicas} replicas take at least {replicas} meta servers"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

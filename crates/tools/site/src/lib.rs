@@ -64,7 +64,7 @@ pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
     file::write(&out.join(REGISTER), &register)?;
 
     let founders = servers.iter().map(|server| register.member(server)).collect();
-    let roster = Roster { cluster: register.cluster, founders };
+    let roster = Roster { cluster: register.cluster, founders, replicas: description.replicas };
     let site = Site { description, servers, register, roster, keys };
     site.write_client(&out.join("client"))?;
     site.write_hosts(&out.join("hosts"))?;

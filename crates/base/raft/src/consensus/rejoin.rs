@@ -86,6 +86,7 @@ impl Inquiry {
                 self.hear_all(placement)?;
             }
             self.weigh(own, &membership, placement)?;
+            self.discount_the_forgetful(own, &membership, &witnesses)?;
         }
 
         let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
@@ -130,6 +131,23 @@ impl Inquiry {
         }
     }
 
+    /// Of five voters, two that have lost their disks and one that is silent are a majority. So to a
+    /// replica that has forgotten, another such is no witness, and the silent voters must answer.
+    fn discount_the_forgetful(
+        &self,
+        own: &Standing,
+        membership: &Membership,
+        witnesses: &BTreeSet<NodeId>,
+    ) -> Result<(), Wait> {
+        let remembers = |node: &NodeId| self.answers.get(node).is_some_and(|it| !it.is_forgetful());
+        let sound = witnesses.iter().copied().filter(remembers).collect();
+        let silent = self.silent(membership.voters.iter().copied());
+        if own.is_forgetful() && !silent.is_empty() && !self.covers(membership, &sound) {
+            return Err(Wait::Answers(silent));
+        }
+        Ok(())
+    }
+
     /// Whether all the members are known to be empty.
     fn is_lost(&self, own: &Standing, membership: &Membership) -> bool {
         let standing = |node| if node == self.me { Some(own) } else { self.answers.get(&node) };
@@ -159,7 +177,7 @@ impl Inquiry {
     /// The group may be one change ahead of the newest membership that the witnesses report, so the
     /// majorities of each possible successor count too. It cannot be two ahead: the second change
     /// would have been acknowledged by a witness, which would then know that the first is
-    /// committed. Of three voters, this asks for both the others.
+    /// committed. Of three voters, this asks for both the others, and of five for any three.
     fn covers(&self, membership: &Membership, witnesses: &BTreeSet<NodeId>) -> bool {
         let is_covered = |voters: BTreeSet<NodeId>| {
             let is_heard = |node| witnesses.contains(node) && self.answers.contains_key(node);

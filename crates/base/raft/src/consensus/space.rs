@@ -4,6 +4,7 @@ use shoal_proto::{NodeId, Time, mark};
 
 use super::{Consensus, timing};
 use crate::disk::{Applied, Need, Staging};
+use crate::group::quorum;
 use crate::message::Heartbeat;
 
 #[derive(Default)]
@@ -25,16 +26,18 @@ pub struct Intake {
 impl Consensus {
     /// Notes whether the group goes on without this replica.
     ///
-    /// A wedged table is freed only by replacing it. So the last of the followers, if it is wedged,
-    /// takes entries last. Once it has been passed it holds nothing that a quorum of others lacks, and
-    /// borrows a table. The others are needed until it is back, so they go one at a time.
+    /// A wedged table is freed only by replacing it. So the last followers, as many as a quorum can
+    /// spare, take entries last if they are wedged. One that has been passed holds nothing that a quorum
+    /// of others lacks, and borrows a table. The others are needed until it is back, so they go in turn.
     ///
     /// A server's log is freed only once all its groups have done so, so all must choose the same
     /// server. Hence the order of ids, and the wait, in which a wedged leader hands over.
     pub(super) fn note_commits(&mut self, now: Time, heartbeat: &Heartbeat) {
         let &Heartbeat { leader_has, quorum_has, .. } = heartbeat;
-        let last = self.applied.membership.voters.iter().rfind(|it| Some(**it) != self.leader());
-        let is_next = self.table.is_wedged() && last == Some(&self.me);
+        let voters = &self.applied.membership.voters;
+        let followers = voters.iter().rev().filter(|it| Some(**it) != self.leader());
+        let mut spared = followers.take(voters.len().saturating_sub(quorum(voters.len())).max(1));
+        let is_next = self.table.is_wedged() && spared.any(|it| *it == self.me);
         let patience = if is_next { timing::WEDGED_LAG } else { timing::ALLOWED_LAG };
         if quorum_has == leader_has || quorum_has != self.intake.commits.0 {
             self.intake.commits = (quorum_has, now);

@@ -64,7 +64,7 @@ pub fn roll_back(cluster: &mut Cluster, node: usize, old_disks: &[MemoryDisk]) {
 }
 
 fn start_all(cluster: &mut Cluster) {
-    for node in 0..NODES {
+    for node in 0..cluster.nodes.len() {
         if !cluster.is_up(node) {
             cluster.start(node);
         }

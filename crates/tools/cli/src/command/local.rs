@@ -3,11 +3,12 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use shoal_local::{Cluster, Error, Node, Shape};
+use shoal_proto::manager::Request;
 use shoal_proto::meta::SetAttr;
-use shoal_proto::{Caller, FileId};
+use shoal_proto::{Caller, FileId, ReplicaCount};
 
 use crate::output::{Output, table};
-use crate::reach::with_client;
+use crate::reach::{Reach, with_client};
 
 /// Run a whole cluster on this machine, each node its own process.
 #[derive(clap::Args)]
@@ -44,6 +45,9 @@ enum Verb {
         /// How many independent clients to mount, under DIR/mnt [default: as before, or 1].
         #[arg(long, value_name = "N")]
         mounts: Option<usize>,
+        /// How many replicas each shard has, 3 or 5, and as many managers [default: as before, or 3].
+        #[arg(long, value_name = "N", env = "SHOAL_REPLICAS")]
+        replicas: Option<ReplicaCount>,
     },
     /// List the nodes.
     Status,
@@ -58,8 +62,10 @@ enum Verb {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
+    let mut recount = None;
     let cluster = match (&args.verb, Cluster::open(&program, &args.dir)) {
-        (Verb::Up { meta, object, mounts }, old @ (Ok(_) | Err(Error::NoCluster(_)))) => {
+        (Verb::Up { meta, object, mounts, replicas }, old @ (Ok(_) | Err(Error::NoCluster(_)))) => {
+            recount = replicas.filter(|count| old.as_ref().is_ok_and(|it| it.replicas() != *count));
             let before = old.map_or(DEFAULT, |cluster| cluster.shape());
             let shape = Shape {
                 meta: meta.unwrap_or(before.meta),
@@ -70,14 +76,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 tracing::warn!(
                     "with under three servers of a role, losing one stops work or loses data"
                 );
+            } else if replicas.is_some_and(|count| shape.meta < count.get()) {
+                let advice = "five replicas take five metadata servers";
+                anyhow::ensure!(recount.is_none(), "{advice}; add --meta 5");
+                tracing::warn!("{advice}; until there are, each shard has three");
             }
-            Cluster::create(&program, &args.dir, shape)?
+            Cluster::create_with(&program, &args.dir, shape, *replicas)?
         }
         (_, cluster) => cluster?,
     };
     let summary = match &args.verb {
         Verb::Up { .. } => {
             cluster.up()?;
+            if let Some(count) = recount {
+                Reach { config: cluster.client_config() }.operate(&Request::SetReplicas(count))?;
+                cluster.wait_until_healthy()?;
+            }
             hand_over_root(&cluster)?;
             Some(serving(&cluster))
         }

@@ -1,6 +1,6 @@
 use crate::serve::Serve;
 
-/// Run one of the three managers, which keep the cluster map and the sessions.
+/// Run one of the managers, which keep the cluster map and the sessions.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal manager --config /etc/shoal/manager0.toml")]
 pub struct Args {

@@ -37,6 +37,7 @@ mod object;
 mod project;
 mod purge;
 mod quota;
+mod replicas;
 mod rm;
 mod server;
 mod setdirstripe;
@@ -64,6 +65,7 @@ commands! {
     Top => top,
     Evict => evict,
     Server => server,
+    Replicas => replicas,
     Upgrade => upgrade,
     Fsck => fsck,
     Bench => bench,

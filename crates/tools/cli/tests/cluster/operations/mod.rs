@@ -6,6 +6,7 @@ mod managers;
 mod monitoring;
 mod old_disks;
 mod removal;
+mod replicas;
 mod servers;
 mod space;
 mod trees;

@@ -1,0 +1,152 @@
+//! Groups of five, and groups that go from three members to five and back.
+
+use shoal_raft::Wait;
+use shoal_raft::disk::Disk;
+use shoal_raft::memory::MemoryDisk;
+
+use crate::cluster::{Cluster, ids};
+use crate::seeded::{heal, roll_back, seeds};
+
+const FIVE: [usize; 5] = [0, 1, 2, 3, 4];
+const NODES: usize = 7;
+
+fn five(seed: u64) -> Cluster {
+    Cluster::found(seed, NODES, &FIVE)
+}
+
+fn cut_power(cluster: &mut Cluster, dead: &[usize]) {
+    FIVE.into_iter().for_each(|node| cluster.crash(node));
+    FIVE.into_iter().filter(|node| !dead.contains(node)).for_each(|node| cluster.start(node));
+}
+
+#[test]
+fn two_that_are_lost_for_good_are_replaced() {
+    let mut cluster = five(1);
+    [0, 1].into_iter().for_each(|node| cluster.crash(node));
+    assert!(cluster.run(5000) > 0);
+    cluster.place(&[2, 3, 4, 5, 6]);
+    cluster.settle();
+}
+
+#[test]
+fn four_come_back_from_a_power_cut_but_three_wait() {
+    for dead in FIVE {
+        let mut cluster = five(dead as u64);
+        cut_power(&mut cluster, &[dead]);
+        assert_eq!((cluster.run(5000) > 0, &cluster.breach), (true, &None));
+    }
+    let mut cluster = five(1);
+    cut_power(&mut cluster, &[0, 1]);
+    assert_eq!(cluster.run(20_000), 0);
+    assert_eq!(cluster.status(2).unwrap().wait, Some(Wait::Answers(ids(&[0, 1]))));
+}
+
+#[test]
+fn two_empty_members_wait_for_the_only_one_that_has_what_they_acknowledged() {
+    let mut cluster = five(1);
+    cluster.part(&[0, 1, 2]);
+    assert!(cluster.run(1000) > 0);
+    cluster.part(&[0]);
+    [1, 2].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+    assert_eq!(cluster.status(1).unwrap().wait, Some(Wait::Answers(ids(&[0]))));
+    heal(&mut cluster);
+    cluster.settle();
+}
+
+#[test]
+fn three_empty_members_stop_the_group() {
+    let mut cluster = five(1);
+    [0, 1, 2].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    assert_eq!(cluster.run(20_000), 0);
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Forgotten));
+}
+
+#[test]
+fn wedged_tables_are_replaced_until_a_quorum_has_room() {
+    let mut cluster = five(1);
+    cluster.run(3000);
+    FIVE.into_iter().for_each(|node| cluster.nodes[node].disk.wedge());
+    for left in (0..5).rev() {
+        cluster.run_until(|it| {
+            assert!(
+                left < 2 || FIVE.iter().filter(|&&node| it.saved_lines(node) == 0).count() <= 2
+            );
+            it.nodes.iter().filter(|node| node.disk.is_full()).count() <= left
+        });
+    }
+    cluster.settle();
+}
+
+/// Crashes, pauses, cuts and moves at will, to groups of any of the `sizes`. `damage` comes once
+/// between two moments at which the group is whole.
+fn torment(cluster: &mut Cluster, sizes: &[usize], damage: fn(&mut Cluster, usize, &[MemoryDisk])) {
+    let mut old_disks = vec![vec![MemoryDisk::default()]; NODES];
+    let mut may_damage = true;
+    cluster.are_managers_away = cluster.rng.bool();
+    cluster.mischief = cluster.rng.f64() / 20.0;
+    for _ in 0..40 {
+        let leader = cluster.leader().map(|(leader, _)| leader);
+        let node =
+            leader.filter(|_| cluster.rng.u8(..3) == 0).unwrap_or(cluster.rng.usize(..NODES));
+        let mut nodes = Vec::from_iter(0..NODES);
+        cluster.rng.shuffle(&mut nodes);
+        match cluster.rng.u8(..14) {
+            0 => cluster.crash(node),
+            1 => {
+                (0..NODES).for_each(|node| cluster.crash(node));
+                nodes[1..].iter().for_each(|&node| cluster.start(node));
+            }
+            2 | 3 if std::mem::take(&mut may_damage) => damage(cluster, node, &old_disks[node]),
+            4 => old_disks[node].push(cluster.copy_disk(node)),
+            5 => cluster.isolate(node),
+            6 | 7 => cluster.part(&nodes[..3]),
+            8 => cluster.nodes[node].is_paused ^= true,
+            9 => cluster.nodes[node].is_disk_stalled ^= true,
+            10 => {
+                let size = *cluster.rng.choice(sizes).unwrap();
+                cluster.place(&nodes[..size]);
+            }
+            11 => {
+                heal(cluster);
+                cluster.run(1500);
+                cluster.settle();
+                may_damage = true;
+            }
+            _ => heal(cluster),
+        }
+        let longest = if cluster.rng.bool() { 100 } else { 3000 };
+        let millis = cluster.rng.u64(..longest);
+        cluster.run(millis);
+    }
+    heal(cluster);
+    cluster.settle();
+}
+
+#[test]
+fn nothing_is_lost_or_stale_while_the_count_changes_and_a_disk_is_old() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        torment(&mut five(seed), &[3, 5], roll_back);
+    }
+}
+
+#[test]
+fn nothing_is_lost_or_stale_when_two_of_five_disks_are_emptied() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        torment(&mut five(seed), &[5], |cluster, node, _| {
+            // Two lag, and the third that has the latest entries is cut off.
+            let members = cluster.leader().map(|(_, status)| status.membership.voters);
+            let members = members.into_iter().flatten().map(|it| it.0 as usize);
+            let mut ahead = cluster.rng.choose_multiple(members.filter(|it| *it != node), 2);
+            cluster.part(&[&ahead[..], &[node]].concat());
+            let millis = cluster.rng.u64(..2000);
+            cluster.run(millis);
+            ahead.push(node);
+            cluster.rng.shuffle(&mut ahead);
+            cluster.part(&ahead[..1]);
+            ahead[1..].iter().for_each(|&node| cluster.restart_on(node, MemoryDisk::default()));
+        });
+    }
+}
