@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use shoal_local::{Cluster, Node, Role, Shape};
+use shoal_proto::ReplicaCount;
 
 use self::company::Company;
 use self::disk::Disk;
@@ -63,8 +64,15 @@ fn program_under_test() -> Result<PathBuf, Error> {
     path.canonicalize().map_err(|_| Error::NoProgram(path))
 }
 
+/// The count that `$SHOAL_REPLICAS` asks for, if it is set.
+fn replicas_under_test() -> Result<Option<ReplicaCount>, Error> {
+    let count = std::env::var("SHOAL_REPLICAS").ok().map(|count| count.parse());
+    Ok(count.transpose().map_err(io::Error::other)?)
+}
+
 impl Rig {
     /// Plans a cluster in `dir`, and starts nothing. `launcher` gives the program that runs a node.
+    /// Five replicas bring the metadata servers that they need.
     pub fn plan(
         dir: &Path,
         shape: Shape,
@@ -75,7 +83,10 @@ impl Rig {
             return Err(Error::Occupied(dir.into()));
         }
         let (shoal, dir) = (program_under_test()?, dir.canonicalize()?);
-        let cluster = Cluster::create(&launcher(&shoal, &dir)?, &dir, shape)?;
+        let replicas = replicas_under_test()?;
+        let needed = replicas.filter(|it| *it == ReplicaCount::Five).map_or(0, ReplicaCount::get);
+        let shape = Shape { meta: shape.meta.max(needed), ..shape };
+        let cluster = Cluster::create_with(&launcher(&shoal, &dir)?, &dir, shape, replicas)?;
         let journal = Journal::create(&dir.join("history"), "faults", Clock::set_now())?;
         let (verdict, disturbances, flawed) = Default::default();
         Ok(Self { cluster, shoal, journal, verdict, disturbances, flawed })

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use shoal_local::Shape;
+use shoal_local::{Cluster, Shape};
 
 use crate::history::Excuse;
 use crate::rig::Rig;
@@ -18,7 +18,8 @@ use crate::{Error, Promise, Verdict};
 
 /// With five object servers, data survives the loss of only one.
 const SHAPE: Shape = Shape { meta: 5, object: 5, mounts: 2 };
-const REPLICAS: usize = 3;
+/// The metadata servers beyond those of one shard.
+const SPARES: usize = 2;
 /// Long enough for every actor to leave files that are never written again.
 const UNDISTURBED: Duration = Duration::from_secs(12);
 /// The minute for which a server is waited for, and then as long as any healing may take.
@@ -27,7 +28,10 @@ const SPREADING_LIMIT: Duration = Duration::from_secs(180);
 
 /// Plays the scenario in `dir`.
 pub fn attrition(dir: &Path, seed: u64) -> Result<Verdict, Error> {
-    let rig = Rig::start(dir, SHAPE)?;
+    let mut rig = Rig::plan(dir, SHAPE, |shoal, _| Ok(shoal.into()))?;
+    let shape = Shape { meta: rig.cluster.replicas().get() + SPARES, ..SHAPE };
+    rig.cluster = Cluster::create(rig.cluster.program(), rig.cluster.dir(), shape)?;
+    rig.cluster.up()?;
     let company = Company::start(&rig, Cast::plain(2, seed))?;
     sleep(UNDISTURBED);
     let (status, first) = (rig.status(), ["meta0", "object0"]);
@@ -41,7 +45,7 @@ pub fn attrition(dir: &Path, seed: u64) -> Result<Verdict, Error> {
         "until the lost servers are replaced",
         Promise::Heals,
         REPLACEMENT_LIMIT,
-        |it| is_replaced(it, &first),
+        |it| is_replaced(it, &first, rig.cluster.replicas().get()),
     );
     manager.into_iter().try_for_each(Cut::heal)?;
     rig.start_server(rig.cluster.node("manager0")?)?;
@@ -82,10 +86,10 @@ fn lose(rig: &Rig, names: &[&str]) -> Result<Vec<Cut>, Error> {
     names.iter().map(lose).collect()
 }
 
-fn is_replaced(status: &Status, lost: &[&str]) -> bool {
+fn is_replaced(status: &Status, lost: &[&str], replicas: usize) -> bool {
     let is_lost = |name: &String| lost.contains(&name.as_str());
     let idle = status.servers.iter().filter(|server| is_lost(&server.name) && server.holds == 0);
-    let is_whole = |members: &[String]| members.len() == REPLICAS && !members.iter().any(is_lost);
+    let is_whole = |members: &[String]| members.len() == replicas && !members.iter().any(is_lost);
     idle.count() == lost.len() && status.shards.iter().all(|shard| is_whole(&shard.members))
 }
 

@@ -85,7 +85,9 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
 impl Ordeal<'_> {
     fn undergo(&self, faults: Faults) -> Result<(), Error> {
         let longest = if faults.is_brief { Duration::from_secs(4) } else { Duration::MAX };
-        let mut planner = Planner::new(faults.seed, SHAPE, self.company.members.len(), longest);
+        let (replicas, clients) = (self.rig.cluster.replicas(), self.company.members.len());
+        let shape = Shape { meta: SHAPE.meta.max(replicas.get()), ..SHAPE };
+        let mut planner = Planner::new(faults.seed, shape, replicas, clients, longest);
         let (mut inflicted, mut ambushes) = (0, 0);
         let mut reshapings = (0..).take_while(|_| faults.repertoire == Repertoire::Wide);
         while inflicted < faults.count {

@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use shoal_local::{Role, Shape};
+use shoal_proto::ReplicaCount;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -52,7 +53,6 @@ pub struct Fault {
 /// The node of each role that runs with a wall clock of its own.
 pub const WITH_A_CLOCK: usize = 1;
 pub const ROLES: [Role; 4] = [Role::Manager, Role::Meta, Role::Object, Role::Mount];
-const MANAGERS: usize = 3;
 
 use Kind::*;
 const OF_ANY_NODE: [Kind; 5] = [Kill, Pause, Partition, OneWayPartition, PartialPartition];
@@ -67,6 +67,7 @@ const VERY_LONG: Duration = Duration::from_secs(75);
 pub struct Planner {
     random: SmallRng,
     shape: Shape,
+    replicas: ReplicaCount,
     clients: usize,
     longest: Duration,
     /// Kinds are dealt from a shuffled deck for each role, so that none is left out.
@@ -74,10 +75,17 @@ pub struct Planner {
 }
 
 impl Planner {
-    pub fn new(seed: u64, shape: Shape, clients: usize, longest: Duration) -> Self {
+    pub fn new(
+        seed: u64,
+        shape: Shape,
+        replicas: ReplicaCount,
+        clients: usize,
+        longest: Duration,
+    ) -> Self {
         Self {
             random: SmallRng::seed_from_u64(seed),
             shape,
+            replicas,
             clients,
             longest,
             decks: Default::default(),
@@ -106,11 +114,14 @@ impl Planner {
 
     /// What consensus is most easily got wrong for, and chance seldom brings: one metadata server
     /// falls behind, and then of the two that are ahead one stops and one forgets. The laggard and
-    /// the amnesiac are now a majority, and must not act as one.
+    /// the amnesiac are now a majority, and must not act as one. Of five, two lag and two forget.
     pub fn ambush(&self, number: usize) -> Vec<Fault> {
         // An old disk is restored two seconds after it is copied.
         let forgetting = [(EmptyDisk, 2000, 100), (OldDisk, 0, 100)][number % 2];
-        let script = [(Partition, 0, 4500), forgetting, (Pause, 2000, 9000)];
+        let mut script = vec![(Partition, 0, 4500), forgetting, (Pause, 2000, 9000)];
+        if self.replicas == ReplicaCount::Five {
+            script.extend([script[0], (EmptyDisk, 2000, 100)]);
+        }
         let fault = |(place, (kind, after, lasts))| Fault {
             kind,
             victim: Victim::Node(Role::Meta, (number + place) % self.shape.meta),
@@ -136,7 +147,7 @@ impl Planner {
             }
         }
         match self.random.random_range(0..100) {
-            0..50 => faults.push(self.server_fault(Role::Manager, MANAGERS)),
+            0..50 => faults.push(self.server_fault(Role::Manager, self.replicas.get())),
             50..58 => faults.push(self.fault(Kill, Victim::AllManagers, SHORT)),
             58..65 => faults.push(self.fault(Kill, Victim::AllManagers, LONG)),
             _ => {}
@@ -203,7 +214,7 @@ mod tests {
     #[test]
     fn two_hundred_faults_hold_every_kind_for_every_kind_of_server() {
         let shape = Shape { meta: 4, object: 7, mounts: 4 };
-        let mut planner = Planner::new(1, shape, 8, Duration::MAX);
+        let mut planner = Planner::new(1, shape, ReplicaCount::Three, 8, Duration::MAX);
         let faults = std::iter::repeat_with(|| planner.episode()).flatten().take(200);
         let labels: BTreeSet<_> = faults.map(|fault| fault.label()).collect();
         for role in ["manager", "meta", "object"] {

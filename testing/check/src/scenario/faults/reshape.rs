@@ -3,24 +3,24 @@
 
 use shoal_local::{Cluster, Role, Shape};
 
-use super::SHAPE;
 use crate::Error;
 use crate::history::Excuse;
 use crate::rig::disk::Disk;
 use crate::rig::{Rig, run};
 
-const GROWN: Shape = Shape { meta: SHAPE.meta + 1, object: SHAPE.object + 1, ..SHAPE };
-
 /// Gives a running cluster two more servers, and does not start them.
 pub fn plan_newcomers(rig: &mut Rig) -> Result<(), Error> {
-    rig.cluster = Cluster::create(rig.cluster.program(), rig.cluster.dir(), GROWN)?;
+    let shape = rig.cluster.shape();
+    let grown = Shape { meta: shape.meta + 1, object: shape.object + 1, ..shape };
+    rig.cluster = Cluster::create(rig.cluster.program(), rig.cluster.dir(), grown)?;
     let mut newcomers = rig.servers().filter(|node| rig.cluster.pid(node).is_none());
     newcomers.try_for_each(|node| Disk(node.place.path()).insert())
 }
 
 /// First the newcomers start. From then on two servers are drained in one turn, and refilled in the next.
 pub fn begin(rig: &Rig, turn: usize) -> Result<(), Error> {
-    for (role, servers) in [(Role::Meta, GROWN.meta), (Role::Object, GROWN.object)] {
+    let Shape { meta, object, .. } = rig.cluster.shape();
+    for (role, servers) in [(Role::Meta, meta), (Role::Object, object)] {
         let (verb, number) = match turn {
             0 => ("add", servers - 1),
             _ => (["drain", "resume"][(turn - 1) % 2], (turn - 1) / 2 % servers),
