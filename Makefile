@@ -90,11 +90,12 @@ KERNEL ?= linux-image-amd64
 KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
 	posix::stopping posix::powers held_by_its empty_chown outside_the_daemons
+# The loads of promises::remapped_files write more than the emulated memory holds, which is also their disk.
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \
 		--config 'target."cfg(unix)".runner = ["$(CURDIR)/testing/kernel/test-each", "$(TARGET)/kernels", "$(KERNEL)"]' \
-		-- $(KERNEL_TESTS)
+		-- --skip=promises::remapped_files $(KERNEL_TESTS)
 
 $(TARGET)/rocksdb:
 	$(MAKE) rocksdb
