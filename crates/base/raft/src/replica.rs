@@ -40,7 +40,7 @@ impl<M: Machine> Replica<M> {
     /// `seed` must differ from one start to the next.
     pub fn open(now: Time, setup: Setup, seed: u64, mut machine: M) -> Self {
         let mut seeds = fastrand::Rng::with_seed(seed);
-        let mut consensus = Consensus::open(now, &setup, seeds.u64(..));
+        let mut consensus = Consensus::open(now, &setup, seeds.u64(..), M::changes_in);
         machine.load(consensus.store());
         let (proposals, outputs) = (Vec::new(), Vec::new());
         Self { setup, seeds, consensus, machine, office: None, proposals, outputs }

@@ -36,6 +36,12 @@ pub trait Machine: Send + 'static {
     /// follow from the store and the entry alone.
     fn apply(&mut self, cx: &mut Context<'_, Self::Output>, entry: &[u8]);
 
+    /// How many changes an entry has. It is only a hint of the work of applying it, and is asked of
+    /// any bytes.
+    fn changes_in(_entry: &[u8]) -> usize {
+        1
+    }
+
     /// This replica leads, and has applied every entry of earlier terms. At most once in a term.
     /// No earlier leader has been [confirmed](Context::is_confirmed) after `vacant_since`.
     fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, vacant_since: Time);

@@ -60,7 +60,7 @@ use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share, ToShard};
 use shoal_proto::timeouts::FENCE_LEASE;
 use shoal_proto::{
-    CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec,
+    CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, Timestamp, codec,
 };
 use shoal_state_machine::{Context, Empty, Machine, Read};
 pub use thresholds::Thresholds;
@@ -183,6 +183,11 @@ impl Machine for Shard {
         if let Some(mut turn) = self.turn(cx) {
             turn.on_applied(applied, discards);
         }
+    }
+
+    fn changes_in(entry: &[u8]) -> usize {
+        // A batch begins with its time and the number of its records.
+        codec::decode::<(Timestamp, u16)>(entry).map_or(1, |(_, records)| records.into())
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {

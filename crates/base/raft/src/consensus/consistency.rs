@@ -22,6 +22,8 @@ use crate::message::Body;
 
 pub struct Consistency {
     next_check: Time,
+    /// The index of the last check that this replica logged.
+    last_check: u64,
     scan: Option<Scan>,
     /// Where the slice that was last hashed here begins, and where the next does.
     last_slice: Bytes,
@@ -48,6 +50,7 @@ impl Consistency {
         divergences().increment(0);
         Self {
             next_check: now + timing::CONSISTENCY_CHECK,
+            last_check: 0,
             scan: None,
             last_slice: Bytes::new(),
             next_slice: Bytes::new(),
@@ -99,6 +102,10 @@ impl Consensus {
         self.finish_scan();
         if self.consistency.is_outvoted(self.me, &self.applied.membership.voters) {
             self.give_up_table(now);
+        } else if self.consistency.last_check > self.yielding.last_due() && self.disk.is_in_surge()
+        {
+            // The followers may not have come to the last check, and only the latest are compared.
+            self.consistency.next_check = now + timing::CONSISTENCY_CHECK;
         } else if now >= self.consistency.next_check && self.may_check(now) {
             self.consistency.next_check = now + timing::CONSISTENCY_CHECK;
             self.propose_check();
@@ -109,7 +116,6 @@ impl Consensus {
     fn may_check(&self, now: Time) -> bool {
         self.is_confirmed(now)
             && self.consistency.scan.is_none()
-            && !self.disk.is_in_surge()
             && self.applied.membership.voters.is_subset(&self.caught_up().into_iter().collect())
     }
 
@@ -120,6 +126,7 @@ impl Consensus {
         let slice = Slice { from: from.clone(), bytes: self.limits.piece_bytes };
         let context = codec::encode(&slice).into();
         self.append([Entry { context, ..Entry::default() }].into_iter());
+        self.consistency.last_check = self.raft.raft_log.last_index();
     }
 
     /// Applies a check. One that finds the last still at work is sat out.

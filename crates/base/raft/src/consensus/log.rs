@@ -8,15 +8,13 @@ use raft::eraftpb::{EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use shoal_proto::{NodeId, Time, mark};
 
-use super::conf_state;
+use super::{conf_state, yielding};
 use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
 
 /// Entries that are synced and applied stay in memory up to this, for followers a little behind.
 const CACHED_BYTES: usize = 2 << 20;
-/// How much may wait there for the end of a surge.
-const WAITING_BYTES: usize = 144 << 20;
 /// Past this, entries leave memory once they are synced, and are read back to be applied.
-const MOST_CACHED_BYTES: usize = WAITING_BYTES + (16 << 20);
+const MOST_CACHED_BYTES: usize = yielding::WINDOW_BYTES + (16 << 20);
 /// Past this, it takes no more until the disk has caught up.
 const BACKLOG_BYTES: usize = MOST_CACHED_BYTES + (48 << 20);
 
@@ -202,10 +200,9 @@ impl CachedLog {
         !self.unsynced.iter().any(|write| write.is_ballot)
     }
 
-    /// Whether the entries after `applied` can wait to be applied. They must fit in memory, and a
-    /// change of membership among them would keep the replica from taking over.
-    pub fn can_wait(&self, applied: u64) -> bool {
-        self.cached_bytes < WAITING_BYTES && self.last_reshaping <= applied
+    /// A change of membership that is not applied keeps the replica from taking over.
+    pub fn has_reshaping_after(&self, index: u64) -> bool {
+        self.last_reshaping > index
     }
 
     /// About how much of it is still to be applied.

@@ -41,7 +41,7 @@ use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
 use self::space::Intake;
 pub use self::witness::Witness;
-use self::yielding::Yielding;
+use self::yielding::{ChangeCounter, Yielding};
 use crate::disk::{Applied, Digest, Disk, Entry, Membership, Need, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
 use crate::{FloodLimits, GroupId, Placement, Setup, Status, Wait};
@@ -130,7 +130,7 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn open(now: Time, setup: &Setup, seed: u64) -> Self {
+    pub fn open(now: Time, setup: &Setup, seed: u64, changes_in: ChangeCounter) -> Self {
         setup.disk.note_need(setup.group, Need::Unmet);
         let mut table = setup.disk.table(setup.group);
         // No snapshot is taken up again after a start.
@@ -184,7 +184,7 @@ impl Consensus {
             backlogged_since: None,
             intake: Intake::default(),
             lag: Lag::default(),
-            yielding: Yielding::default(),
+            yielding: Yielding::new(changes_in),
             consistency: Consistency::new(now),
         }
     }
@@ -193,7 +193,8 @@ impl Consensus {
     pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
         let (leader, lender) = (self.intake.dropped_for, self.raft.store().copied_from);
         let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
-        *self = Self { placement, hearsay, witness: self.witness, ..Self::open(now, setup, seed) };
+        let opened = Self::open(now, setup, seed, self.yielding.changes_in);
+        *self = Self { placement, hearsay, witness: self.witness, ..opened };
         self.salvage.iter_mut().for_each(|salvage| salvage.prefer(leader));
         self.raft.mut_store().copied_from = lender;
     }
@@ -352,6 +353,7 @@ impl Consensus {
         if let Some(last) = entries.last() {
             self.raft.raft_log.stable_entries(last.index, last.term);
         }
+        entries.iter().for_each(|entry| self.yielding.note(entry));
         let state = self.raft.hard_state();
         self.raft.mut_store().write(now, &state, entries);
 
@@ -406,9 +408,9 @@ impl Consensus {
 
     fn applicable(&self, now: Time) -> Range<u64> {
         let log = &self.raft.raft_log;
-        let is_held = self.is_retired || self.yielding.is_on || self.table.is_backlogged();
+        let is_held = self.is_retired || self.table.is_backlogged();
         let on_hand = if self.may_outrun_disk(now) { log.committed } else { log.persisted };
-        let last = if is_held { 0 } else { log.committed.min(on_hand) };
+        let last = if is_held { 0 } else { log.committed.min(on_hand).min(self.yielding.limit()) };
         self.applied.position.index + 1..last + 1
     }
 

@@ -35,8 +35,8 @@ pub const HANDOVER: Duration = ELECTION_TIMEOUT;
 pub const PROBATION: Duration = millis(3000);
 /// A follower is caught up while it has applied what was committed one to two of these ago.
 pub const ALLOWED_LAG: Duration = millis(500);
-/// For this long from the start of a surge, a follower syncs its entries and applies none.
-pub const YIELD: Duration = millis(6000);
+/// In a surge a follower leaves unapplied as many entries as it could apply in this long.
+pub const BACKLOG: Duration = millis(300);
 /// But after this much silence from its leader it applies them, to be ready for the election.
 pub const UNEASE: Duration = scale(HEARTBEAT, 3, 1);
 /// How often a replica in doubt asks the others.
@@ -70,7 +70,7 @@ const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
 // Nobody stands for election while it has promised not to, nor for one late heartbeat.
 const _: () = assert!(fit(&[PROMISE], ELECTION.start) && fit(&[LATE, HEARTBEAT], LEASE));
 // A follower has applied its backlog before it can be elected, and a leader outlasts a vain election.
-const _: () = assert!(fit(&[UNEASE], ELECTION.start) && fit(&[ELECTION.end], ABDICATION));
+const _: () = assert!(fit(&[UNEASE, BACKLOG], ELECTION.start) && fit(&[ELECTION.end], ABDICATION));
 
 pub fn draw(rng: &mut fastrand::Rng, range: Range<Duration>) -> Duration {
     Duration::from_micros(rng.u64(range.start.as_micros() as u64..range.end.as_micros() as u64))

@@ -50,7 +50,6 @@ struct Files {
     is_cut: AtomicBool,
     /// Files before a gap, which the engine passes over. See [`check_for_holes`].
     strays: Mutex<Vec<PathBuf>>,
-    bytes_written: AtomicU64,
     mark: Mark,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
@@ -89,7 +88,6 @@ impl SharedLog {
             strays: strays_in(&dir)?.into(),
             purging: Mutex::default(),
             is_cut: true.into(),
-            bytes_written: 0.into(),
             surge,
             folder,
         });
@@ -133,10 +131,6 @@ impl SharedLog {
     pub fn group(self: &Arc<Self>, group: GroupId, waker: Waker) -> impl Log + use<> {
         let writer = Arc::new(Writer { group: group.0.into(), synced: 0.into(), waker });
         GroupLog { shared: self.clone(), writer }
-    }
-
-    pub fn bytes_written(&self) -> u64 {
-        self.files.bytes_written.load(Relaxed)
     }
 
     /// Frees old files, moving the little that they still hold, if they are many or room is wanted.
@@ -451,7 +445,6 @@ impl Files {
         self.mark.note(progress);
         self.is_cut.fetch_or(writes.iter().any(|it| it.1.discard != Discard::Nothing), Relaxed);
         self.folder.room.spend(bytes as u64);
-        self.bytes_written.fetch_add(bytes as u64, Relaxed);
         self.surge.note(Instant::now(), bytes);
         Ok(())
     }

@@ -36,7 +36,7 @@ pub use self::folder::OpenError;
 use self::folder::{Folder, Part, is_out_of_space};
 use self::headroom::Headroom;
 use self::log::SharedLog;
-use self::surge::Surge;
+use self::surge::{Logged, Surge};
 use self::table::SharedTable;
 use crate::disk::{Disk, Log, Need, Table};
 use crate::{GroupId, Platform, Work};
@@ -140,6 +140,11 @@ impl NativeDisk {
         await_room(&folder.path(Part::Log), || log.take_lineage())?;
         Ok(Self { log, table, surge, folder })
     }
+
+    /// Whether a chore that was last done at `since` should wait for the surge to end.
+    fn puts_off(&self, since: Logged) -> bool {
+        !self.is_short_of_space() && self.surge.puts_off(Instant::now(), since)
+    }
 }
 
 fn open_or_replace<T>(
@@ -220,7 +225,7 @@ impl Disk for NativeDisk {
     }
 
     fn is_in_surge(&self) -> bool {
-        !self.is_short_of_space() && self.surge.is_absorbed(Instant::now())
+        !self.is_short_of_space() && self.surge.is_on(Instant::now())
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {

@@ -8,9 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::NativeDisk;
+use super::surge::Logged;
 use super::tuning::BlobCollector;
 use crate::consensus::timing;
-use crate::disk::{Disk, Need};
+use crate::disk::Need;
 
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -18,6 +19,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub fn run(disk: &Weak<NativeDisk>) {
     let (mut collector, mut due) = (BlobCollector::default(), Instant::now());
     let mut restore_due = due + timing::LENDER_SILENCE;
+    let mut merged = Logged::default();
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
@@ -29,8 +31,11 @@ pub fn run(disk: &Weak<NativeDisk>) {
             restore_due = began + timing::LENDER_SILENCE + 5 * began.elapsed();
         }
         if !disk.folder.room.is_wanted() {
-            if began >= due && !disk.is_in_surge() && disk.table.merge(&mut collector) {
-                due = began + 2 * began.elapsed();
+            if began >= due && !disk.puts_off(merged) {
+                merged = disk.surge.logged();
+                if disk.table.merge(&mut collector) {
+                    due = began + 2 * began.elapsed();
+                }
             }
             disk.table.steer(&mut collector);
         } else if began >= due && !disk.table.reclaim(&mut collector) {

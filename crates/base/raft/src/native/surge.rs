@@ -4,67 +4,68 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::consensus::timing;
-
 /// So much log within one window is a surge. A server's share of a checkpoint is several times that.
 const WINDOW_BYTES: usize = 512 << 10;
 const WINDOW: Duration = Duration::from_millis(100);
 /// A surge outlasts a pause of this long, such as that between its creates and its data.
 const LULL: Duration = Duration::from_millis(500);
-/// What is put off waits in memory, and keeps its log on the disk.
-const MOST_ABSORBED_BYTES: u64 = 1 << 30;
+/// A chore that is put off keeps its log on the disk, and a restart applies that log again.
+const MOST_SLACK_BYTES: u64 = 512 << 20;
 
 pub struct Surge {
-    capacity_bytes: usize,
+    /// How much may be logged while a chore waits.
+    slack_bytes: u64,
     meter: Mutex<Meter>,
 }
 
 #[derive(Default)]
 struct Meter {
+    logged: Logged,
     window_ends: Option<Instant>,
     window_bytes: usize,
-    latest: Option<Span>,
+    surge_ends: Option<Instant>,
 }
 
-/// One surge, so far.
-struct Span {
-    began: Instant,
-    ends: Instant,
-    bytes: usize,
+/// A moment, as the bytes that had been logged by then. Work that is put off falls due by this
+/// measure and never by the clock, so a long surge meets it in proportion to its own size.
+#[derive(Clone, Copy, Default)]
+pub struct Logged(u64);
+
+impl Logged {
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
 }
 
 impl Surge {
     pub fn new(disk_bytes: u64) -> Self {
-        let capacity_bytes = (disk_bytes / 16).min(MOST_ABSORBED_BYTES) as usize;
-        Self { capacity_bytes, meter: Mutex::default() }
+        Self { slack_bytes: (disk_bytes / 32).min(MOST_SLACK_BYTES), meter: Mutex::default() }
     }
 
     /// Notes a write to the log.
     pub fn note(&self, now: Instant, bytes: usize) {
-        let Meter { window_ends, window_bytes, latest } = &mut *self.meter.lock();
+        let Meter { logged, window_ends, window_bytes, surge_ends } = &mut *self.meter.lock();
+        logged.0 += bytes as u64;
         if *window_ends < Some(now) {
             (*window_ends, *window_bytes) = (Some(now + WINDOW), 0);
         }
         *window_bytes += bytes;
-        latest.take_if(|span| now >= span.ends);
         if *window_bytes >= WINDOW_BYTES {
-            latest.get_or_insert(Span { began: now, ends: now, bytes: 0 }).ends = now + LULL;
+            *surge_ends = Some(now + LULL);
         }
-        if let Some(span) = latest {
-            span.bytes += bytes;
-        }
+    }
+
+    pub fn logged(&self) -> Logged {
+        self.meter.lock().logged
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        self.meter.lock().latest.as_ref().is_some_and(|span| now < span.ends)
+        Some(now) < self.meter.lock().surge_ends
     }
 
-    /// It is on, and so far short and small enough to be left to the log alone. One that goes
-    /// beyond that is a lasting load, which the table has to keep up with.
-    pub fn is_absorbed(&self, now: Instant) -> bool {
-        self.meter.lock().latest.as_ref().is_some_and(|span| {
-            now < span.ends.min(span.began + timing::YIELD) && span.bytes < self.capacity_bytes
-        })
+    /// Whether a chore that has waited `since` then should go on waiting.
+    pub fn puts_off(&self, now: Instant, since: Logged) -> bool {
+        self.is_on(now) && self.logged().since(since) < self.slack_bytes
     }
 }
 
@@ -86,18 +87,18 @@ mod tests {
     }
 
     #[test]
-    fn each_surge_is_absorbed_until_it_is_too_long_or_too_large() {
+    fn a_chore_waits_for_so_many_bytes_however_long_they_take() {
         let (surge, mut now) = (Surge::new(u64::MAX), Instant::now());
-        let mut absorbed_writes = |bytes| {
-            now += LULL;
-            let is_absorbed = |_: &u32| {
+        let mut writes_waited_for = |bytes| {
+            let since = surge.logged();
+            let is_put_off = |_: &u64| {
                 now += WINDOW;
-                surge.note(now, bytes);
-                surge.is_absorbed(now)
+                surge.note(now, bytes as usize);
+                surge.puts_off(now, since)
             };
-            (0..1000).filter(is_absorbed).count() as u32
+            (0..).take_while(is_put_off).count() as u64 + 1
         };
-        assert_eq!(absorbed_writes(WINDOW_BYTES) * WINDOW, timing::YIELD);
-        assert_eq!(absorbed_writes(MOST_ABSORBED_BYTES as usize / 10), 10);
+        assert_eq!(writes_waited_for(MOST_SLACK_BYTES / 512), 512);
+        assert_eq!(writes_waited_for(MOST_SLACK_BYTES / 8), 8);
     }
 }

@@ -32,7 +32,7 @@ use super::folder::{
 };
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
-use super::surge::Surge;
+use super::surge::{Logged, Surge};
 use super::tuning::{BlobCollector, options, property};
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Staging, Table};
@@ -40,10 +40,6 @@ use crate::disk::{Applied, Position, Row, Staging, Table};
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
 const OVERLAY_BYTES: u64 = 48 << 20;
-/// While a surge is absorbed it takes in so many times as much.
-const SURGE_STRETCH: usize = 3;
-/// For so many checkpoints, saving waits for a surge to end.
-const SURGE_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
 const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
@@ -396,8 +392,8 @@ struct GroupTable {
     overlay_bytes: usize,
     /// What the disk has been told to keep room for.
     owed_bytes: u64,
-    /// For how many checkpoints something has been applied and not saved, if anything has.
-    unsaved: Option<u32>,
+    /// Since when something has been applied and not saved, if anything has.
+    unsaved: Option<Logged>,
     /// There is one at a time, so batches arrive in order.
     saving: Option<Saving>,
     /// The last one came back for want of room.
@@ -462,11 +458,8 @@ impl GroupTable {
     fn is_full(&self) -> bool {
         let View { overlay, shared, .. } = &self.view;
         let room = &shared.folder.room;
-        match overlay.bytes() / self.overlay_bytes {
-            0 => room.is_short() && overlay.bytes() as u64 >= room.step_bytes(),
-            1..SURGE_STRETCH => room.is_short() || !shared.surge.is_absorbed(Instant::now()),
-            _ => true,
-        }
+        overlay.bytes() >= self.overlay_bytes
+            || room.is_short() && overlay.bytes() as u64 >= room.step_bytes()
     }
 
     fn record(&self) -> (Key, Vec<u8>) {
@@ -536,7 +529,7 @@ impl Table for GroupTable {
         if self.applied.membership.since != applied.membership.since {
             self.applied.membership = applied.membership.clone();
         }
-        self.unsaved.get_or_insert_default();
+        self.unsaved.get_or_insert_with(|| self.view.shared.surge.logged());
         self.poll_saving();
         if self.is_full() || self.view.overlay.depth() >= MOST_LAYERS {
             self.start_saving();
@@ -545,11 +538,10 @@ impl Table for GroupTable {
 
     fn checkpoint(&mut self) -> Position {
         self.poll_saving();
-        if let Some(checkpoints) = &mut self.unsaved {
-            *checkpoints += 1;
-            if *checkpoints >= SURGE_CHECKPOINTS || !self.view.shared.surge.is_on(Instant::now()) {
-                self.start_saving();
-            }
+        let SharedTable { surge, folder, .. } = &*self.view.shared;
+        let may_wait = |since| !folder.room.is_short() && surge.puts_off(Instant::now(), since);
+        if !self.unsaved.is_none_or(may_wait) {
+            self.start_saving();
         }
         self.view.shared.record(self.view.group, ReadTier::Persisted).applied.position
     }

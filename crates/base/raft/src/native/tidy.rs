@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_rpc::Env;
 
 use super::NativeDisk;
-use crate::consensus::timing;
+use super::surge::Logged;
 use crate::disk::Disk;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -22,15 +22,15 @@ const SUSPICION_PERIOD: Duration = Duration::from_secs(600);
 /// The whole table is read after a start, and again after this long. Damage that waits for a reader
 /// costs a copy that is still counted on, and may show just as another is lost.
 const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
-/// How long the scrub reads for in each [`PERIOD`].
+/// How long the scrub reads for in each [`PERIOD`]. In a surge it is a tenth of this.
 const SCRUB_SLICE: Duration = Duration::from_millis(50);
 
 /// Watches the free space, flushes the table, frees the log behind it, and scrubs,
-/// until the disk is closed. In a surge it only watches, and leaves the disk to the log.
+/// until the disk is closed. In a surge it does less, and leaves the disk to the log.
 pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
-    let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
+    let (mut flushed_at, mut flushed) = (clock.now(), Logged::default());
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
-    let (started_at, mut tidied_at) = (clock.now(), clock.now());
+    let (started_at, mut tidied) = (clock.now(), Logged::default());
     let (mut is_scrubbed, mut is_cleared) = (false, false);
     loop {
         thread::sleep(PERIOD);
@@ -38,27 +38,26 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
         disk.table.count_unflushed();
         disk.folder.room.check();
         disk.folder.review_what_is_aside();
-        let (now, bytes) = (clock.now(), disk.log.bytes_written());
-        // One surge may follow another so closely that no round falls between them.
-        if disk.is_in_surge() && now < tidied_at + timing::YIELD {
-            continue;
-        }
-        tidied_at = now;
-        let is_scarce = disk.folder.room.is_wanted();
-        let is_due = now >= flushed_at + if is_scarce { SCARCE_PERIOD } else { FLUSH_PERIOD };
-        if is_due || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
-            disk.table.start_flush();
-            (flushed_at, flushed_bytes) = (now, bytes);
-        }
-        if is_due || !is_scarce {
-            disk.log.purge();
+        let (now, logged) = (clock.now(), disk.surge.logged());
+        if !disk.puts_off(tidied) {
+            tidied = logged;
+            let is_scarce = disk.folder.room.is_wanted();
+            let is_due = now >= flushed_at + if is_scarce { SCARCE_PERIOD } else { FLUSH_PERIOD };
+            if is_due || logged.since(flushed) >= FLUSH_LOG_BYTES {
+                disk.table.start_flush();
+                (flushed_at, flushed) = (now, logged);
+            }
+            if is_due || !is_scarce {
+                disk.log.purge();
+            }
         }
         if is_scrubbed && !is_cleared && now >= started_at + SUSPICION_PERIOD {
             disk.folder.lift_suspicions();
             is_cleared = true;
         }
         if now >= scrub_due {
-            let until = clock.now() + SCRUB_SLICE;
+            let until =
+                clock.now() + if disk.is_in_surge() { SCRUB_SLICE / 10 } else { SCRUB_SLICE };
             match disk.table.scrub(&scrub_from, || clock.now() >= until) {
                 Some(next) => scrub_from = next,
                 None => {

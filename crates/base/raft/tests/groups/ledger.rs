@@ -6,6 +6,8 @@ use std::ops::ControlFlow;
 use shoal_proto::{Term, Time};
 use shoal_state_machine::{Context, Machine, Read};
 
+const CHANGES_IN_A_LINE: usize = 250;
+
 #[derive(Default)]
 pub struct Ledger {
     length: u64,
@@ -63,6 +65,11 @@ impl Machine for Ledger {
         let is_acknowledged = self.unanswered.remove(text);
         assert_eq!(is_acknowledged, self.is_leading, "a leader applies its own entries only");
         cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });
+    }
+
+    /// So that a few hundred lines fill the window that a follower may leave unapplied.
+    fn changes_in(_: &[u8]) -> usize {
+        CHANGES_IN_A_LINE
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {

@@ -335,18 +335,26 @@ fn a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the
 }
 
 #[test]
-fn in_a_surge_a_follower_counts_as_caught_up_and_applies_only_if_the_surge_lasts() {
+fn in_a_long_surge_a_follower_counts_as_caught_up_and_its_backlog_never_falls_due_at_once() {
     let mut cluster = three();
-    let applied = |cluster: &Cluster| cluster.status(1).unwrap().applied;
     cluster.is_in_surge = |_| true;
-    let before = applied(&cluster);
-    assert!(cluster.run(5500) > 0);
-    assert_eq!(applied(&cluster), before);
-    let (_, leader) = cluster.leader().unwrap();
-    assert_eq!(leader.caught_up.len(), 3);
+    let before = cluster.status(1).unwrap().applied;
+    assert!(cluster.run(1000) > 0);
+    assert_eq!(cluster.status(1).unwrap().applied, before);
 
-    cluster.run(1000);
-    assert!(applied(&cluster) > leader.applied);
+    cluster.run(10_000);
+    for _ in 0..100 {
+        cluster.run(200);
+        let (follower, (_, leader)) = (cluster.status(1).unwrap(), cluster.leader().unwrap());
+        let backlog = follower.committed - follower.applied;
+        assert!((130..=170).contains(&backlog), "{backlog} entries wait");
+        assert_eq!(leader.caught_up.len(), 3);
+    }
+
+    cluster.is_in_surge = |_| false;
+    let committed = cluster.status(1).unwrap().committed;
+    cluster.run(300);
+    assert!(cluster.status(1).unwrap().applied >= committed);
 }
 
 #[test]
