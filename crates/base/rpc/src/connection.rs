@@ -111,7 +111,7 @@ impl Endpoint {
             liveness::within(patience, attempts).await.ok_or(DialError::Silent)??;
         let peer = Identity::Server(server);
         let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
-        let liveness = Liveness::dialer(patience);
+        let liveness = Liveness::dialer(patience, lane == Lane::Session);
         let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted) };
         let connection = Connection::new(peer, wire);
         if lane.lets_senders_write() {
@@ -168,14 +168,23 @@ impl Connection {
         self.wire.lock().liveness.set_patience(patience);
     }
 
-    /// Waits for frames. There may turn out to be none, if the peer only showed that it lives.
+    /// Whether a session's server has been silent for about 0.7 s, and left a ping unanswered.
+    pub fn is_in_doubt(&self) -> bool {
+        self.wire.lock().liveness.is_in_doubt()
+    }
+
+    /// Waits for frames. There may turn out to be none, if the peer only showed that it lives, or
+    /// [is in doubt](Self::is_in_doubt).
     pub async fn receive(&mut self) -> Result<Frames, Closed> {
         poll_fn(|cx| {
             let mut wire = self.wire.lock();
             // Reading comes first: what has already arrived must count before silence is judged.
             let frames = wire.poll_frames(cx)?;
             let is_blocked = wire.inbox.is_awaiting_memory();
-            wire.poll_duties(cx, is_blocked)?;
+            let has_new_doubt = wire.poll_duties(cx, is_blocked)?;
+            if has_new_doubt && frames.is_pending() {
+                return Poll::Ready(Ok(Frames::default()));
+            }
             frames.map(Ok)
         })
         .await
@@ -250,7 +259,9 @@ impl Wire {
     }
 
     /// Writes what it can and keeps time. The task is woken when there is more of either to do.
-    fn poll_duties(&mut self, cx: &mut Context<'_>, is_blocked: bool) -> Result<(), Closed> {
+    /// Returns whether a tick has found the peer in doubt.
+    fn poll_duties(&mut self, cx: &mut Context<'_>, is_blocked: bool) -> Result<bool, Closed> {
+        let mut has_new_doubt = false;
         loop {
             let orders = self.outbox.orders(cx.waker());
             if orders.is_closed {
@@ -267,12 +278,13 @@ impl Wire {
             let holds_memory = self.inbox.holds_memory();
             let activity = Activity { is_expecting, is_blocked, holds_memory };
             if self.poll_tick(cx, activity).is_pending() {
-                return Ok(());
+                return Ok(has_new_doubt);
             }
             match self.liveness.tick(activity) {
                 Verdict::Wait => {}
                 Verdict::Ping => self.signal(PING),
                 Verdict::ShowLife => self.signal(ALIVE),
+                Verdict::Doubt => has_new_doubt = true,
                 Verdict::Dead => return Err(Closed::Silent),
             }
         }
@@ -318,7 +330,7 @@ impl Wire {
             if !self.liveness.needs_ticks(activity) {
                 return Poll::Pending;
             }
-            self.tick.as_mut().reset(Instant::now() + TICK);
+            self.tick.as_mut().reset(Instant::now() + self.liveness.period());
             self.is_ticking = true;
         }
         ready!(self.tick.as_mut().poll(cx));

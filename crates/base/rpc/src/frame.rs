@@ -101,6 +101,7 @@ impl Frame {
 }
 
 /// The whole frames that one read brought, all verified.
+#[derive(Default)]
 pub struct Frames {
     bytes: Bytes,
     pub(crate) has_ping: bool,

@@ -4,6 +4,9 @@
 //! or expects a reply. The acceptor sees to it that a concerned dialer hears from it, however long
 //! the real answer takes, and even while it is too busy to read.
 //!
+//! A session has other servers to turn to. Its dialer is *watchful*: it ticks twice as often, and
+//! tells of its doubt long before it gives up.
+//!
 //! Time is counted in ticks that each start when the last was handled. A node that was itself
 //! paused or starved so sees one tick, and does not blame its peers for all the time that passed.
 
@@ -17,8 +20,13 @@ const QUIET_TICKS: u32 = 2;
 /// How long a sender may stop in the middle of a large frame, which ties up shared memory.
 const STALL_TICKS: u32 = 30;
 
-fn ticks(span: Duration) -> u32 {
-    span.div_duration_f32(TICK).round() as u32
+const WATCHFUL_TICK: Duration = scale(TICK, 1, 2);
+/// A watchful dialer pings after so many silent ticks. It is in doubt so many later, and again as often.
+const PING_TICKS: u32 = 3;
+const DOUBT_TICKS: u32 = 2;
+
+fn ticks(span: Duration, tick: Duration) -> u32 {
+    span.div_duration_f32(tick).round() as u32
 }
 
 /// A timeout, counted in ticks.
@@ -26,7 +34,7 @@ pub(crate) async fn within<T>(
     span: Duration,
     mut work: impl Future<Output = T> + Unpin,
 ) -> Option<T> {
-    for _ in 0..ticks(span) {
+    for _ in 0..ticks(span, TICK) {
         if let Ok(done) = tokio::time::timeout(TICK, &mut work).await {
             return Some(done);
         }
@@ -39,6 +47,7 @@ pub(crate) enum Verdict {
     Wait,
     Ping,
     ShowLife,
+    Doubt,
     Dead,
 }
 
@@ -52,13 +61,21 @@ pub(crate) struct Activity {
 }
 
 pub(crate) enum Liveness {
-    Dialer { patience: u32, unheard: u32, has_spoken: bool },
+    Dialer { patience: Duration, unheard: u32, has_spoken: bool, is_watchful: bool },
     Acceptor { unheard: u32, unanswered: Option<u32> },
 }
 
 impl Liveness {
-    pub fn dialer(patience: Duration) -> Self {
-        Self::Dialer { patience: ticks(patience), unheard: 0, has_spoken: false }
+    pub fn dialer(patience: Duration, is_watchful: bool) -> Self {
+        Self::Dialer { patience, unheard: 0, has_spoken: false, is_watchful }
+    }
+
+    pub fn period(&self) -> Duration {
+        if let Self::Dialer { is_watchful: true, .. } = self { WATCHFUL_TICK } else { TICK }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(*self, Self::Dialer { is_watchful: true, unheard, .. } if unheard >= PING_TICKS + DOUBT_TICKS)
     }
 
     pub fn acceptor() -> Self {
@@ -67,7 +84,7 @@ impl Liveness {
 
     pub fn set_patience(&mut self, span: Duration) {
         if let Self::Dialer { patience, .. } = self {
-            *patience = ticks(span);
+            *patience = span;
         }
     }
 
@@ -101,12 +118,19 @@ impl Liveness {
         if !self.needs_ticks(activity) {
             return Verdict::Wait;
         }
+        let period = self.period();
         match self {
-            Self::Dialer { patience, unheard, has_spoken } => {
+            Self::Dialer { patience, unheard, has_spoken, is_watchful } => {
                 *unheard += 1;
                 match *unheard {
-                    ticks if ticks >= *patience => Verdict::Dead,
-                    ticks if ticks >= QUIET_TICKS && !*has_spoken => Verdict::Ping,
+                    silent if silent >= ticks(*patience, period) => Verdict::Dead,
+                    QUIET_TICKS.. if !*is_watchful && !*has_spoken => Verdict::Ping,
+                    PING_TICKS if *is_watchful => Verdict::Ping,
+                    PING_TICKS..
+                        if *is_watchful && (*unheard - PING_TICKS).is_multiple_of(DOUBT_TICKS) =>
+                    {
+                        Verdict::Doubt
+                    }
                     _ => Verdict::Wait,
                 }
             }

@@ -185,8 +185,15 @@ impl Shared {
         mut connection: Connection,
     ) -> Result<Infallible, Closed> {
         let settled = self.endpoint.env().now() + SETTLED;
+        let mut was_in_doubt = false;
         loop {
             connection.receive().await?.try_for_each(|frame| self.take(server, frame))?;
+            let is_in_doubt = connection.is_in_doubt();
+            if std::mem::replace(&mut was_in_doubt, is_in_doubt) || is_in_doubt {
+                self.report(connection.outbox(), |retrier, now| {
+                    retrier.set_doubt(now, server, is_in_doubt)
+                });
+            }
             // Extra patience is for a storm. Kept for life, it would lengthen every later stall.
             if self.endpoint.env().now() >= settled {
                 connection.set_patience(CONNECTION_TIMEOUT);
@@ -287,7 +294,7 @@ impl Wires for Connections {
                 .await
             {
                 Ok(connection) => {
-                    shared.report(&queued, |retrier, _| retrier.connected(server));
+                    shared.report(&queued, |retrier, now| retrier.connected(now, server));
                     let Err(error) = shared.attend(server, connection).await;
                     tracing::debug!(session = %shared.id, %target, %error, "lost a metadata server");
                     matches!(error, Closed::Silent)

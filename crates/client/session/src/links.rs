@@ -18,6 +18,8 @@ const IDLE: Duration = Duration::from_secs(10);
 pub struct Link {
     pub node: NodeId,
     pub is_up: bool,
+    /// Its server has fallen silent, but is not yet given up. It is sent no calls if another can take them.
+    pub is_in_doubt: bool,
     /// How many calls wait for an answer over it.
     pub waiting: u32,
     pub last_used: Time,
@@ -58,8 +60,12 @@ impl Links {
         self.all.iter_mut().find(|link| link.node == node)
     }
 
-    pub fn is_up(&self, node: NodeId) -> bool {
-        self.iter().any(|link| link.node == node && link.is_up)
+    pub fn is_sound(&self, node: NodeId) -> bool {
+        self.iter().any(|link| link.node == node && link.is_up && !link.is_in_doubt)
+    }
+
+    pub fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.iter().any(|link| link.node == node && link.is_in_doubt)
     }
 
     /// Returns whether it is new.
@@ -70,6 +76,7 @@ impl Links {
             self.all.push(Link {
                 node,
                 is_up: false,
+                is_in_doubt: false,
                 waiting: 0,
                 last_used,
                 answered,

@@ -1,5 +1,7 @@
 //! Sees each call through to a final answer, whatever happens to connections and relays.
 
+mod hedge;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -199,9 +201,10 @@ impl<W: Wires> Retrier<W> {
         }
     }
 
-    pub fn connected(&mut self, server: NodeId) {
+    pub fn connected(&mut self, now: Time, server: NodeId) {
         if let Some(link) = self.links.get_mut(server) {
             link.is_up = true;
+            self.avoid_doubt(now);
         }
     }
 
@@ -290,7 +293,7 @@ impl<W: Wires> Retrier<W> {
 
     fn route(&self, shard: ShardId) -> NodeId {
         let shortcut = self.routes.shortcut(shard, &self.map);
-        shortcut.filter(|server| self.links.is_up(*server)).unwrap_or(self.links.relay)
+        shortcut.filter(|server| self.links.is_sound(*server)).unwrap_or(self.links.relay)
     }
 
     fn send_first(&mut self, now: Time, seq: RequestSeq) {

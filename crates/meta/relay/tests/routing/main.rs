@@ -191,7 +191,26 @@ async fn a_client_whose_relay_dies_silently_repeats_through_another() {
 
     assert_eq!(world.answer_next().await.request(), first.request());
     assert_eq!(call.await.result, Ok(Answer::Done));
-    assert!(died.elapsed() <= CONNECTION_TIMEOUT + 2 * MOMENT, "{:?}", died.elapsed());
+    assert!(died.elapsed() <= CONNECTION_TIMEOUT / 2, "{:?}", died.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_relay_dies_with_its_rack_waits_for_no_connection_to_time_out() {
+    for neighbour in 2..SERVERS {
+        let (mut world, session) = start().await;
+        [0, neighbour].into_iter().for_each(|server| world.net.cut(ip(server), None));
+        let (died, call) = (Instant::now(), change(&session, SHARD));
+        world.answer_next().await;
+        assert_eq!(call.await.result, Ok(Answer::Done));
+        assert!(died.elapsed() <= CONNECTION_TIMEOUT * 2 / 3, "{:?}", died.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_not_repeated_while_its_relay_lives_and_its_shard_is_slow() {
+    let (mut world, session) = start().await;
+    let _call = change(&session, SHARD);
+    assert_eq!(arrivals(&mut world, 2 * CONNECTION_TIMEOUT).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
