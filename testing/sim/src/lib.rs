@@ -56,6 +56,8 @@ mod quotas;
 mod readers;
 #[cfg(test)]
 mod replicas;
+#[cfg(test)]
+mod scans;
 mod server;
 mod shared_files;
 mod slips;

@@ -34,8 +34,12 @@ impl Class {
 pub struct JobId(pub u16);
 
 impl JobId {
+    /// All scans together, whoever runs them. They give way to every other job.
+    pub const BACKGROUND: Self = Self(u16::MAX);
+
     pub fn of(caller: &Caller) -> Self {
-        Self(xxh3_64_with_seed(&caller.job, caller.uid.into()) as u16)
+        let hash = xxh3_64_with_seed(&caller.job, caller.uid.into()) as u16;
+        Self(hash.min(Self::BACKGROUND.0 - 1))
     }
 
     /// That of what servers and sessions ask on nobody's behalf, such as which objects are garbage.

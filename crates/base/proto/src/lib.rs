@@ -26,6 +26,7 @@ pub mod object;
 pub mod optional;
 pub mod quota;
 pub mod relay;
+pub mod scan;
 pub mod spread;
 mod time;
 pub mod timeouts;

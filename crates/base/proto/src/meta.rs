@@ -16,6 +16,7 @@ use crate::lock::{
     Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
 use crate::quota::{Account, BytesLeft, Policy, SetLimit, Usage};
+use crate::scan::{ScanNames, StripePage};
 use crate::{
     Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
     Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -266,6 +267,23 @@ pub enum Query {
     Policies(Vec<Account>),
     /// Answer: `Usage` of that project with the limit that it can count on, or of nothing if it has no limit.
     ProjectRoom(u32),
+    /// From level 4 on, as is the next. Takes the rights to read and to search. Answer: `Scanned`.
+    ScanNames(ScanNames),
+    /// As `Attrs`, but the session gets no lock, and is taken to hold none of the files.
+    ScanInodes(Vec<FileId>),
+}
+
+impl Query {
+    /// Whether it is part of a long read that should give way to every job.
+    pub fn is_background(&self) -> bool {
+        matches!(self, Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_))
+    }
+
+    /// Whether it is an operator's, who must be able to ask what is wrong and to check what is stored.
+    pub fn is_inspection(&self) -> bool {
+        matches!(self, Self::Report | Self::Scan { .. })
+            || matches!(self, Self::ScanNames(scan) if scan.is_inspection)
+    }
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -527,6 +545,8 @@ pub enum Answer {
     /// In place of `Committed`, for a write to a file that is under a limit on bytes.
     CommittedUnderQuota(Committed, BytesLeft),
     Policies(Vec<Policy>),
+    /// For each of the first cursors of a scan.
+    Scanned(Vec<Result<StripePage, Errno>>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -729,6 +749,7 @@ impl Body {
                 | Query::KeepLocks
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
+                Query::ScanNames(_) | Query::ScanInodes(_) => "scan",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. }
                 | Query::Usage { .. }

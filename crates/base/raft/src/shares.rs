@@ -17,6 +17,8 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// The price is one, and one more for each of these that a job has had: about a checkpoint's
 /// creates. A job that never pauses comes to pay 15.
 const PRICE_STEP: Duration = Duration::from_millis(200);
+/// Scans begin at this price, and so get a fifth of the time beside a job that never pauses.
+const BACKGROUND_PRICE: u32 = 48;
 
 /// A job's reads are counted apart from its writes. The queues of one account take turns.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -67,7 +69,8 @@ impl Shares {
     pub fn charge(&mut self, queue: Queue, time: Duration) {
         let Some(account) = queue.account() else { return };
         let usage = self.accounts.entry(account).or_default();
-        let price = 1 + usage.recent.div_duration_f32(PRICE_STEP) as u32;
+        let least = if account == Account::Reads(JobId::BACKGROUND) { BACKGROUND_PRICE } else { 1 };
+        let price = least + usage.recent.div_duration_f32(PRICE_STEP) as u32;
         usage.paid_until = usage.paid_until.max(self.clock) + time * price;
         usage.recent += time;
     }
@@ -75,7 +78,7 @@ impl Shares {
     /// Whether it remembers more than one job. A single request is forgotten within 10 s or so.
     pub fn is_contended(&self) -> bool {
         let jobs = self.accounts.keys().map(|(Account::Reads(job) | Account::Writes(job))| *job);
-        !jobs.filter(|job| *job != JobId::housekeeping()).all_equal()
+        !jobs.filter(|job| ![JobId::housekeeping(), JobId::BACKGROUND].contains(job)).all_equal()
     }
 
     /// Forgets some of what each job has had.

@@ -81,9 +81,9 @@ pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     Some(reply.map(drop))
 }
 
-/// Removes `names` from the directory `dir`, and tells what came of each.
-pub fn remove(dir: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
-    let request = Request::Remove { dir: b"", names: &names.join(&b'/'), how };
+/// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.
+pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
+    let request = Request::Remove { dir: way, names: &names.join(&b'/'), how };
     match Place::at(dir).and_then(|place| link::with(&place, |link| link.call(&place, &request))) {
         Some(Ok(Reply::Removed(outcomes))) => {
             let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());

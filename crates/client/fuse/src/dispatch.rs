@@ -156,6 +156,7 @@ macro_rules! replies {
 replies! {
     ReplyEmpty: |reply, (): ()| reply.ok();
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes);
+    fuser::ReplyIoctl: |reply, bytes: Bytes| reply.ioctl(bytes.len() as i32, &bytes);
     ReplyWrite: |reply, count: u32| reply.written(count);
     ReplyLseek: |reply, found: Option<u64>| match found {
         Some(offset) => reply.offset(offset as i64),

@@ -507,6 +507,27 @@ impl Filesystem for Kernel {
         });
     }
 
+    fn ioctl(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        flags: fuser::IoctlFlags,
+        command: u32,
+        argument: &[u8],
+        _room: u32,
+        reply: fuser::ReplyIoctl,
+    ) {
+        let is_scan = matches!(command, shoal_scan::ioctl::BEGIN | shoal_scan::ioctl::READ);
+        if !is_scan || !flags.contains(fuser::IoctlFlags::FUSE_IOCTL_DIR) {
+            return reply.error(fuser::Errno::ENOTTY);
+        }
+        let (thread, argument) = (request.pid(), argument.to_vec());
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
+            volume.scan((&caller, thread), handle, command, &argument).await
+        });
+    }
+
     fn readdir(
         &self,
         request: &Request,

@@ -44,6 +44,7 @@ mod permissions;
 mod prefetch;
 mod removed;
 mod running;
+mod scans;
 mod stop;
 mod threads;
 mod twin;

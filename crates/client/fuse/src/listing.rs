@@ -3,14 +3,16 @@
 use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
 use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
 
+use crate::scans::Feed;
 use crate::volume::Volume;
 
 pub struct OpenDirectory {
-    dir: FileId,
+    pub dir: FileId,
     opener: Caller,
     memory: ListingMemory,
     /// Absent until the first read, as many open a directory only to name files relative to it.
     listing: Option<Listing>,
+    pub scan: Option<Feed>,
     _charge: Charge,
 }
 
@@ -28,7 +30,9 @@ impl OpenDirectory {
         let (memory, _charge) = (user.listings.clone(), user.charge_handle()?);
         match volume.client().access(&opener, dir, Rights::READ).await {
             // Removed since its lookup. It will read as empty, as it was just before.
-            Ok(()) | Err(Errno::Stale) => Ok(Self { dir, opener, memory, listing: None, _charge }),
+            Ok(()) | Err(Errno::Stale) => {
+                Ok(Self { dir, opener, memory, listing: None, scan: None, _charge })
+            }
             Err(errno) => Err(errno),
         }
     }

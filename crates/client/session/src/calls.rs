@@ -141,6 +141,10 @@ impl Calls {
             Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
         let awaits_unlock = matches!(new_call.ask, Ask::Query(Query::TestLock { wait: true, .. }));
         let expiry = Expiry::of(&new_call.ask);
+        let job = match &new_call.ask {
+            Ask::Query(query) if query.is_background() => JobId::BACKGROUND,
+            _ => JobId::of(&new_call.caller),
+        };
         let (slot, body) = match new_call.ask {
             Ask::Query(query) => (None, Body::Query(query)),
             Ask::Change(change) => {
@@ -158,7 +162,7 @@ impl Calls {
         self.last_seq.0 += 1;
         let NewCall { shard, caller, released, .. } = new_call;
         let (seq, barrier) = (self.last_seq, self.barrier);
-        let flow = Flow { class, job: JobId::of(&caller) };
+        let flow = Flow { class, job };
         let request = Request { seq, caller, released, barrier, body };
         let call = Call {
             shard,

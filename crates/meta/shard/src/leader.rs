@@ -233,8 +233,7 @@ impl Turn<'_, '_> {
             return;
         }
         self.leader.unanswered.insert(asker, charge);
-        // An operator must be able to ask what is wrong, and to check what is stored.
-        let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
+        let is_inspection = matches!(&body, Body::Query(query) if query.is_inspection());
         // What a commit needs has as much room again, as all the others may be waiting for it.
         let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit(&body)));
         if self.leader.ops.len() >= room && !is_inspection {

@@ -346,6 +346,8 @@ impl Turn<'_, '_> {
                 let (rows, next) = self.view().rows(table, after.as_deref(), PAGE_ITEMS);
                 Answer::Rows { rows, next }
             }
+            Query::ScanNames(ref scan) => self.scan_names(id, reader, scan)?,
+            Query::ScanInodes(ref files) => self.scan_inodes(id, reader, files)?,
             Query::Usage { .. } if !self.leader.collector.knows_all() => {
                 return Err(self.block_until(id, self.cx.now + LEADER_TURN).into());
             }

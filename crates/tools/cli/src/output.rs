@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write, stdout};
+use std::path::Path;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -44,12 +45,28 @@ pub fn printed(result: io::Result<()>) -> anyhow::Result<()> {
     }
 }
 
+/// A path on one line, whatever its owner has called it.
+pub fn escaped(path: &Path) -> String {
+    match path.to_str() {
+        Some(text) if !text.contains(char::is_control) => text.into(),
+        _ => format!("{path:?}"),
+    }
+}
+
 /// Shows on a terminal that work goes on, until it is dropped. `template` is indicatif's.
 pub fn progress(template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(&format!("{{spinner}} {{elapsed}} {template}"));
     let spinner = ProgressBar::no_length().with_style(style.expect("the template is valid"));
     spinner.enable_steady_tick(SPINNER_PERIOD);
     spinner.with_finish(ProgressFinish::AndClear)
+}
+
+/// The same for so many `things`, with a bar if their `total` is known.
+pub fn progress_to(total: Option<u64>, things: &str) -> ProgressBar {
+    let Some(total) = total else { return progress(&format!("{{human_pos}} {things} {{msg}}")) };
+    let bar = progress(&format!("{{wide_bar}} {{human_pos}} of {{human_len}} {things} {{msg}}"));
+    bar.set_length(total);
+    bar
 }
 
 /// Columns under a heading, without rules, so that `awk` can read them too.

@@ -1,9 +1,11 @@
-//! One look at the tree: every inode, then every name, and what does not add up.
+//! One look at some buckets of the tree: their inodes, then their names, and what does not add up.
 
 use std::collections::BTreeSet;
 
 use shoal_proto::meta::Row;
-use shoal_proto::{Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
+use shoal_proto::{Attr, Entry, FileId, HashMap, HashSet, Kind, Name, Timestamp};
+
+use crate::balance::Bucket;
 
 /// Two looks give equal flaws only if the inode did not change in between: linking, unlinking and
 /// renaming all set `changed`.
@@ -27,26 +29,33 @@ struct Inode {
 
 #[derive(Default)]
 struct Directory {
-    /// Where its name was found.
-    parent: Option<FileId>,
     claimed_subdirectories: u64,
     subdirectories: u64,
     claimed_entries: u64,
     entries: u64,
 }
 
-#[derive(Default)]
-pub struct Census {
+pub struct Census<'a> {
+    focus: &'a HashSet<Bucket>,
     inodes: HashMap<FileId, Inode>,
     directories: HashMap<FileId, Directory>,
     dangling: BTreeSet<Flaw>,
 }
 
-impl Census {
+impl<'a> Census<'a> {
+    pub fn new(focus: &'a HashSet<Bucket>) -> Self {
+        let (inodes, directories, dangling) = Default::default();
+        Self { focus, inodes, directories, dangling }
+    }
+
+    fn covers(&self, file: FileId) -> bool {
+        !self.focus.is_empty() && self.focus.contains(&Bucket::of(file))
+    }
+
     /// Every inode must come before any name.
     pub fn count(&mut self, row: Row) {
         match row {
-            Row::Inode(attr) if attr.links > 0 => self.count_inode(&attr),
+            Row::Inode(attr) if attr.links > 0 && self.covers(attr.file) => self.count_inode(&attr),
             Row::Name { dir, name, entry } => self.count_name(dir, name, entry),
             Row::Inode(_) | Row::Object(_) => {}
         }
@@ -73,22 +82,13 @@ impl Census {
         });
         let inode = self.inodes.get_mut(&file).filter(|inode| inode.kind == kind);
         let inode = inode.map(|inode| inode.names += 1);
-        self.directories.entry(file).and_modify(|named| named.parent = Some(dir));
-        if directory.and(inode).is_none() {
+        if directory.is_none() && self.covers(dir) || inode.is_none() && self.covers(file) {
             self.dangling.insert(Flaw::Dangling { dir, name, file });
         }
     }
 
-    pub fn files(&self) -> u64 {
-        self.inodes.len() as u64 - self.directories()
-    }
-
-    pub fn directories(&self) -> u64 {
-        self.directories.len() as u64
-    }
-
-    pub fn flaws(self) -> BTreeSet<Flaw> {
-        let cyclic = self.cycles();
+    /// The `cyclic` directories are their own ancestors.
+    pub fn flaws(self, cyclic: &BTreeSet<FileId>) -> BTreeSet<Flaw> {
         let mut flaws = self.dangling;
         for (file, Inode { changed, links, names, .. }) in self.inodes {
             if names == 0 || cyclic.contains(&file) {
@@ -109,27 +109,6 @@ impl Census {
         }
         flaws
     }
-
-    /// The directories that are their own ancestors. Each is walked through once.
-    fn cycles(&self) -> BTreeSet<FileId> {
-        let parent = |dir: &FileId| self.directories.get(dir)?.parent;
-        let (mut first_walker, mut cyclic) = (HashMap::default(), BTreeSet::new());
-        for &start in self.directories.keys() {
-            let mut ancestors = std::iter::successors(Some(start), parent);
-            let met = ancestors.find_map(|dir| match first_walker.get(&dir) {
-                Some(&walker) => Some((dir, walker)),
-                None => first_walker.insert(dir, start).and(None),
-            });
-            if let Some((dir, _)) = met.filter(|&(_, walker)| walker == start) {
-                for member in std::iter::successors(Some(dir), parent) {
-                    if !cyclic.insert(member) {
-                        break;
-                    }
-                }
-            }
-        }
-        cyclic
-    }
 }
 
 #[cfg(test)]
@@ -137,6 +116,7 @@ mod tests {
     use shoal_proto::Access;
 
     use super::*;
+    use crate::balance::Balance;
 
     const DIRECTORIES: [u64; 4] = [1, 2, 3, 4];
 
@@ -145,31 +125,56 @@ mod tests {
         Entry { file: FileId(file), kind }
     }
 
-    /// Inodes are (id, links, size), and names are (directory, inode).
-    fn census(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Census {
-        let mut census = Census::default();
-        for &(file, links, size) in inodes {
+    /// Inodes are (id, links, size), and names are (directory, inode). A repeated id is a further stripe.
+    fn rows(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Vec<Row> {
+        let mut homes = BTreeSet::new();
+        let inodes = inodes.iter().map(|&(file, links, size)| {
             let access = Access::new(0, 0, 0);
             let new = Attr::new(entry(file), access, FileId::ROOT, Timestamp::default());
-            census.count(Row::Inode(Attr { links, size, ..new }));
-        }
-        for (number, &(dir, file)) in names.iter().enumerate() {
+            Row::Inode(Attr {
+                links,
+                size,
+                parent: new.parent.filter(|_| homes.insert(file)),
+                ..new
+            })
+        });
+        let names = names.iter().enumerate().map(|(number, &(dir, file))| {
             let name = Name::new(format!("n{number}")).unwrap();
-            census.count(Row::Name { dir: FileId(dir), name, entry: entry(file) });
-        }
-        census
+            Row::Name { dir: FileId(dir), name, entry: entry(file) }
+        });
+        inodes.chain(names).collect()
     }
 
+    fn balance(rows: &[Row]) -> Balance {
+        let mut balance = Balance::default();
+        rows.iter().for_each(|row| balance.count(row));
+        balance
+    }
+
+    /// Those that a census finds in the buckets that do not add up. Each of these ids has its own.
     fn flaws(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Vec<String> {
-        census(inodes, names).flaws().iter().map(Flaw::to_string).collect()
+        let rows = rows(inodes, names);
+        let mut balance = balance(&rows);
+        let cyclic = balance.take_cycles();
+        let focus = balance.doubtful(&cyclic).map(|(bucket, _)| bucket).collect();
+        let mut census = Census::new(&focus);
+        rows.into_iter().for_each(|row| census.count(row));
+        census.flaws(&cyclic).iter().map(Flaw::to_string).collect()
     }
 
     #[test]
     fn stripes_hard_links_and_unlinked_files_add_up() {
         let inodes = [(1, 3, 1), (2, 2, 1), (2, 3, 2), (3, 2, 0), (10, 2, 0), (11, 0, 0)];
-        let census = census(&inodes, &[(1, 2), (2, 3), (2, 10), (2, 10)]);
-        assert_eq!((census.files(), census.directories()), (1, 3));
-        assert_eq!(census.flaws(), BTreeSet::new());
+        let rows = rows(&inodes, &[(1, 2), (2, 3), (2, 10), (2, 10)]);
+        let mut balance = balance(&rows);
+        assert_eq!((balance.files, balance.directories), (1, 3));
+        let cyclic = balance.take_cycles();
+        assert_eq!(balance.doubtful(&cyclic).count(), 0);
+
+        let all = (1..12).map(|file| Bucket::of(FileId(file))).collect();
+        let mut census = Census::new(&all);
+        rows.into_iter().for_each(|row| census.count(row));
+        assert_eq!(census.flaws(&cyclic), BTreeSet::new());
     }
 
     #[test]

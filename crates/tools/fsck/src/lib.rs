@@ -3,24 +3,26 @@
 //! It takes no locks and no snapshot, so work that is under way looks like damage for a moment.
 //! Whatever looks wrong is only a suspect until it has been seen again, unchanged.
 
+mod balance;
 mod census;
 mod objects;
+mod paths;
 mod shards;
+mod tree;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use census::{Census, Flaw};
-pub use objects::Objects;
+pub use objects::{Objects, check as check_objects};
+pub use paths::paths_of;
 use serde::Serialize;
-use shards::Shards;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::meta::{Refusal, Table};
+use shoal_proto::meta::Refusal;
 use shoal_proto::object::Depth;
 use shoal_proto::{ShardId, manager};
 use shoal_session::Session;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+pub use tree::Tree;
 
 /// How often a suspect must be seen, and the pause in which what was under way can end.
 const LOOKS: usize = 3;
@@ -28,6 +30,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const MANAGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most findings of each kind that are spelled out.
 const EXAMPLES: usize = 100;
+/// About how many references to objects, and orphans, are kept at once. Each needs up to 250 bytes.
+const OBJECT_ROOM: usize = 3 << 20;
 
 /// Why the check could not be finished.
 #[derive(Debug, thiserror::Error)]
@@ -47,23 +51,6 @@ pub struct Findings {
     pub objects: Objects,
 }
 
-/// The names and the inodes.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Tree {
-    /// Inodes that are linked and are not directories.
-    pub files: u64,
-    /// The root is one.
-    pub directories: u64,
-    /// Names whose inode or directory is not there.
-    pub dangling_names: u64,
-    /// Linked inodes with no name, and directories that are their own ancestors.
-    pub unreachable_inodes: u64,
-    /// Inodes whose count of links, or of entries, is not what the names add up to.
-    pub miscounted_inodes: u64,
-    /// Some of these, in words.
-    pub flaws: Vec<String>,
-}
-
 impl Findings {
     /// Whether nothing is wrong that the file system will not put right by itself.
     pub fn is_sound(&self) -> bool {
@@ -80,38 +67,10 @@ pub async fn check(
     depth: Depth,
     progress: Progress<'_>,
 ) -> Result<Findings, Error> {
-    let (tree, objects) = (check_tree(session, progress), objects::check(session, depth, progress));
+    let (tree, objects) =
+        (tree::check(session, progress), check_objects(session, depth, OBJECT_ROOM, progress));
     let (tree, objects) = tokio::try_join!(biased; tree, objects)?;
     Ok(Findings { tree, objects })
-}
-
-async fn check_tree(session: &Session, progress: Progress<'_>) -> Result<Tree, Error> {
-    let (mut tree, mut suspects) = (Tree::default(), None::<BTreeSet<Flaw>>);
-    for _ in 0..LOOKS {
-        let (shards, mut census) = (Shards::of(session, progress).await, Census::default());
-        for table in [Table::Inodes, Table::Names] {
-            shards.scan(table, |row| census.count(row)).await?;
-        }
-        (tree.files, tree.directories) = (census.files(), census.directories());
-        let mut flaws = census.flaws();
-        flaws.retain(|flaw| suspects.as_ref().is_none_or(|suspects| suspects.contains(flaw)));
-        if suspects.insert(flaws).is_empty() {
-            break;
-        }
-        sleep(PAUSE).await;
-    }
-    for flaw in suspects.into_iter().flatten() {
-        let count = match flaw {
-            Flaw::Dangling { .. } => &mut tree.dangling_names,
-            Flaw::Unreachable { .. } => &mut tree.unreachable_inodes,
-            Flaw::Miscounted { .. } => &mut tree.miscounted_inodes,
-        };
-        *count += 1;
-        if *count <= EXAMPLES as u64 {
-            tree.flaws.push(flaw.to_string());
-        }
-    }
-    Ok(tree)
 }
 
 /// The managers' map, or the session's if they are down.

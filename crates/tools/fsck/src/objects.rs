@@ -2,18 +2,21 @@
 //!
 //! The shards are read first. An object is stored before it is committed, so one that a file
 //! referred to then, and still does at the end, had to be on the servers all along.
+//!
+//! It takes as many placement groups at a time as fit into its memory, and reads each fragment once.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use shoal_erasure::{Failure, Servers};
-use shoal_proto::data::{Object, ObjectId, Verdict};
+use shoal_proto::data::{Object, ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Row, Table};
-use shoal_proto::object::{Depth, Part, Request};
+use shoal_proto::object::{Cursor, Depth, Part, Request};
 use shoal_proto::spread::{Promise, Spread};
 use shoal_proto::{FileId, HashMap, NodeId};
 use shoal_session::Session;
@@ -25,6 +28,8 @@ use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
 /// Few enough that a busy disk reads them all before it is taken to have hung.
 const INSPECTED_AT_ONCE: usize = 64;
 const MANIFESTS_AT_ONCE: usize = 64;
+/// The most damaged files that are named.
+const MOST_DAMAGED: usize = 1 << 20;
 
 /// The objects, and their fragments.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -44,8 +49,8 @@ pub struct Objects {
     /// Those that must be kept for now: a writer that is not yet evicted may commit them, or a
     /// reader may still read them.
     pub pending_objects: u64,
-    /// The inodes of some of the missing objects.
-    pub damaged_files: BTreeSet<FileId>,
+    /// The files of the missing objects, up to a million.
+    pub damaged_inodes: BTreeSet<FileId>,
     /// The inodes of some of the exposed objects.
     pub exposed_files: BTreeSet<FileId>,
     /// Object servers that did not answer. What they hold counts as not found.
@@ -74,7 +79,7 @@ impl Objects {
             self.degraded_objects += 1;
         } else {
             self.missing_objects += 1;
-            self.damaged_files.extend(files.take(EXAMPLES - self.damaged_files.len()));
+            self.damaged_inodes.extend(files.take(MOST_DAMAGED - self.damaged_inodes.len()));
         }
     }
 }
@@ -101,46 +106,109 @@ impl Tally {
     }
 }
 
+/// The objects of a range of placement groups.
+#[derive(Default)]
+struct Slice {
+    groups: Range<u32>,
+    room: usize,
+    referred: HashMap<ObjectId, Tally>,
+    /// How many references those have in all.
+    references: usize,
+    /// Objects that were found and that no file referred to, and where one fragment of each was.
+    unreferred: BTreeMap<ObjectId, (NodeId, Part)>,
+}
+
+impl Slice {
+    fn refer(&mut self, object: Object) {
+        if self.groups.contains(&object.placement.group.0) {
+            let tally = Tally { object: object.stored(), found: 0, references: Vec::new() };
+            self.referred.entry(tally.object.id).or_insert(tally).references.push(object.id);
+            self.references += 1;
+        }
+    }
+
+    fn find(&mut self, holder: NodeId, part: Part) {
+        if self.groups.contains(&part.group().0) {
+            match self.referred.get_mut(&part.object.id) {
+                Some(tally) => tally.found |= u16::from(tally.object == part.object) << part.index,
+                None => _ = self.unreferred.insert(part.object.id, (holder, part)),
+            }
+        }
+    }
+
+    /// Leaves the later half of the groups that it has met to the next slice, if it is over its room.
+    fn fit(&mut self) {
+        while self.references + self.unreferred.len() > self.room && self.groups.len() > 1 {
+            let referred = self.referred.values().map(|tally| tally.object.placement.group);
+            let last = referred.chain(self.unreferred.values().map(|(_, it)| it.group())).max();
+            let met = last.map_or(0, |last| last.0 - self.groups.start);
+            let end = self.groups.start + met / 2 + 1;
+            self.groups.end = end;
+            self.referred.retain(|_, tally| tally.object.placement.group.0 < end);
+            self.unreferred.retain(|_, (_, part)| part.group().0 < end);
+            self.references = self.referred.values().map(|tally| tally.references.len()).sum();
+        }
+    }
+}
+
+/// Keeps about `room` references and orphans in memory at once.
 pub async fn check(
     session: &Session,
     depth: Depth,
+    room: usize,
     progress: Progress<'_>,
 ) -> Result<Objects, Error> {
-    let shards = Shards::of(session, progress).await;
-    let mut referred = HashMap::<_, Tally>::default();
+    let watched = session.clone();
+    let servers = Servers::following(session.endpoint(), move || Some(watched.map()));
+    let search =
+        Search { servers, progress, slice: RefCell::default(), silent: RefCell::default() };
+    let (mut objects, mut first) = (Objects::default(), 0);
+    while first < u32::MAX {
+        search.slice.replace(Slice { groups: first..u32::MAX, room, ..Slice::default() });
+        first = check_slice(session, &search, depth, &mut objects).await?;
+    }
+    objects.silent_servers = search.silent.take().into_values().collect();
+    Ok(objects)
+}
+
+/// Returns the group with which the next slice begins.
+async fn check_slice(
+    session: &Session,
+    search: &Search<'_>,
+    depth: Depth,
+    objects: &mut Objects,
+) -> Result<u32, Error> {
+    let shards = Shards::of(session, search.progress).await;
     let refer = |row| {
         if let Row::Object(object) = row {
-            let tally = Tally { object: object.stored(), found: 0, references: Vec::new() };
-            referred.entry(tally.object.id).or_insert(tally).references.push(object.id);
+            let mut slice = search.slice.borrow_mut();
+            slice.refer(object);
+            slice.fit();
         }
     };
     shards.scan(Table::Objects, refer).await?;
-    let mut objects = Objects { objects: referred.len() as u64, ..Objects::default() };
 
-    let watched = session.clone();
-    let search = Search {
-        servers: Servers::following(session.endpoint(), move || Some(watched.map())),
-        progress,
-        referred: referred.into(),
-        unreferred: RefCell::default(),
-        silent: RefCell::default(),
-    };
     let map = latest_map(session).await;
-    objects.count_exposed(&map, search.referred.borrow().values());
     let in_use =
         map.groups.servers.keys().filter(|id| map.nodes.get(id).is_some_and(|it| !it.gone));
     join_all(in_use.map(|&id| search.ask(&map, id, search.take_inventory(&map, id, depth)))).await;
-    search.referred.borrow_mut().retain(|_, tally| !tally.is_whole());
+    {
+        let referred = &mut search.slice.borrow_mut().referred;
+        objects.objects += referred.len() as u64;
+        objects.count_exposed(&map, referred.values());
+        referred.retain(|_, tally| !tally.is_whole());
+    }
 
     for _ in 1..LOOKS {
-        if search.referred.borrow().is_empty() && search.unreferred.borrow().is_empty() {
+        if search.slice.borrow().referred.is_empty() && search.slice.borrow().unreferred.is_empty()
+        {
             break;
         }
         sleep(PAUSE).await;
         search.look_again(&*latest_map(session).await, depth).await;
     }
 
-    let (suspects, unreferred) = (search.referred.take(), search.unreferred.take());
+    let Slice { groups, referred: suspects, unreferred, .. } = search.slice.take();
     let map = latest_map(session).await;
     let claims =
         stream::iter(unreferred.into_values()).map(|(_, it)| search.claims(&map, it.object));
@@ -159,16 +227,13 @@ pub async fn check(
         objects.orphan_objects += u64::from(verdict != Verdict::Live);
         objects.pending_objects += u64::from(verdict == Verdict::Pending);
     }
-    objects.silent_servers = search.silent.take().into_values().collect();
-    Ok(objects)
+    Ok(groups.end)
 }
 
 struct Search<'a> {
     servers: Servers,
     progress: Progress<'a>,
-    referred: RefCell<HashMap<ObjectId, Tally>>,
-    /// Objects that were found and that no file referred to, and where one fragment of each was.
-    unreferred: RefCell<BTreeMap<ObjectId, (NodeId, Part)>>,
+    slice: RefCell<Slice>,
     silent: RefCell<BTreeMap<NodeId, String>>,
 }
 
@@ -200,14 +265,8 @@ impl Search<'_> {
 
     fn note(&self, holder: NodeId, parts: Vec<Part>) {
         (self.progress)(parts.len());
-        let (mut referred, mut unreferred) =
-            (self.referred.borrow_mut(), self.unreferred.borrow_mut());
-        for part in parts {
-            match referred.get_mut(&part.object.id) {
-                Some(tally) => tally.found |= u16::from(tally.object == part.object) << part.index,
-                None => _ = unreferred.insert(part.object.id, (holder, part)),
-            }
-        }
+        let mut slice = self.slice.borrow_mut();
+        parts.into_iter().for_each(|part| slice.find(holder, part));
     }
 
     async fn take_inventory(
@@ -216,12 +275,14 @@ impl Search<'_> {
         id: NodeId,
         depth: Depth,
     ) -> Result<(), Failure> {
-        let mut after = None;
+        let groups = || self.slice.borrow().groups.clone();
+        let mut after = groups().start.checked_sub(1).map(PlacementGroupId).map(Cursor::last_of);
         loop {
             let inventory = Request::Inventory { after, depth };
             let (parts, next) = self.servers.at(map, id).list(&inventory).await?;
             self.note(id, parts);
-            if next.is_none() {
+            self.slice.borrow_mut().fit();
+            if next.is_none_or(|next| next.group.0 >= groups().end) {
                 return Ok(());
             }
             after = next;
@@ -232,12 +293,13 @@ impl Search<'_> {
     /// the move, and for each that no file referred to where it was, since it may have been deleted.
     async fn look_again(&self, map: &ClusterMap, depth: Depth) {
         let mut by_holder = BTreeMap::<NodeId, Vec<Part>>::new();
-        for part in self.referred.borrow().values().flat_map(Tally::lacking) {
+        for part in self.slice.borrow().referred.values().flat_map(Tally::lacking) {
             for holder in map.groups.holders(part) {
                 by_holder.entry(holder).or_default().push(part);
             }
         }
-        for (holder, part) in self.unreferred.take().into_values() {
+        for (holder, part) in std::mem::take(&mut self.slice.borrow_mut().unreferred).into_values()
+        {
             by_holder.entry(holder).or_default().push(part);
         }
         let inspect = async |id, parts: Vec<Part>| {

@@ -51,16 +51,20 @@ impl ListingMemory {
         room.await.expect("the semaphore is never closed")
     }
 
+    /// Sets room aside for names that are kept elsewhere.
+    pub fn charge(&self, bytes: usize) -> Result<Charge, Errno> {
+        self.0.budget.charge(bytes).ok_or(Errno::NoMemory)
+    }
+
     pub(super) fn keep(&self, page: &[Listed]) -> Result<Names, Errno> {
-        let charge = |bytes| self.0.budget.charge(bytes).ok_or(Errno::NoMemory);
-        let _charge = charge(BYTES_PER_PAGE)?;
+        let _charge = self.charge(BYTES_PER_PAGE)?;
         let names = Vec::from_iter(page.iter().map(|listed| (&listed.name, listed.entry)));
         let bytes = Arc::<[u8]>::from(codec::encode(&names));
         let mut pages = self.0.pages.lock();
         if let Some(encoded) = pages.get(&bytes).and_then(Weak::upgrade) {
             return Ok(Names { encoded, _charge });
         }
-        let (pool, whole) = (self.0.clone(), charge(bytes.len())?);
+        let (pool, whole) = (self.0.clone(), self.charge(bytes.len())?);
         let encoded = Arc::new(Encoded { bytes: bytes.clone(), pool, _charge: whole });
         pages.insert(bytes, Arc::downgrade(&encoded));
         Ok(Names { encoded, _charge })

@@ -14,6 +14,7 @@ mod socket;
 
 use std::sync::Arc;
 
+pub use confinement::Confinement;
 pub use handoff::Handoffs;
 pub use listed::Listed;
 pub use socket::Door;

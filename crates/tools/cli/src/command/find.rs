@@ -1,23 +1,20 @@
 pub mod criteria;
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::pin::pin;
-use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures_util::StreamExt;
 
 use self::criteria::Criteria;
-use crate::output::{Output, printed};
-use crate::reach::{self, Place};
-use crate::tree::{self, Held, Item, Servers, Source};
+use crate::output::{Output, printed, progress_to};
+use crate::reach::Place;
+use crate::tree::{self, Item, Options};
 
-/// Search a tree, many directories at a time, by asking the servers directly.
+/// Search a tree with your own rights, by a scan on the metadata servers.
 ///
-/// Paths come in no particular order. For a user who may not read the client's key, it goes through
-/// the mount instead. As with `lfs find`, an option may have one dash or two.
+/// Paths come in no particular order. As with `lfs find`, an option may have one dash or two.
 /// A path is printed if it passes every test. `!` before one turns it round; +N is more than N, and -N less.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -43,62 +40,63 @@ Examples:
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     criteria::adopt_locale();
-    let (mut out, mut paths) = (BufWriter::new(io::stdout().lock()), Vec::new());
-    let end = if args.print0 { b"\0" } else { b"\n" };
-    let unread = args.search(|path| {
-        if args.output.json {
-            paths.push(path.to_string_lossy().into_owned());
-            return Ok(());
+    let options = Options { levels: args.maxdepth, with_facts: args.criteria.need_facts() };
+    let unread = tree::search(&args.place, options, async |top, mut listings, size| {
+        let (mut printer, mut unread) = (Printer::new(&args)?, 0);
+        // Paths on a terminal show by themselves that the search goes on.
+        let shown = (!io::stdout().is_terminal()).then(|| progress_to(size, "names"));
+        let mut meet = |item: &Item| match args.criteria.admit(item) {
+            true => printed(printer.print(&item.path())),
+            false => Ok(()),
+        };
+        meet(top)?;
+        while let Some(listing) = listings.next().await {
+            let children = tree::children_or_complain(listing);
+            unread += u64::from(children.is_none());
+            let children = children.unwrap_or_default();
+            shown.iter().for_each(|shown| shown.inc(children.len() as u64));
+            children.iter().try_for_each(|item| meet(item))?;
         }
-        printed(out.write_all(path.as_os_str().as_bytes()).and_then(|()| out.write_all(end)))
+        printed(printer.finish())?;
+        Ok(unread)
     })?;
-    printed(out.flush())?;
-    if args.output.json {
-        args.output.print(&serde_json::json!({ "paths": paths }))?;
-    }
     ensure!(unread == 0, "{unread} directories could not be read");
     Ok(())
 }
 
-impl Args {
-    /// Returns how many directories could not be read.
-    fn search(&self, print: impl FnMut(&Path) -> anyhow::Result<()>) -> anyhow::Result<usize> {
-        let Place { path, config } = &self.place;
-        let shown = || path.display().to_string();
-        if let Some(config) = config {
-            return reach::with_client(config, async |client, caller| {
-                let servers = Servers { client, caller };
-                self.walk(&servers, &servers.top(path).await.with_context(shown)?, print).await
-            });
+/// Prints each path as it comes, in JSON too.
+struct Printer {
+    out: BufWriter<io::Stdout>,
+    /// What ends a path, unless it is in JSON.
+    end: Option<u8>,
+    is_first: bool,
+}
+
+impl Printer {
+    fn new(args: &Args) -> io::Result<Self> {
+        let mut out = BufWriter::new(io::stdout());
+        if args.output.json {
+            out.write_all(br#"{"paths":["#)?;
         }
-        let tree = Held::open(path).with_context(shown)?;
-        // The servers would list what other mounts cover.
-        let covered = shoal_mounts::covered_names(&std::fs::read("/proc/self/mountinfo")?);
-        if reach::with_key(&tree.config).is_err() || !covered.is_empty() {
-            return reach::block_on(self.walk(&tree, &tree.top, print));
-        }
-        reach::with_client(&tree.config, async |client, caller| {
-            self.walk(&Servers { client, caller }, &tree.top, print).await
-        })
+        let end = (!args.output.json).then_some(if args.print0 { b'\0' } else { b'\n' });
+        Ok(Self { out, end, is_first: true })
     }
 
-    async fn walk(
-        &self,
-        source: &impl Source,
-        top: &Arc<Item>,
-        mut print: impl FnMut(&Path) -> anyhow::Result<()>,
-    ) -> anyhow::Result<usize> {
-        let mut meet =
-            |item: &Arc<Item>| if self.criteria.admit(item) { print(&item.path()) } else { Ok(()) };
-        meet(top)?;
-        let listings = tree::walk(source, top, self.maxdepth, self.criteria.need_facts());
-        let (mut listings, mut unread) = (pin!(listings), 0);
-        while let Some(listing) = listings.next().await {
-            match listing.or_complain() {
-                Some(children) => children.iter().try_for_each(&mut meet)?,
-                None => unread += 1,
-            }
+    fn print(&mut self, path: &Path) -> io::Result<()> {
+        if let Some(end) = self.end {
+            self.out.write_all(path.as_os_str().as_bytes())?;
+            return self.out.write_all(&[end]);
         }
-        Ok(unread)
+        if !std::mem::take(&mut self.is_first) {
+            self.out.write_all(b",")?;
+        }
+        Ok(serde_json::to_writer(&mut self.out, &path.to_string_lossy())?)
+    }
+
+    fn finish(mut self) -> io::Result<()> {
+        if self.end.is_none() {
+            self.out.write_all(b"]}\n")?;
+        }
+        self.out.flush()
     }
 }

@@ -1,11 +1,14 @@
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::path::PathBuf;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+use shoal_client::Client;
 use shoal_fsck::Findings;
+use shoal_proto::FileId;
 use shoal_proto::object::Depth;
-use shoal_session::Session;
 
-use crate::output::{Output, progress};
+use crate::output::{Output, escaped, progress_to};
 use crate::reach::Reach;
 
 /// Check names, inodes and objects against each other, while the file system is in use.
@@ -32,28 +35,50 @@ Examples:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.reach.load()?;
     let depth = if args.quick { Depth::Index } else { Depth::Bytes };
-    let findings = tokio::runtime::Runtime::new()?.block_on(async {
-        let (session, _recalls) = Session::connect(&config).await?;
-        let read = progress("{human_pos} inodes, names, objects and fragments read");
-        let findings = shoal_fsck::check(&session, depth, &|count| read.inc(count as u64)).await;
-        session.close().await;
-        anyhow::Ok(findings?)
+    let report = tokio::runtime::Runtime::new()?.block_on(async {
+        let client = Client::connect(&config).await?;
+        let report = examine(&client, depth).await;
+        client.close().await;
+        report
     })?;
-    args.output.print(&Shown(&findings))?;
+    args.output.print(&report)?;
     anyhow::ensure!(
-        findings.is_sound(),
+        report.findings.is_sound(),
         "the file system is damaged; start any server that is down, check again, and restore what \
          is still missing"
     );
     Ok(())
 }
 
-#[derive(Serialize)]
-struct Shown<'a>(&'a Findings);
+async fn examine(client: &Client, depth: Depth) -> anyhow::Result<Report> {
+    // Each inode has a name. What else there is to read shows only on the way.
+    let rows = client.space().await.ok().map(|capacity| 2 * capacity.inodes);
+    let shown = progress_to(rows, "inodes, names, objects and fragments");
+    let progress = |count| {
+        shown.inc(count as u64);
+        shown.set_length(shown.position().max(rows.unwrap_or(0)));
+    };
+    let findings = shoal_fsck::check(&client.session(), depth, &progress).await?;
+    let damaged = &findings.objects.damaged_inodes;
+    Ok(Report { damaged_files: shoal_fsck::paths_of(client, damaged, &progress).await, findings })
+}
 
-impl fmt::Display for Shown<'_> {
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    findings: Findings,
+    /// From the file system's root.
+    #[serde(serialize_with = "as_paths")]
+    damaged_files: BTreeMap<PathBuf, FileId>,
+}
+
+fn as_paths<S: Serializer>(files: &BTreeMap<PathBuf, FileId>, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(files.keys().map(|path| path.to_string_lossy()))
+}
+
+impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Findings { tree, objects } = self.0;
+        let Findings { tree, objects } = &self.findings;
         let counts = [
             (tree.files, "files"),
             (tree.directories, "directories"),
@@ -70,8 +95,12 @@ impl fmt::Display for Shown<'_> {
         ];
         counts.iter().try_for_each(|(count, what)| writeln!(f, "{count:>12}  {what}"))?;
         tree.flaws.iter().try_for_each(|flaw| writeln!(f, "{flaw}"))?;
-        for file in &objects.damaged_files {
-            writeln!(f, "inode {file} has lost data; `find MOUNT -inum {file}` gives its name")?;
+        for path in self.damaged_files.keys() {
+            writeln!(f, "{} has lost data", escaped(path))?;
+        }
+        let named = BTreeSet::from_iter(self.damaged_files.values().copied());
+        for file in objects.damaged_inodes.difference(&named) {
+            writeln!(f, "inode {file} has lost data, and no path to it was found")?;
         }
         for file in &objects.exposed_files {
             writeln!(f, "inode {file} survives less than is promised, for now")?;

@@ -21,6 +21,7 @@ macro_rules! commands {
 mod bench;
 mod completions;
 mod df;
+mod du;
 mod evict;
 pub mod find;
 mod fsck;
@@ -51,6 +52,7 @@ commands! {
     Local => local,
     Mount => mount,
     Df => df,
+    Du => du,
     Find => find,
     Rm => rm,
     Purge => purge,

@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         meet(&tree.top)?;
         reach::block_on(async {
             let levels = if args.recursive { u32::MAX } else { 0 };
-            let mut listings = pin!(tree::walk(&tree, &tree.top, levels, false));
+            let mut listings = pin!(tree.crawl(tree::Options { levels, with_facts: false }));
             while let Some(tree::Listing { dir, children, .. }) = listings.next().await {
                 let children = children.with_context(|| dir.path().display().to_string())?;
                 children.iter().try_for_each(|item| meet(item))?;

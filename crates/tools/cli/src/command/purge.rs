@@ -13,10 +13,11 @@ use shoal_bypass::message::Removal;
 use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Attr, Kind, Timestamp};
+use tokio::sync::Semaphore;
 
-use crate::output::{Output, printed, progress};
+use crate::output::{Output, printed, progress_to};
 use crate::reach;
-use crate::tree::{self, Batch, Facts, Held, Item, Outcome, Remover, escaped};
+use crate::tree::{self, Batch, Facts, Held, Item, Options, Outcome, Remover, escaped};
 
 /// Remove the regular files below a directory that nobody has used for a time, with your own rights.
 ///
@@ -49,8 +50,10 @@ Examples:
   shoal purge --older-than 60d --dry-run /scratch
   shoal purge --older-than 60d --record /var/log/shoal-purge.log /scratch";
 
-/// How many batches may be watched at once. Each takes some 20 KiB here.
-const BATCHES_WATCHED: usize = 1 << 14;
+/// How many files may be watched at once. Each takes some 200 bytes here, and 70 at its shard.
+const FILES_WATCHED: usize = 4 << 20;
+/// A batch itself takes as much memory as so many files.
+const BATCH_WEIGHT: usize = 8;
 /// A watch is lost with its shard's leader, and lasts longer while the managers are away.
 const ATTEMPTS: usize = 3;
 /// A daemon that is too busy to admit us is asked again after this.
@@ -123,20 +126,24 @@ impl Args {
     ) -> anyhow::Result<Tally> {
         let since = cutoff.since;
         let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
-        let (remover, shown) = (Remover::new(tree), progress("{human_pos} looked at; {msg}"));
+        let (remover, shown) = (Remover::new(tree), progress_to(tree.known_size(), "names"));
         let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
         let seems_old = |item: &Arc<Item>| {
             item.entry.kind == Kind::File && item.facts.is_some_and(|it| cutoff.is_old(it))
         };
-        let old = tree::walk(tree, &tree.top, u32::MAX, true).flat_map(|listing| {
-            let children = listing.or_complain();
+        let old = tree.scan(Options { levels: u32::MAX, with_facts: true }).flat_map(|listing| {
+            let children = tree::children_or_complain(listing);
             unread += u64::from(children.is_none());
             let children = children.into_iter().flatten().inspect(|_| shown.inc(1));
             stream::iter(Batch::all(children.filter(seems_old)))
         });
         {
-            let ends = old.map(|batch| expire(&remover, batch, last));
-            let mut ends = pin!(ends.buffer_unordered(BATCHES_WATCHED));
+            let (remover, room) = (&remover, &Semaphore::new(FILES_WATCHED));
+            let admitted = old.then(async |batch: Batch| {
+                (room.acquire_many((BATCH_WEIGHT + batch.0.len()) as u32).await, batch)
+            });
+            let ends = admitted.map(async |(_watched, batch)| expire(remover, batch, last).await);
+            let mut ends = pin!(ends.buffer_unordered(usize::MAX));
             while let Some(outcomes) = ends.next().await {
                 for (item, outcome) in outcomes {
                     match outcome.as_ref().map_err(io::Error::kind) {
@@ -222,7 +229,7 @@ mod tests {
         let is_old = |even_if_read, read_hours: u32, written_hours: u32| {
             let [accessed, modified] =
                 [read_hours, written_hours].map(|it| (now - it * HOUR).into());
-            let facts = Facts { size: 0, accessed, modified, changed: modified, uid: 0, gid: 0 };
+            let facts = Facts { accessed, modified, changed: modified, ..Facts::default() };
             Cutoff::new(now, 48 * HOUR, even_if_read).unwrap().is_old(facts)
         };
         // A read 23 hours after the one that set the access time has left no trace.

@@ -30,7 +30,7 @@ pub struct Args {
     output: Output,
 }
 
-const BATCHES_READY: usize = 64;
+const BATCHES_READY: usize = 256;
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut failures = 0;
@@ -80,14 +80,14 @@ async fn empty(tree: &Held) -> anyhow::Result<()> {
             }
         }
     };
-    let files = tree::walk(tree, &tree.top, u32::MAX, false).flat_map(|listing| {
-        let (depth, children) = (listing.depth, listing.or_complain().into_iter().flatten());
-        let (below, mut files): (Vec<_>, _) = children.partition(|it| it.is_directory());
-        dirs.extend(below.into_iter().map(|dir| (depth, dir)));
-        // A listing comes a shard at a time. In the order of names, each batch keeps all shards busy.
-        files.sort_unstable_by(|one, other| one.name.cmp(&other.name));
-        stream::iter(Batch::all(files))
-    });
+    let files =
+        tree.scan(tree::Options { levels: u32::MAX, with_facts: false }).flat_map(|listing| {
+            let (depth, children) =
+                (listing.depth, tree::children_or_complain(listing).into_iter().flatten());
+            let (below, files): (Vec<_>, _) = children.partition(|it| it.is_directory());
+            dirs.extend(below.into_iter().map(|dir| (depth, dir)));
+            stream::iter(Batch::all(files))
+        });
     pin!(files).for_each_concurrent(BATCHES_READY, |batch| remove(batch, Removal::Unlink)).await;
 
     dirs.sort_by_key(|(depth, _)| *depth);

@@ -16,8 +16,8 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, major, minor, openat2
 use rustix::io::Errno;
 use shoal_proto::FileId;
 
-use super::source::entry;
-use super::{Facts, Item};
+use super::Item;
+use super::crawl::{entry, facts};
 
 /// How many directories stay open. Others are found again, so depth takes no descriptors.
 const MOST_OPEN: usize = 256;
@@ -30,8 +30,6 @@ const MOST_SYMLINKS: usize = 40;
 #[derive(Clone)]
 pub struct Held {
     pub top: Arc<Item>,
-    /// The mount's.
-    pub config: PathBuf,
     top_file: Arc<File>,
     /// Oldest first.
     recent: Arc<Mutex<VecDeque<Opened>>>,
@@ -45,16 +43,17 @@ impl Held {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = resolve(path)?;
         let found = file.metadata()?;
-        let config = config_of(&found)?;
-        let config = config.ok_or_else(|| io::Error::other("it is not on a Shoal mount"))?;
-        Ok(Self::new(file, &found, path.into(), config))
+        if !is_on_shoal(&found)? {
+            return Err(io::Error::other("it is not on a Shoal mount"));
+        }
+        Ok(Self::new(file, &found, path.into()))
     }
 
     /// The tree that has this name in the top.
     pub fn below(&self, name: &OsStr) -> io::Result<Self> {
         let file = step(&*self.top_file, name, ResolveFlags::NO_XDEV)?;
         let (found, path) = (file.metadata()?, self.top.path().join(name));
-        Ok(Self::new(file, &found, path, self.config.clone()))
+        Ok(Self::new(file, &found, path))
     }
 
     /// The same, with paths that are printed from the root and without symlinks.
@@ -68,10 +67,17 @@ impl Held {
         &self.top_file
     }
 
-    fn new(file: File, found: &Metadata, path: PathBuf, config: PathBuf) -> Self {
-        let (entry, facts) = (entry(found.ino(), found.file_type()), Some(Facts::from(found)));
+    /// How many names are below the top, if it is the file system's root.
+    pub fn known_size(&self) -> Option<u64> {
+        let is_root = self.top.entry.file == FileId::ROOT;
+        let found = is_root.then(|| rustix::fs::fstatvfs(&*self.top_file))?.ok()?;
+        Some(found.f_files.saturating_sub(found.f_ffree))
+    }
+
+    fn new(file: File, found: &Metadata, path: PathBuf) -> Self {
+        let (entry, facts) = (entry(found.ino(), found.file_type()), Some(facts(found)));
         let top = Arc::new(Item { parent: None, name: path.into(), entry, facts });
-        Self { top, config, top_file: Arc::new(file), recent: Arc::default() }
+        Self { top, top_file: Arc::new(file), recent: Arc::default() }
     }
 
     /// An `O_PATH` descriptor of the very inode that was listed: no number is used twice. `None` if that
@@ -141,7 +147,7 @@ fn resolve(path: &Path) -> io::Result<File> {
     while let Some(name) = rest.pop() {
         let next = step(at.as_ref().map_or(CWD, File::as_fd), &name, ResolveFlags::empty())?;
         let found = next.metadata()?;
-        if !found.is_symlink() || rest.is_empty() && config_of(&found)?.is_some() {
+        if !found.is_symlink() || rest.is_empty() && is_on_shoal(&found)? {
             at = Some(next);
             continue;
         }
@@ -180,7 +186,7 @@ fn step(dir: impl AsFd, name: &OsStr, resolve: ResolveFlags) -> io::Result<File>
     }?))
 }
 
-fn config_of(found: &Metadata) -> io::Result<Option<PathBuf>> {
+fn is_on_shoal(found: &Metadata) -> io::Result<bool> {
     let device = (major(found.dev()), minor(found.dev()));
-    Ok(shoal_mounts::mounts()?.into_iter().find(|it| it.device == device).map(|it| it.config))
+    Ok(shoal_mounts::mounts()?.iter().any(|it| it.device == device))
 }

@@ -1,115 +1,90 @@
-//! Walks a tree, many directories at a time, for the commands that search it or change it.
+//! The tree that a command searches or changes.
 //!
 //! The tree's owner may change it meanwhile, and may mean harm. So a path is only ever printed: the
 //! top is found once and [held](Held), and all else is reached from it.
 
+mod crawl;
 mod held;
 mod removal;
-mod source;
 
-use std::ffi::OsString;
+use std::fs::File;
 use std::io;
-use std::iter::successors;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt};
+use anyhow::Context;
+use futures_util::stream::{self, LocalBoxStream, StreamExt};
 pub use held::{Held, path_of, unless_gone};
 pub use removal::{Batch, Outcome, Remover};
-use shoal_proto::{Entry, Kind};
-pub use source::{Facts, Servers, Source};
+use shoal_scan::ioctl::Pages;
+pub use shoal_scan::{Facts, Item, Listing, Options};
+use shoal_scan::{Scan, Tree};
+use tokio::sync::mpsc;
 
-const DIRECTORIES_AT_ONCE: usize = 64;
+use crate::reach::{self, Place};
 
-/// Something in the tree.
-pub struct Item {
-    /// The directory that listed it. The top has none.
-    pub parent: Option<Arc<Item>>,
-    /// The top's is its whole path, as it is printed.
-    pub name: OsString,
-    pub entry: Entry,
-    /// Present if they were asked for.
-    pub facts: Option<Facts>,
-}
+/// How many listings the thread that reads from a daemon may be ahead.
+const LISTINGS_AHEAD: usize = 4;
 
-/// What a walk found in one directory.
-pub struct Listing {
-    pub dir: Arc<Item>,
-    /// How far `dir` is below the top.
-    pub depth: u32,
-    pub children: io::Result<Vec<Arc<Item>>>,
-}
+pub type Listings = LocalBoxStream<'static, Listing>;
 
-/// Lists `top`, if it is a directory, and those below it, for `levels` levels. A directory is read only
-/// after the listing that has it was taken from the stream.
-pub fn walk(
-    source: &impl Source,
-    top: &Arc<Item>,
-    levels: u32,
-    with_facts: bool,
-) -> impl Stream<Item = Listing> {
-    let below = move |items: &[Arc<Item>], depth: u32| -> Vec<(Arc<Item>, u32)> {
-        let dirs = items.iter().filter(|item| item.is_directory() && depth < levels);
-        dirs.map(|dir| (dir.clone(), depth)).collect()
+/// Runs `work` on the top of a tree, on a scan of the rest, and on how many names that has if it is known.
+pub fn search<T>(
+    Place { path, config }: &Place,
+    options: Options,
+    work: impl AsyncFnOnce(&Arc<Item>, Listings, Option<u64>) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let shown = || path.display().to_string();
+    let Some(config) = config else {
+        let tree = Held::open(path).with_context(shown)?;
+        return reach::block_on(work(&tree.top, tree.scan(options), tree.known_size()));
     };
-    let read = move |(dir, depth): (Arc<Item>, u32)| async move {
-        Listing { children: source.children(&dir, with_facts).await, dir, depth }
-    };
-    let start = (below(std::slice::from_ref(top), 0), FuturesUnordered::new());
-    stream::unfold(start, move |(mut waiting, mut reading)| async move {
-        while reading.len() < DIRECTORIES_AT_ONCE
-            && let Some(dir) = waiting.pop()
-        {
-            reading.push(read(dir));
-        }
-        let listing: Listing = reading.next().await?;
-        waiting.extend(below(listing.children.as_deref().unwrap_or_default(), listing.depth + 1));
-        Some((listing, (waiting, reading)))
+    reach::with_client(config, async |client, caller| {
+        let attr = client.paths(caller).stat(path.as_os_str().as_bytes()).await;
+        let attr = attr.with_context(shown)?;
+        let (entry, facts) = (attr.entry(), Some(Facts::from(&attr)));
+        let top = Arc::new(Item { parent: None, name: path.into(), entry, facts });
+        // A scan of what is no directory finds nothing.
+        let listings = Scan::new(client, caller, entry.file, options).listings(&top);
+        work(&top, listings.boxed_local(), None).await
     })
 }
 
-impl Item {
-    pub fn is_directory(&self) -> bool {
-        self.entry.kind == Kind::Directory
-    }
-
-    /// Where it was found. That may lead anywhere by now.
-    pub fn path(&self) -> PathBuf {
-        Vec::from_iter(self.lineage()).iter().rev().map(|item| &item.name).collect()
-    }
-
-    /// Itself, and the directories above it.
-    fn lineage(&self) -> impl Iterator<Item = &Self> {
-        successors(Some(self), |item| item.parent.as_deref())
+impl Held {
+    /// All that is below the top. The mount's daemon scans it, unless that is of release 0.3 or cannot
+    /// rule out that other mounts cover a part of the tree.
+    pub fn scan(&self, options: Options) -> Listings {
+        let dir = self.top.is_directory().then(|| File::open(path_of(self.top_file())));
+        let Some(Ok(mut pages)) = dir.map(|dir| Pages::begin(dir?, options)) else {
+            return self.crawl(options).boxed_local();
+        };
+        let (top, (sender, mut listings)) = (self.top.clone(), mpsc::channel(LISTINGS_AHEAD));
+        std::thread::spawn(move || {
+            let mut tree = Tree::new(&top);
+            let mut place = |page| tree.place(page).ok_or(io::ErrorKind::InvalidData.into());
+            while let Some(page) = pages.read().transpose() {
+                let listing = page.and_then(&mut place);
+                let has_failed = listing.is_err();
+                let failure = |error| Listing { dir: top.clone(), depth: 0, children: Err(error) };
+                if sender.blocking_send(listing.unwrap_or_else(failure)).is_err() || has_failed {
+                    break;
+                }
+            }
+        });
+        stream::poll_fn(move |cx| listings.poll_recv(cx)).boxed_local()
     }
 }
 
-/// Without recursion, since a tree may be deeper than the stack.
-impl Drop for Item {
-    fn drop(&mut self) {
-        let mut above = self.parent.take();
-        while let Some(mut dir) = above.and_then(Arc::into_inner) {
-            above = dir.parent.take();
-        }
-    }
-}
-
-impl Listing {
-    /// `None` if it could not be read, which is said.
-    pub fn or_complain(self) -> Option<Vec<Arc<Item>>> {
-        self.children.inspect_err(|error| complain(&self.dir, error)).ok()
-    }
+/// `None` if the directory could not be read, which is said.
+pub fn children_or_complain(listing: Listing) -> Option<Vec<Arc<Item>>> {
+    listing.children.inspect_err(|error| complain(&listing.dir, error)).ok()
 }
 
 pub fn complain(item: &Item, error: &io::Error) {
     eprintln!("shoal: {}: {error}", escaped(item));
 }
 
-/// Its path on one line, whatever its owner has called it.
+/// Its path on one line.
 pub fn escaped(item: &Item) -> String {
-    let path = item.path();
-    match path.to_str() {
-        Some(text) if !text.contains(char::is_control) => text.into(),
-        _ => format!("{path:?}"),
-    }
+    crate::output::escaped(&item.path())
 }

@@ -11,7 +11,8 @@ use tokio::sync::Semaphore;
 
 use super::{Held, Item, path_of};
 
-const BATCHES_AT_ONCE: usize = 8;
+/// Each takes a thread, and a connection to the daemon. In a tree of small directories a batch is one name.
+const BATCHES_AT_ONCE: usize = 128;
 
 /// Items of one directory that fit in one request.
 #[derive(Clone)]
@@ -44,7 +45,7 @@ impl Batch {
     }
 }
 
-/// Removes what is below one top. The daemon is shown each directory's descriptor, and is given no path.
+/// Removes what is below one top.
 pub struct Remover {
     tree: Held,
     turns: Semaphore,
@@ -61,7 +62,7 @@ impl Remover {
         let ask = move || {
             let all = |kind: ErrorKind| Vec::from_iter(items.iter().map(|_| Err(kind.into())));
             let outcomes = match tree.reach(parent(&items[0])) {
-                Ok(Some(dir)) => remove_from(&dir, &items, how),
+                Ok(Some(dir)) => remove_from(&tree, &dir, &items, how),
                 Ok(None) => all(ErrorKind::NotFound),
                 Err(error) => all(error.kind()),
             };
@@ -71,9 +72,18 @@ impl Remover {
     }
 }
 
-fn remove_from(dir: &File, items: &[Arc<Item>], how: Removal) -> Vec<io::Result<()>> {
+/// To show the daemon a descriptor takes a new connection. So it is shown the top's, and follows the names
+/// from there, but no symlink and into no mount. It is shown the directory's own if it declines that.
+fn remove_from(tree: &Held, dir: &File, items: &[Arc<Item>], how: Removal) -> Vec<io::Result<()>> {
     let names = Vec::from_iter(items.iter().map(|item| item.name.as_bytes()));
-    let outcomes = shoal_bypass::remove(path_of(dir).as_os_str().as_bytes(), &names, how);
+    let ask = |start, way: &[u8]| {
+        shoal_bypass::remove(path_of(start).as_os_str().as_bytes(), way, &names, how)
+    };
+    let way = Vec::from_iter(parent(&items[0]).lineage().map(|dir| dir.name.as_bytes()));
+    let way = Vec::from_iter(way.into_iter().rev().skip(1)).join(&b'/');
+    let from_top = (way.len() < PATH_BYTES).then(|| ask(tree.top_file(), &way));
+    let from_top = from_top.filter(|outcomes| outcomes.iter().any(Option::is_some));
+    let outcomes = from_top.unwrap_or_else(|| ask(dir, b""));
     let finish = |(name, outcome): (&[u8], Option<shoal_bypass::Outcome<()>>)| match (outcome, how)
     {
         (Some(outcome), _) => Ok(outcome?),
@@ -86,7 +96,7 @@ fn remove_from(dir: &File, items: &[Arc<Item>], how: Removal) -> Vec<io::Result<
              point has this name, or this process is confined",
         )),
     };
-    names.into_iter().zip(outcomes).map(finish).collect()
+    names.iter().copied().zip(outcomes).map(finish).collect()
 }
 
 fn parent(item: &Item) -> &Arc<Item> {

@@ -28,7 +28,7 @@ fn lost_and_rotten_objects_are_found_and_their_readers_get_eio() {
     cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
     let (found, is_sound) = outcome(&cluster, "fsck");
     assert!(!is_sound && found["missing_objects"] == *objects, "{found}");
-    assert_eq!(found["damaged_files"].as_array().unwrap().len(), 3);
+    assert_eq!(found["damaged_files"], serde_json::json!(["/0", "/1", "/2"]));
     assert!(!is_healthy(&cluster));
     let user = User::of(&cluster);
     for number in 0..3 {

@@ -10,6 +10,7 @@ mod replicas;
 mod servers;
 mod space;
 mod trees;
+mod usage;
 mod verbs;
 
 use std::fs::{self, File};

@@ -4,6 +4,8 @@
 //! of its store: a *pin*. Changes wait only for that transaction. Clients then read the pins, and
 //! hold nobody up. Pins end with their leader, and a client that misses one starts over.
 
+mod scan;
+
 use std::time::Duration;
 
 use shoal_namespace::{Ticket, View};

@@ -1,0 +1,78 @@
+//! Reads a tree through the kernel, a whole directory at a time, where a scan will not do.
+
+use std::fs::{self, FileType, Metadata};
+use std::io;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::sync::Arc;
+
+use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt};
+use shoal_proto::{Entry, FileId, Kind, Timestamp};
+
+use super::{Facts, Held, Item, Listing, Options, path_of, unless_gone};
+
+const DIRECTORIES_AT_ONCE: usize = 64;
+
+impl Held {
+    /// A directory is read only after the listing that has it was taken from the stream.
+    pub fn crawl(&self, options: Options) -> impl Stream<Item = Listing> + use<> {
+        let below = move |items: &[Arc<Item>], depth: u32| -> Vec<(Arc<Item>, u32)> {
+            let dirs = items.iter().filter(|item| item.is_directory() && depth < options.levels);
+            dirs.map(|dir| (dir.clone(), depth)).collect()
+        };
+        let start =
+            (self.clone(), below(std::slice::from_ref(&self.top), 0), FuturesUnordered::new());
+        stream::unfold(start, move |(tree, mut waiting, mut reading)| async move {
+            while reading.len() < DIRECTORIES_AT_ONCE
+                && let Some((dir, depth)) = waiting.pop()
+            {
+                let tree = tree.clone();
+                reading.push(tokio::task::spawn_blocking(move || Listing {
+                    children: tree.read(&dir, options.with_facts),
+                    dir,
+                    depth,
+                }));
+            }
+            let listing = reading.next().await?.expect("it neither panics nor is aborted");
+            let children = listing.children.as_deref().unwrap_or_default();
+            waiting.extend(below(children, listing.depth + 1));
+            Some((listing, (tree, waiting, reading)))
+        })
+    }
+
+    /// What is in `dir`, less whatever goes while it is being read.
+    fn read(&self, dir: &Arc<Item>, with_facts: bool) -> io::Result<Vec<Arc<Item>>> {
+        let item = |listed: fs::DirEntry| {
+            let found = with_facts.then(|| listed.metadata()).transpose()?;
+            let (name, facts) = (listed.file_name(), found.as_ref().map(facts));
+            let entry = entry(listed.ino(), listed.file_type()?);
+            Ok(Arc::new(Item { parent: Some(dir.clone()), name, entry, facts }))
+        };
+        let Some(open) = self.reach(dir)? else { return Ok(Vec::new()) };
+        let listing = unless_gone(fs::read_dir(path_of(&open)))?.into_iter().flatten();
+        listing.filter_map(|listed| unless_gone(listed.and_then(item)).transpose()).collect()
+    }
+}
+
+pub(super) fn facts(found: &Metadata) -> Facts {
+    let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
+    Facts {
+        size: found.size(),
+        links: found.nlink() as u32,
+        accessed: time(found.atime(), found.atime_nsec()),
+        modified: time(found.mtime(), found.mtime_nsec()),
+        changed: time(found.ctime(), found.ctime_nsec()),
+        uid: found.uid(),
+        gid: found.gid(),
+    }
+}
+
+/// No search tells special files apart.
+pub(super) fn entry(inode: u64, kind: FileType) -> Entry {
+    let kind = match kind {
+        _ if kind.is_file() => Kind::File,
+        _ if kind.is_dir() => Kind::Directory,
+        _ if kind.is_symlink() => Kind::Symlink,
+        _ => Kind::Fifo,
+    };
+    Entry { file: FileId(inode), kind }
+}

@@ -1,0 +1,106 @@
+//! Checks the names against the inodes, in memory that does not grow with the number of files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use shoal_proto::HashSet;
+use shoal_proto::meta::Table;
+use shoal_session::Session;
+use tokio::time::sleep;
+
+use crate::balance::{Balance, Bucket};
+use crate::census::{Census, Flaw};
+use crate::shards::Shards;
+use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress};
+
+/// About how many inodes one census takes in. Each needs up to 150 bytes.
+const CENSUS_INODES: u64 = 2 << 20;
+/// A bucket whose inodes are lost may still have so many names.
+const LEAST_BUCKET_INODES: u64 = 64;
+
+/// The names and the inodes.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Tree {
+    /// Inodes that are linked and are not directories.
+    pub files: u64,
+    /// The root is one.
+    pub directories: u64,
+    /// Names whose inode or directory is not there.
+    pub dangling_names: u64,
+    /// Linked inodes with no name, and directories that are their own ancestors.
+    pub unreachable_inodes: u64,
+    /// Inodes whose count of links, or of entries, is not what the names add up to.
+    pub miscounted_inodes: u64,
+    /// Some of these, in words.
+    pub flaws: Vec<String>,
+}
+
+/// What one reading of all inodes and names has left in doubt.
+struct Look {
+    /// With the number of inodes in each.
+    doubtful: BTreeMap<Bucket, u64>,
+    /// Those of the buckets that were in its focus.
+    flaws: BTreeSet<Flaw>,
+}
+
+/// A tree that is sound and quiet takes one look. Work that is under way upsets other buckets at each
+/// look and damage the same, so the doubtful ones soon fit into a census.
+pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Error> {
+    let mut tree = Tree::default();
+    let mut doubtful = tree.look(session, &HashSet::default(), progress).await?.doubtful;
+    while !doubtful.is_empty() {
+        let (mut focus, mut inodes) = (HashSet::default(), 0);
+        while inodes < CENSUS_INODES
+            && let Some((bucket, count)) = doubtful.pop_first()
+        {
+            focus.insert(bucket);
+            inodes += count.max(LEAST_BUCKET_INODES);
+        }
+        let mut suspects = None::<BTreeSet<Flaw>>;
+        for _ in 0..LOOKS {
+            sleep(PAUSE).await;
+            let mut look = tree.look(session, &focus, progress).await?;
+            doubtful.retain(|bucket, _| look.doubtful.contains_key(bucket));
+            look.flaws.retain(|flaw| suspects.as_ref().is_none_or(|it| it.contains(flaw)));
+            if suspects.insert(look.flaws).is_empty() {
+                break;
+            }
+        }
+        suspects.iter().flatten().for_each(|flaw| tree.note(flaw));
+    }
+    Ok(tree)
+}
+
+impl Tree {
+    async fn look(
+        &mut self,
+        session: &Session,
+        focus: &HashSet<Bucket>,
+        progress: Progress<'_>,
+    ) -> Result<Look, Error> {
+        let shards = Shards::of(session, progress).await;
+        let (mut balance, mut census) = (Balance::default(), Census::new(focus));
+        for table in [Table::Inodes, Table::Names] {
+            let count = |row| {
+                balance.count(&row);
+                census.count(row);
+            };
+            shards.scan(table, count).await?;
+        }
+        (self.files, self.directories) = (balance.files, balance.directories);
+        let cyclic = balance.take_cycles();
+        Ok(Look { doubtful: balance.doubtful(&cyclic).collect(), flaws: census.flaws(&cyclic) })
+    }
+
+    fn note(&mut self, flaw: &Flaw) {
+        let count = match flaw {
+            Flaw::Dangling { .. } => &mut self.dangling_names,
+            Flaw::Unreachable { .. } => &mut self.unreachable_inodes,
+            Flaw::Miscounted { .. } => &mut self.miscounted_inodes,
+        };
+        *count += 1;
+        if *count <= EXAMPLES as u64 {
+            self.flaws.push(flaw.to_string());
+        }
+    }
+}

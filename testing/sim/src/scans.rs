@@ -1,0 +1,170 @@
+//! A scan tells once of every name that stays, whatever happens around it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use shoal_client::{Client, OpenFlags};
+use shoal_proto::map::Role;
+use shoal_proto::meta::{Answer, NewNode, Query, RenameMode, SetAttr};
+use shoal_proto::object::Depth;
+use shoal_proto::{Caller, FileId, Kind, ShardId};
+use shoal_scan::{Item, Options, Scan};
+
+use crate::user::{User, tell_of, users};
+
+/// The inode of each path below `top`, or `None` below one that cannot be read.
+type Found = BTreeMap<PathBuf, Option<FileId>>;
+
+/// `pause` is awaited after each page.
+async fn scan(client: &Client, caller: &Caller, top: &str, pause: impl AsyncFn()) -> Found {
+    let entry = client.paths(caller).resolve(top).await.unwrap();
+    let top = Arc::new(Item { parent: None, name: top.into(), entry, facts: None });
+    let options = Options { levels: u32::MAX, with_facts: true };
+    let mut listings = pin!(Scan::new(client, caller, entry.file, options).listings(&top));
+    let mut found = Found::new();
+    while let Some(listing) = listings.next().await {
+        let Ok(children) = listing.children else {
+            found.insert(listing.dir.path().join("?"), None);
+            continue;
+        };
+        for item in children {
+            assert!(item.facts.is_some());
+            let earlier = found.insert(item.path(), Some(item.entry.file));
+            assert!(earlier.is_none(), "{:?} came twice", item.path());
+        }
+        pause().await;
+    }
+    found
+}
+
+async fn make(client: &Client, kind: Kind, paths: impl Iterator<Item = String>) -> Found {
+    let root = &Caller::root();
+    let make = async |path: String| {
+        let made = client.paths(root).make(&path, NewNode::new(kind, 0o755)).await;
+        (path.into(), Some(made.unwrap().file))
+    };
+    stream::iter(paths).map(make).buffer_unordered(200).collect().await
+}
+
+async fn scans_so_far(client: &Client) -> u64 {
+    let ask = async |shard| match client.query(shard, &Caller::root(), Query::Report).await {
+        Ok(Answer::Report(report)) => report.requests.get("scan").copied().unwrap_or(0),
+        other => panic!("{other:?}"),
+    };
+    join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await.iter().sum()
+}
+
+#[test]
+fn every_name_that_stays_comes_once_across_failovers_splits_and_renames() {
+    tell_of(1..4, |cluster| {
+        cluster.world.run_for(15_000);
+        let [scanner, other]: [User; 2] = users(cluster);
+        let mut made = other.begin(async |client: &Client| {
+            client.paths(&Caller::root()).mkdir("/top", 0o755).await.unwrap();
+            let mut made =
+                make(client, Kind::Directory, (0..40).map(|it| format!("/top/{it}"))).await;
+            let small = (0..400).map(|it| format!("/top/{}/{it}", it % 40));
+            let large = (0..1200 * client.map().shards.len()).map(|it| format!("/top/0/large{it}"));
+            made.extend(make(client, Kind::File, small.chain(large)).await);
+            made
+        });
+        assert!(cluster.world.run_until(600_000, || !made.is_empty()));
+        let made = made.try_recv().unwrap();
+
+        let pages = Rc::new(Cell::new(0));
+        let counted = pages.clone();
+        let mut found = scanner.begin(async move |client: &Client| {
+            let pause = async || {
+                counted.set(counted.get() + 1);
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            };
+            scan(client, &Caller::root(), "/top", pause).await
+        });
+        assert!(cluster.world.run_until(15_000, || pages.get() > 0));
+        // The scan has found these, and has yet to read them.
+        let changes = other.begin(async |client: &Client| {
+            let (root, mode) = (&Caller::root(), RenameMode::Replace);
+            let change = async |number: u32| {
+                let [old, new] = ["", "moved"].map(|prefix| format!("/top/{prefix}{number}"));
+                let dir = client.paths(root).directory(&old).await.unwrap();
+                client.split(root, dir, 0).await.unwrap();
+                client.paths(root).rename(old, new, mode).await.unwrap();
+            };
+            join_all((1..20).map(change)).await
+        });
+        for server in cluster.hosts_of(Some(Role::Meta)) {
+            cluster.kill(server);
+            cluster.world.run_for(3000);
+            cluster.start(server);
+            cluster.world.run_for(3000);
+        }
+        assert!(cluster.world.run_until(120_000, || !found.is_empty() && !changes.is_empty()));
+        assert!(found.try_recv().unwrap() == made);
+    });
+}
+
+#[test]
+fn a_user_sees_what_they_may_list_and_small_directories_share_requests() {
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        User::on(cluster, 0).run(cluster, async |client: &Client| {
+            let (root, user) = (&Caller::root(), &Caller::new(1000, 1000));
+            let dirs = ["/top", "/top/closed", "/top/blind", "/top/closed/open"];
+            let mut all = Found::new();
+            for dir in dirs {
+                all.extend(make(client, Kind::Directory, [dir.into()].into_iter()).await);
+            }
+            all.extend(make(client, Kind::File, dirs.iter().map(|it| format!("{it}/f"))).await);
+            for (dir, mode) in [("/top/closed", 0o711), ("/top/blind", 0o744)] {
+                let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+                client.paths(root).set_attr(dir, set).await.unwrap();
+            }
+            let seen = scan(client, user, "/top", async || {}).await.into_keys();
+            let expected = ["/top/blind", "/top/blind/?", "/top/closed", "/top/closed/?", "/top/f"];
+            assert_eq!(Vec::from_iter(seen), expected.map(PathBuf::from));
+
+            make(client, Kind::Directory, (0..500).map(|it| format!("/top/closed/open/{it}")))
+                .await;
+            let before = scans_so_far(client).await;
+            assert_eq!(scan(client, root, "/top", async || {}).await.len(), all.len() - 1 + 500);
+            let requests = scans_so_far(client).await - before;
+            assert!(requests < 10 * client.map().shards.len() as u64, "{requests}");
+        });
+    });
+}
+
+#[test]
+fn fsck_counts_the_same_objects_with_room_for_few_at_a_time() {
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let user = User::on(cluster, 0);
+        for number in 0..30 {
+            user.run(cluster, async move |client: &Client| {
+                let (root, flags) = (&Caller::root(), OpenFlags::WRITE.create_new(0o644));
+                let file = client.paths(root).open(format!("/{number}"), flags).await.unwrap();
+                file.write(0, &[7; 200_000]).await.and(file.close().await).unwrap();
+            });
+        }
+        let server = cluster.hosts_of(Some(Role::Object))[0];
+        cluster.kill(server);
+        let mut counts = user.begin(async |client: &Client| {
+            let count = async |room| {
+                let session = client.session();
+                let found = shoal_fsck::check_objects(&session, Depth::Index, room, &drop).await;
+                found.map(|it| (it.objects, it.degraded_objects, it.orphan_objects)).unwrap()
+            };
+            tokio::join!(count(usize::MAX), count(4))
+        });
+        assert!(cluster.world.run_until(300_000, || !counts.is_empty()));
+        let (whole, sliced) = counts.try_recv().unwrap();
+        assert!(whole.0 >= 30 && whole.1 > 0 && whole.2 == 0, "{whole:?}");
+        assert_eq!(sliced, whole);
+    });
+}
