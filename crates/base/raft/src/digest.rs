@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_state_machine::{Read, Store, Visitor};
+use shoal_state_machine::{Read, Store, Visitor, Waiter};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::END_OF_KEYS;
@@ -54,6 +54,10 @@ impl Store for DigestingStore<'_> {
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         self.store.snapshot()
+    }
+
+    fn prefetch(&self, key: &[u8], waiter: Option<Waiter>) -> bool {
+        self.store.prefetch(key, waiter)
     }
 }
 

@@ -134,6 +134,9 @@ pub trait Table: Store + Send {
     /// What the rows reflected when the table was opened.
     fn recover(&self) -> Applied;
 
+    /// `waker` is woken whenever a prefetched row has come.
+    fn wake_with(&mut self, waker: Waker);
+
     /// The writes so far are the whole effect of the log through `applied`. A crash takes the table
     /// back to one of these moments.
     fn advance(&mut self, applied: &Applied);

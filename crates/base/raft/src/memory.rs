@@ -1,6 +1,7 @@
 //! A disk for tests and simulations, which syncs when it is told to and can lose the rest.
 
 use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use fastrand::Rng;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
-use shoal_state_machine::{MemoryStore, Read, Store, Visitor};
+use shoal_state_machine::{MemoryStore, Read, Store, Visitor, Waiter};
 
 use crate::GroupId;
 use crate::disk::{
@@ -216,7 +217,19 @@ impl Disk for MemoryDisk {
     fn table(&self, group: GroupId) -> Box<dyn Table> {
         let (applied, rows) = self.saved(group);
         let staged = MemoryStore::default();
-        Box::new(MemoryTable { disk: self.clone(), group, applied, rows, staged })
+        let (waker, (prefetches, waiters, served)) = (Waker::noop().clone(), Default::default());
+        let disk = self.clone();
+        Box::new(MemoryTable {
+            disk,
+            group,
+            applied,
+            rows,
+            staged,
+            waker,
+            prefetches,
+            waiters,
+            served,
+        })
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
@@ -276,12 +289,20 @@ impl Log for MemoryLog {
     }
 }
 
+/// One in so many prefetched rows is cold.
+const COLD_PERIOD: u32 = 7;
+
 struct MemoryTable {
     disk: MemoryDisk,
     group: GroupId,
     applied: Applied,
     rows: MemoryStore,
     staged: MemoryStore,
+    waker: Waker,
+    /// How many rows have been asked for, of which some are made to wait for a later turn.
+    prefetches: Cell<u32>,
+    waiters: RefCell<Vec<Waiter>>,
+    served: Vec<Waiter>,
 }
 
 impl Read for MemoryTable {
@@ -306,9 +327,27 @@ impl Store for MemoryTable {
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         self.rows.snapshot()
     }
+
+    fn prefetch(&self, _key: &[u8], waiter: Option<Waiter>) -> bool {
+        self.prefetches.update(|count| count.wrapping_add(1));
+        let is_cold = self.prefetches.get().is_multiple_of(COLD_PERIOD);
+        self.waiters.borrow_mut().extend(waiter.filter(|_| is_cold));
+        !is_cold
+    }
+
+    fn take_served(&mut self) -> Vec<Waiter> {
+        if !self.waiters.get_mut().is_empty() {
+            self.waker.wake_by_ref();
+        }
+        std::mem::replace(&mut self.served, self.waiters.take())
+    }
 }
 
 impl Table for MemoryTable {
+    fn wake_with(&mut self, waker: Waker) {
+        self.waker = waker;
+    }
+
     fn recover(&self) -> Applied {
         self.applied.clone()
     }

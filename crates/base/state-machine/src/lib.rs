@@ -13,7 +13,7 @@ use std::time::Duration;
 #[cfg(feature = "fakes")]
 pub use memory::MemoryStore;
 use shoal_proto::{Term, Time, Timestamp};
-pub use store::{BULK, Empty, PREFIX_BYTES, Read, Store, Visitor};
+pub use store::{BULK, Empty, PREFIX_BYTES, Read, Store, Visitor, Waiter};
 
 /// Members that an operator has written off may have held elections that nobody else heard of. A
 /// vouch leaps over any term that they can have reached, so that no term is used twice.

@@ -34,7 +34,21 @@ pub trait Store: Read {
     /// A view that later writes do not change. It is not for reading [`BULK`], which it would
     /// otherwise keep in memory for as long as it lives.
     fn snapshot(&mut self) -> Box<dyn Read + Send>;
+
+    /// Whether `get` would find the answer in memory. If not, the row is read in the background.
+    fn prefetch(&self, _key: &[u8], _waiter: Option<Waiter>) -> bool {
+        true
+    }
+
+    /// The waiters whose reads have all ended. The machine gets a turn whenever there are any.
+    fn take_served(&mut self) -> Vec<Waiter> {
+        Vec::new()
+    }
 }
+
+/// A machine's name for something that waits for rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Waiter(pub u64);
 
 /// What a machine reads before its first entry.
 pub struct Empty;

@@ -148,6 +148,9 @@ impl Namespace {
         now: Timestamp,
         records: Vec<Record>,
     ) -> (Vec<Applied>, Discards) {
+        // Readers on other threads then keep ahead of this one.
+        let mut prefetch = crate::Prefetch::new(store, None);
+        records.iter().for_each(|record| prefetch.for_record(record));
         let header = self.header.unwrap_or_default();
         let (discards, budget, lock_budget) = (Discards::default(), Budget::FULL, Budget::FULL);
         let mut writer = Writer { shard: self, store, now, header, discards, budget, lock_budget };

@@ -13,6 +13,7 @@ mod ledger;
 mod modified;
 pub mod plan;
 mod policies;
+mod prefetch;
 mod record;
 mod replies;
 mod segment;
@@ -25,6 +26,7 @@ mod writers;
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
 pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
+pub use prefetch::Prefetch;
 pub use record::{
     Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,

@@ -12,7 +12,7 @@ use shoal_proto::lock::{FencingToken, Generation, HeldLock, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Entry, FileId, Name, RequestSeq, SessionId, Slot, codec};
-use shoal_state_machine::{BULK, Read, Store};
+use shoal_state_machine::{BULK, Read, Store, Waiter};
 use smallvec::SmallVec;
 
 use crate::file_locks::Owner;
@@ -173,6 +173,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     pub fn get(&self, store: &dyn Read, key: &K) -> Option<V> {
         store.get(&self.encode(key)).map(|value| self.decode(&value))
+    }
+
+    /// See [`Store::prefetch`].
+    pub fn prefetch(&self, store: &dyn Store, key: &K, waiter: Option<Waiter>) -> bool {
+        store.prefetch(&self.encode(key), waiter)
     }
 
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {

@@ -266,6 +266,9 @@ impl Machine for Shard {
     fn flush(&mut self, cx: &mut Context<'_, Output>) {
         if let Some(mut turn) = self.turn(cx) {
             turn.flush();
+        } else {
+            // The rows that applying asked for are kept only once they are collected.
+            cx.store.take_served();
         }
     }
 }

@@ -133,6 +133,7 @@ impl Consensus {
     pub fn open(now: Time, setup: &Setup, seed: u64, changes_in: ChangeCounter) -> Self {
         setup.disk.note_need(setup.group, Need::Unmet);
         let mut table = setup.disk.table(setup.group);
+        table.wake_with(setup.waker.clone());
         // No snapshot is taken up again after a start.
         table.unstage();
         let applied = table.recover();

@@ -10,6 +10,7 @@ mod headroom;
 mod layer;
 mod log;
 mod overlay;
+mod prefetch;
 mod reclaim;
 mod restore;
 mod room;

@@ -9,13 +9,16 @@
 //! | group, 2 | which side is live, and what has been applied to it |
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
+use std::task::Waker;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
     DB, ErrorKind, FlushOptions, IteratorMode, ReadOptions, ReadTier, Snapshot, WriteBatch,
@@ -23,7 +26,7 @@ use rocksdb::{
 };
 use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
-use shoal_state_machine::{Read, Store, Visitor};
+use shoal_state_machine::{Read, Store, Visitor, Waiter};
 
 use super::admission::{Admission, Verdict};
 use super::files::LAST_READ;
@@ -32,6 +35,7 @@ use super::folder::{
 };
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
+use super::prefetch::Prefetcher;
 use super::surge::{Logged, Surge};
 use super::tuning::{BlobCollector, options, property};
 use crate::GroupId;
@@ -95,8 +99,12 @@ impl SharedTable {
             pin: None,
             fills_cache: true,
         };
+        let mut cached_reads = ReadOptions::default();
+        cached_reads.set_read_tier(ReadTier::BlockCache);
         GroupTable {
+            cached_reads,
             view,
+            prefetcher: RefCell::default(),
             applied: record.applied,
             overlay_bytes: (self.folder.room.total_bytes() / 128).clamp(1 << 18, OVERLAY_BYTES)
                 as usize,
@@ -153,10 +161,14 @@ impl SharedTable {
         rows.key().map(Vec::from)
     }
 
+    fn get(&self, key: &[u8], options: &ReadOptions) -> Option<Vec<u8>> {
+        self.trust(self.db.get_opt(key, options))
+    }
+
     fn record(&self, group: GroupId, tier: ReadTier) -> Record {
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);
-        let bytes = self.trust(self.db.get_opt(key(group, RECORD, &[]), &options));
+        let bytes = self.get(&key(group, RECORD, &[]), &options);
         let record = bytes.map_or(Ok(Record::default()), |bytes| codec::decode(&bytes));
         record.unwrap_or_else(|error| self.folder.suspect(Part::Table, error))
     }
@@ -367,10 +379,7 @@ impl Read for View {
     fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         match self.overlay.get(key) {
             Some(written) => written.map(Cow::Borrowed),
-            None => {
-                let stored = self.shared.db.get_pinned_opt(self.key(key), &self.reads);
-                self.shared.trust(stored).map(|value| Cow::Owned(value.to_vec()))
-            }
+            None => self.shared.get(&self.key(key), &self.reads).map(Cow::Owned),
         }
     }
 
@@ -388,6 +397,9 @@ impl Read for View {
 
 struct GroupTable {
     view: View,
+    prefetcher: RefCell<Prefetcher>,
+    /// For a read that must not go to the disk.
+    cached_reads: ReadOptions,
     applied: Applied,
     overlay_bytes: usize,
     /// What the disk has been told to keep room for.
@@ -443,7 +455,10 @@ impl GroupTable {
             let saved = thread.join().expect("saving does not panic");
             self.is_wedged = saved.is_none();
             match saved {
-                Some(saved) => self.view.overlay.forget(&saved),
+                Some(saved) => {
+                    self.view.overlay.forget(&saved);
+                    self.prefetcher.get_mut().forget();
+                }
                 None => _ = self.unsaved.get_or_insert_default(),
             }
         }
@@ -497,7 +512,13 @@ impl Drop for GroupTable {
 
 impl Read for GroupTable {
     fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
-        self.view.get(key)
+        let View { overlay, shared, reads, .. } = &self.view;
+        if let Some(written) = overlay.get(key) {
+            return written.map(Cow::Borrowed);
+        }
+        let fetched =
+            self.prefetcher.borrow_mut().get(key).map(|row| row.as_deref().map(Vec::from));
+        fetched.unwrap_or_else(|| shared.get(&self.view.key(key), reads)).map(Cow::Owned)
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
@@ -517,11 +538,37 @@ impl Store for GroupTable {
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         Box::new(self.view.pinned(Overlay::snapshot_without_bulk))
     }
+
+    fn prefetch(&self, key: &[u8], waiter: Option<Waiter>) -> bool {
+        let mut prefetcher = self.prefetcher.borrow_mut();
+        if self.view.overlay.get(key).is_some() || prefetcher.get(key).is_some() {
+            return true;
+        }
+        let (shared, stored_key) = (&self.view.shared, self.view.key(key));
+        // Any error but a miss in the cache comes again from the reader.
+        if let Ok(row) = shared.db.get_opt(&stored_key, &self.cached_reads) {
+            prefetcher.keep(Key::from_slice(key), row.map(Bytes::from));
+            return true;
+        }
+        let shared = shared.clone();
+        prefetcher.fetch(key, waiter, move || {
+            shared.get(&stored_key, &ReadOptions::default()).map(Bytes::from)
+        });
+        false
+    }
+
+    fn take_served(&mut self) -> Vec<Waiter> {
+        self.prefetcher.get_mut().take_served()
+    }
 }
 
 impl Table for GroupTable {
     fn recover(&self) -> Applied {
         self.applied.clone()
+    }
+
+    fn wake_with(&mut self, waker: Waker) {
+        self.prefetcher.get_mut().wake_with(waker);
     }
 
     fn advance(&mut self, applied: &Applied) {
@@ -596,6 +643,7 @@ impl Table for GroupTable {
     fn install(&mut self, applied: &Applied) {
         self.finish_saving();
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
+        self.prefetcher.get_mut().forget();
         (self.applied, self.unsaved, self.is_wedged) = (applied.clone(), None, false);
         let (shared, (record_key, record)) = (&self.view.shared, self.record());
         let replaced = self.staged();

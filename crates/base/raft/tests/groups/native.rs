@@ -216,6 +216,9 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
         let (key, until, value) =
             (key(), key(), Bytes::from(index.to_string().repeat(index as usize % 4)));
         let applied = Applied { position: Position { term: 1, index }, ..Applied::default() };
+        // A row that was read ahead must not hide a later write.
+        table.prefetch(&until, None);
+        table.take_served();
         match rng.u16(..1000) {
             0 => {
                 table.stage(&[(key.clone().into(), value.clone())]);

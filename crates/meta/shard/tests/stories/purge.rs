@@ -116,4 +116,9 @@ fn the_first_read_after_a_day_leaves_a_trace_that_outlasts_a_failover() {
     world.fail_over(file.shard());
     let accessed = world.view(file.shard()).attr(file).unwrap().accessed;
     assert!(accessed.seconds > Attr::ATIME_LAG.as_secs() as i64);
+
+    world.change(expire(Expiry::Watch)).unwrap();
+    world.pass(READER_GRACE);
+    let since = Timestamp::default() + Attr::ATIME_LAG;
+    assert_spared(&mut world, Expiry::Remove { since });
 }
