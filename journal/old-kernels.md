@@ -89,3 +89,10 @@ fsx failed on the usual limit of 27 ms an operation, and now has none.
 
 In the emulator `shared-files` makes only some hundreds of calls on its shared files, which proves little. So we also forced the old way on 6.18,
 in a throwaway build: 110,000 calls and two faults, and nothing broken.
+
+## A test that never ended in the emulator
+
+The filter `mapping` of `make test-kernel` picked up `remapped_files_large_mappings_and_long_writes_lose_nothing_through_an_eviction`, which ran for over 22 minutes on Linux 6.1.
+Its loads write files of 160 and 128 MiB round after round, and its object servers' disks are in memory. In a second run the guest's available memory fell from 6.3 GB to 94 MB in 164 s of its time, which is 12 minutes of ours.
+Calls went on completing throughout, but with a load of up to 107 on two emulated cores the scenario never got beyond its first fault. That run was then stopped.
+The test could not pass there anyway, as shared mappings give `ENODEV`. `make test-kernel` now skips it.
