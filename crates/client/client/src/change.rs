@@ -1,5 +1,7 @@
 //! Changes to names and inodes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use shoal_proto::meta::{
     Answer, Change, Expiry, Found, NewNode, Node, RenameMode, Scattered, SetAttr, XattrMode,
@@ -9,6 +11,7 @@ use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 use crate::Client;
 use crate::file::Permit;
 use crate::request::unpack;
+use crate::session_state::SessionState;
 
 impl Client {
     /// Makes a directory, symlink, special file or empty file.
@@ -121,9 +124,9 @@ impl Client {
         let session_state = self.session_state().await?;
         let open = session_state.files.get(file);
         if let Some(open) = &open
-            && open.commit_last(&session_state).await.is_err()
+            && open.commit_last().await.is_err()
         {
-            open.write_off(&session_state).await;
+            open.write_off().await;
         }
         let before = open.as_ref().map(|open| open.data.versions());
         let change = Change::SetAttr { file, set, capability };
@@ -135,16 +138,16 @@ impl Client {
             answer => (unpack!(answer, Node(node) => node.attr)?, None),
         };
         if attr.kind == Kind::File {
-            self.current().files.note(session_state.now(), &attr);
+            self.current().files.note(&attr);
         }
         if let Some((open, before)) = open.zip(before) {
             open.data.note_own_change(before, &attr);
         }
         if let Some((scattered, capability)) = compaction {
-            let permit = Permit::new(session_state, caller.clone(), capability);
+            let permit = Permit::new(session_state.session.id(), caller.clone(), capability);
             // A task, so that a caller who gives up leaves no orphans.
-            let runtime = permit.session_state.runtime.clone();
-            let _ = runtime.spawn(compact(permit, scattered)).await;
+            let runtime = session_state.runtime.clone();
+            let _ = runtime.spawn(compact(session_state, permit, scattered)).await;
         }
         // The change is made, even if the directory is gone before its stripes can be asked.
         Ok(self.complete(caller, attr.clone()).await.unwrap_or(attr))
@@ -176,19 +179,20 @@ impl Client {
 }
 
 /// Moves what a truncation has left of some objects. The truncation stands, whether or not that works.
-async fn compact(permit: Permit, scattered: Vec<Scattered>) {
-    let (data, files) = (&permit.session_state.data, &permit.session_state.files);
+async fn compact(session_state: Arc<SessionState>, permit: Permit, scattered: Vec<Scattered>) {
+    let (data, files) = (&session_state.data, &session_state.files);
+    let link = files.link(&permit);
     let first = data.next_serial();
     for due in &scattered {
-        let _ = Box::pin(data.compact(&permit, due)).await;
+        let _ = Box::pin(data.compact(&link, due)).await;
     }
     // No write need ever follow, to give up the objects of the attempts that failed. Those of the
     // session's writes so far would be given up with them, so they are committed first.
     let end = data.next_serial();
     if end > first {
         if let Some(open) = files.get(permit.capability.file) {
-            let _told_to_writers = open.commit().await;
+            let _told_to_writers = open.commit(None).await;
         }
-        data.abandon(&permit, end).await;
+        data.abandon(&link, end).await;
     }
 }

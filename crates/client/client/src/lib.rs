@@ -10,6 +10,7 @@
 mod budget;
 mod cache;
 mod change;
+mod connection;
 mod file;
 mod flight;
 mod inspect;
@@ -33,7 +34,7 @@ use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
 use shoal_file_data::Data;
-pub use shoal_file_data::{Snapshot, Sought, for_call};
+pub use shoal_file_data::{Snapshot, Sought};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::FAILOVER_LIMIT;
@@ -47,7 +48,9 @@ use tokio::time::timeout;
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
-pub use file::{Author, Create, File, Kept, LongWrite, Manner, OpenFlags, for_author};
+pub use file::{
+    Author, Create, File, Kept, LongWrite, Manner, OpenFlags, WriteCall, for_author, for_call,
+};
 use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
@@ -153,10 +156,8 @@ impl Client {
     /// Commits the writes to all files that have begun by now. Returns the files for which that has
     /// failed, or has taken longer than `limit`.
     pub async fn sync_all(&self, limit: Duration) -> Vec<FileId> {
-        let inodes = self.current().files.all();
-        let unsaved = inodes.iter().filter(|inode| inode.writer().is_some()).map(|inode| async {
-            (timeout(limit, inode.clone().save(&self.0.runtime)).await != Ok(true))
-                .then_some(inode.file)
+        let unsaved = self.current().files.written().into_iter().map(|inode| async move {
+            (timeout(limit, inode.clone().save()).await != Ok(true)).then_some(inode.file)
         });
         join_all(unsaved).await.into_iter().flatten().collect()
     }

@@ -9,29 +9,11 @@ use shoal_proto::{Caller, Errno, FileId, Name, SessionId, ShardId};
 use tokio::time::sleep;
 
 use crate::Client;
+pub(crate) use crate::connection::{errno, unpack};
 use crate::flight::{Pilot, Seat};
 
 /// How long requests wait for a directory's home to say whether it has split.
 const HOME_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Takes an [`Answer`] apart. One of the wrong kind is an I/O error, not a reason to panic.
-macro_rules! unpack {
-    ($answer:expr, $variant:ident $fields:tt => $value:expr) => {
-        match $answer {
-            shoal_proto::meta::Answer::$variant $fields => Ok($value),
-            _ => Err(shoal_proto::Errno::Io),
-        }
-    };
-}
-pub(crate) use unpack;
-
-/// What a program is told. `EIO` for an eviction leaves open whether a change was applied.
-pub(crate) fn errno(refusal: Refusal) -> Errno {
-    match refusal {
-        Refusal::Errno(errno) => errno,
-        _ => Errno::Io,
-    }
-}
 
 impl Client {
     /// Asks one shard, past the cache.

@@ -5,7 +5,6 @@
 //! on it counts if the shard that found the writer silent says, afterwards, that it still is.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
@@ -14,6 +13,7 @@ use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId, Time};
 
 use crate::Client;
+use crate::connection::unpack;
 use crate::file::Permit;
 use crate::session_state::SessionState;
 
@@ -100,21 +100,27 @@ impl Client {
     /// The file with all of every writer's bytes, if a handle of ours has it open for writing.
     async fn flushed_if_written(
         &self,
-        session_state: &Arc<SessionState>,
+        session_state: &SessionState,
         file: FileId,
     ) -> Result<Option<Node>, Errno> {
         let writer = self.session_states().iter().find_map(|it| it.files.get(file)?.writer());
         let Some(mut writer) = writer else { return Ok(None) };
         // The handle has not been used since an eviction, which ended its capability.
-        if !Arc::ptr_eq(&writer.session_state, session_state) {
-            let opened = match Box::pin(self.open_again(&writer)).await {
-                Ok(node) => node.opened.ok_or(Errno::Io)?,
+        if writer.session != session_state.session.id() {
+            let opened = match Box::pin(self.query(
+                file.shard(),
+                &writer.caller,
+                writer.reopening(),
+            ))
+            .await
+            {
+                Ok(answer) => unpack!(answer, Node(node) => node.opened)?.ok_or(Errno::Io)?,
                 // It may write no more.
                 Err(Errno::Denied) => return Ok(None),
                 Err(errno) => return Err(errno),
             };
-            writer = Permit::new(session_state.clone(), writer.caller, opened.capability);
+            writer = Permit::new(session_state.session.id(), writer.caller, opened.capability);
         }
-        writer.flushed(WHOLE_FILE).await.map(Some)
+        session_state.files.link(&writer).flushed(WHOLE_FILE).await.map(Some)
     }
 }

@@ -65,19 +65,6 @@ impl State {
     }
 }
 
-tokio::task_local! {
-    static CALLED: Instant;
-}
-
-/// Does `work` for a call that began earlier. Its waits to store objects count from then.
-pub fn for_call<F: Future>(called: Instant, work: F) -> impl Future<Output = F::Output> {
-    CALLED.scope(called, work)
-}
-
-fn called() -> Instant {
-    CALLED.try_get().unwrap_or_else(|_| Instant::now())
-}
-
 impl Batch {
     pub fn new(data: &Data, capability: Capability, layout: Layout, mode: CommitMode) -> Self {
         let state = Mutex::default();
@@ -125,8 +112,7 @@ impl Batch {
     }
 
     /// Waits only while the client has as much on its way to the object servers as it may.
-    pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-        let called = called();
+    pub async fn write(&self, offset: u64, bytes: &[u8], called: Instant) -> Result<(), Errno> {
         self.send_sealed(called).await;
         self.log(offset, bytes)?;
         self.send_sealed(called).await;
@@ -134,8 +120,8 @@ impl Batch {
     }
 
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
-    pub async fn finish(&self) -> Result<Commit, Errno> {
-        let (data, began, called) = (&self.0.data, Instant::now(), called());
+    pub async fn finish(&self, called: Instant) -> Result<Commit, Errno> {
+        let (data, began) = (&self.0.data, Instant::now());
         self.send_sealed(called).await;
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.inline_bytes() {

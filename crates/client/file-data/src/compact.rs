@@ -33,7 +33,10 @@ impl Data {
         loop {
             let epoch = self.0.objects.map().epoch;
             let Some(batch) = self.rewrite(link, due, u64::MAX).await? else { return Ok(()) };
-            match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
+            match link
+                .commit(Commit { abandon_below: 0, ..batch.finish(link.called()).await? })
+                .await
+            {
                 Ok(_) | Err(Errno::WouldBlock) => return Ok(()),
                 // An audit has barred it, and a write may be waiting for the room.
                 Err(Errno::Stale) if self.0.objects.gets_map_after(epoch).await => {}
@@ -81,7 +84,8 @@ impl Data {
         let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, choose).await? else {
             return Ok(());
         };
-        let mut commit = Commit { abandon_below: 0, min_size: 0, ..batch.finish().await? };
+        let mut commit =
+            Commit { abandon_below: 0, min_size: 0, ..batch.finish(link.called()).await? };
         commit.extents.sort_unstable_by_key(|extent| extent.offset);
         let range = |extent: &Extent| extent.offset..extent.end();
         for _ in 0..MOST_OFFERS {
@@ -148,7 +152,7 @@ impl Data {
         let batch = Batch::new(self, link.capability(), layout, mode);
         for (offset, bytes) in self.0.reader.fetch(link.capability(), extents).await? {
             // The batch keeps a failure, and `finish` reports it.
-            let _ = batch.write(offset, &bytes).await;
+            let _ = batch.write(offset, &bytes, link.called()).await;
         }
         Ok(batch)
     }

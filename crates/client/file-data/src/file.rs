@@ -12,6 +12,7 @@ use shoal_proto::data::{MAX_FILE_BYTES, Segment};
 use shoal_proto::meta::{Commit, CommitMode, Committed};
 use shoal_proto::{Attr, Capability, Errno, FileId, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::time::Instant;
 
 use crate::Data;
 use crate::batch::Batch;
@@ -29,6 +30,11 @@ const SCATTERED: usize = 90_000;
 /// The way to a file's shard, for one open handle. The caller keeps the locks and leases.
 pub trait Link: Sync {
     fn capability(&self) -> Capability;
+
+    /// When the call began that this serves. Its waits to store objects count from then.
+    fn called(&self) -> Instant {
+        Instant::now()
+    }
 
     /// Sends `Query::Segments`.
     fn segments(
@@ -223,7 +229,7 @@ impl FileData {
             return Ok(());
         }
         let (_turn, batch) = self.batch(link).await?;
-        batch.write(offset, bytes).await
+        batch.write(offset, bytes, link.called()).await
     }
 
     /// Makes a hole. The size stays.

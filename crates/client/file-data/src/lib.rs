@@ -29,7 +29,6 @@ use shoal_proto::meta::Commit;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-pub use batch::for_call;
 pub use cluster::Cluster;
 pub use file::{FileData, Link, Snapshot, Sought};
 pub use segments::SegmentPage;

@@ -1,13 +1,12 @@
 //! How a writer has the clients that map its file catch up, before its call returns.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use shoal_proto::meta::Query;
 use shoal_proto::{Caller, Errno, FileId, level3};
 use tokio::time::Instant;
 
-use crate::request::unpack;
-use crate::{Client, File};
+use super::handle::File;
+use crate::Client;
+use crate::connection::unpack;
 
 impl Client {
     /// Returns once the other clients that [map](crate::MappingHold) the file have acknowledged this version,
@@ -31,17 +30,16 @@ impl Client {
 impl File {
     /// Whether another client's kernel would miss a write that was not committed and announced.
     pub fn is_beside_pages(&self) -> bool {
-        !self.latest_inode().beside_pages.lock().is_empty()
+        self.latest_inode().state.lock().is_mapped_elsewhere()
     }
 
     /// As [`Client::announce`], for our commits so far. Calls for one version share a request.
     pub async fn announce(&self, called: Instant) -> Result<(), Errno> {
         // Also after an eviction, which may have come just after a commit.
         let inode = self.latest_inode();
-        let (ours, grants) = (*inode.data.versions().end(), inode.beside_pages.lock().end);
-        if !self.is_writable() || inode.is_private.load(SeqCst) {
-            return Ok(());
-        }
+        let (ours, grants) =
+            (*inode.data.versions().end(), inode.state.lock().begin_announcement());
+        let Some(grants) = grants.filter(|_| self.is_writable()) else { return Ok(()) };
         let (version, told) = {
             let mut latest = inode.announced.lock();
             if latest.0 < ours {
@@ -51,7 +49,7 @@ impl File {
         };
         let tell = async || {
             if !self.client.announce(self.id(), version, called).await? {
-                inode.beside_pages.lock().start = grants;
+                inode.state.lock().on_no_mappers(grants);
             }
             Ok(())
         };

@@ -1,7 +1,7 @@
 //! The files that were closed with nothing to commit, whose shards still take us for a writer.
 //!
 //! Such a close sends nothing, as a checkpoint's creates may be waiting behind it. The shards are told
-//! once the closes have paused for a tick of the keeper.
+//! once the closes have paused for a tick.
 
 use shoal_proto::lock::Generation;
 use shoal_proto::{FileId, HashMap};

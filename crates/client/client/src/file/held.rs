@@ -11,10 +11,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 use shoal_proto::lock::{LockFamily, LockMode};
-use shoal_proto::{Errno, HashMap};
+use shoal_proto::{Errno, FileId, HashMap};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::{Budget, Charge};
+use crate::budget::{Budget, Charge};
+use crate::connection::{Connection, LockInUse};
 
 pub type Owner = (LockFamily, u64);
 
@@ -31,8 +32,11 @@ pub struct Hold {
 
 /// Every `close` unlocks, and this is how we know that nearly none of them has to ask. Thousands of
 /// ranks may share a lock on one file, so no call looks at any owner or handle but its own.
-#[derive(Default)]
-pub struct HeldLocks(Mutex<Table>);
+pub struct HeldLocks {
+    connection: Arc<Connection>,
+    file: FileId,
+    table: Mutex<Table>,
+}
 
 #[derive(Default)]
 struct Table {
@@ -42,6 +46,8 @@ struct Table {
     owners: HashMap<HandleId, BTreeSet<Owner>>,
     /// The handles whose locks were unlocked only after the session had ended.
     forfeited: BTreeSet<HandleId>,
+    /// While there are any `holdings`.
+    in_use: Option<LockInUse>,
 }
 
 #[derive(Default)]
@@ -65,21 +71,26 @@ pub struct Turn<'a> {
 }
 
 impl HeldLocks {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().owners.is_empty()
+    pub fn new(connection: Arc<Connection>, file: FileId) -> Self {
+        Self { connection, file, table: Mutex::default() }
     }
 
-    pub fn is_in_use(&self) -> bool {
-        !self.0.lock().holdings.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.table.lock().owners.is_empty()
+    }
+
+    /// Whether `owner` has a lock, or has or awaits its turn.
+    pub fn knows(&self, owner: Owner) -> bool {
+        self.table.lock().holdings.contains_key(&owner)
     }
 
     pub fn has(&self, owner: Owner) -> bool {
-        self.0.lock().holdings.get(&owner).is_some_and(|it| !it.bytes.is_empty())
+        self.table.lock().holdings.get(&owner).is_some_and(|it| !it.bytes.is_empty())
     }
 
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
-        let table = self.0.lock();
+        let table = self.table.lock();
         let has_lock =
             |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| it.1.handle == handle);
         table.owners.get(&handle).into_iter().flatten().copied().filter(has_lock).collect()
@@ -87,12 +98,13 @@ impl HeldLocks {
 
     /// Of a session that has ended: whether it then had a lock through `handle`.
     pub fn was_held(&self, handle: HandleId) -> bool {
-        !self.owners(handle).is_empty() || self.0.lock().forfeited.contains(&handle)
+        !self.owners(handle).is_empty() || self.table.lock().forfeited.contains(&handle)
     }
 
     pub async fn turn(&self, owner: Owner) -> Turn<'_> {
         let mutex = {
-            let mut table = self.0.lock();
+            let mut table = self.table.lock();
+            table.in_use.get_or_insert_with(|| self.connection.use_lock(self.file.shard()));
             let holding = table.holdings.entry(owner).or_default();
             holding.users += 1;
             holding.turn.clone()
@@ -112,7 +124,7 @@ impl Table {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut table = self.locks.0.lock();
+        let mut table = self.locks.table.lock();
         let holding = table.holding(self.owner);
         holding.users -= 1;
         if self.guard.is_some() {
@@ -125,6 +137,11 @@ impl Drop for Turn<'_> {
                 if owners.is_empty() {
                     table.owners.remove(&handle);
                 }
+            }
+            if table.holdings.is_empty() {
+                table.in_use = None;
+            } else if table.owners.is_empty() {
+                table.in_use.iter_mut().for_each(|it| it.set_held(false));
             }
         }
     }
@@ -143,7 +160,7 @@ impl Turn<'_> {
         mode: LockMode,
         budget: &Budget,
     ) -> Result<(), Errno> {
-        let mut table = self.locks.0.lock();
+        let mut table = self.locks.table.lock();
         let Holding { bytes, charges, .. } = table.holding(self.owner);
         let around = bytes.get_key_value(range.start());
         let cuts = around
@@ -155,7 +172,8 @@ impl Turn<'_> {
     }
 
     pub fn insert(&self, range: RangeInclusive<u64>, hold: Hold) {
-        let mut table = self.locks.0.lock();
+        let mut table = self.locks.table.lock();
+        table.in_use.iter_mut().for_each(|it| it.set_held(true));
         table.owners.entry(hold.handle).or_default().insert(self.owner);
         let holding = table.holding(self.owner);
         holding.handles.insert(hold.handle);
@@ -173,7 +191,7 @@ impl Turn<'_> {
 
     /// Before the locks in `range` are removed from a session that has ended.
     pub fn forfeit(&self, range: &RangeInclusive<u64>) {
-        let Table { holdings, forfeited, .. } = &mut *self.locks.0.lock();
+        let Table { holdings, forfeited, .. } = &mut *self.locks.table.lock();
         forfeited.extend(holdings[&self.owner].bytes.overlapping(range).map(|(_, by)| by.handle));
     }
 
@@ -190,6 +208,6 @@ impl Turn<'_> {
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut RangeInclusiveMap<u64, Hold>) -> T) -> T {
-        act(&mut self.locks.0.lock().holding(self.owner).bytes)
+        act(&mut self.locks.table.lock().holding(self.owner).bytes)
     }
 }

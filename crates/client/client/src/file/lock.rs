@@ -9,13 +9,12 @@ use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::meta::{Change, Query};
 use shoal_proto::{Caller, Errno};
 
-use super::File;
+use super::driver::OpenInode;
+use super::handle::File;
 use super::held::{Hold, Turn};
-use super::inode::OpenInode;
 use super::table::Binding;
-use crate::Budget;
-use crate::request::{errno, unpack};
-use crate::session_state::SessionState;
+use crate::budget::Budget;
+use crate::connection::{errno, unpack};
 
 impl File {
     /// Charges each range that is locked through this handle to `budget`. Beyond it, `ENOLCK`.
@@ -87,9 +86,12 @@ impl File {
     async fn unlock(&self, lock: FileLock) -> Result<(), Errno> {
         let mut result = Ok(());
         for session_state in self.client.session_states() {
-            let Some(inode) = session_state.files.get(self.id()) else { continue };
+            let inode = session_state.files.get(self.id());
+            let Some(inode) = inode.filter(|it| it.locks.knows((lock.family, lock.owner))) else {
+                continue;
+            };
             let (turn, range) = (self.turn(&inode, lock).await?, lock.first..=lock.last);
-            result = result.and(inode.unlock(&session_state, &self.caller(), &turn, range).await);
+            result = result.and(inode.unlock(&self.caller(), &turn, range).await);
         }
         result
     }
@@ -119,9 +121,12 @@ impl Binding {
         let range = lock.first..=lock.last;
         // Turning an exclusive lock into a shared one lets readers in.
         if lock.mode == LockMode::Shared && turn.overlaps(&range) {
-            let _told_to_writers = self.inode.commit().await;
+            let _told_to_writers = self.inode.commit(None).await;
         }
-        let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
+        let (file, caller) = (self.inode.file, &self.permit.caller);
+        let change = Change::Lock { file, lock };
+        let result =
+            self.inode.connection().change(file.shard(), caller, &change).await.map_err(errno);
         match result {
             Ok(_) => turn.insert(range, Hold { handle: self.handle, mode: lock.mode }),
             // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
@@ -135,7 +140,7 @@ impl Binding {
     }
 
     async fn unlock(&self, turn: &Turn<'_>, range: RangeInclusive<u64>) -> Result<(), Errno> {
-        self.inode.unlock(&self.permit.session_state, &self.permit.caller, turn, range).await
+        self.inode.unlock(&self.permit.caller, turn, range).await
     }
 
     /// Ends the locks that were last taken through this handle.
@@ -154,7 +159,6 @@ impl Binding {
 impl OpenInode {
     async fn unlock(
         &self,
-        session_state: &SessionState,
         caller: &Caller,
         turn: &Turn<'_>,
         range: RangeInclusive<u64>,
@@ -162,15 +166,15 @@ impl OpenInode {
         if !turn.overlaps(&range) {
             return Ok(());
         }
-        let _told_to_writers = self.commit().await;
-        if session_state.session.is_ended() {
+        let _told_to_writers = self.commit(None).await;
+        if self.connection().session.is_ended() {
             turn.forfeit(&range);
         }
         let ((family, owner), (first, last)) = (turn.owner, range.clone().into_inner());
         let lock = FileLock { family, mode: LockMode::Unlocked, owner, pid: 0, first, last };
         let (held, change) = (turn.remove(range), Change::Lock { file: self.file, lock });
-        let result = session_state.change(self.file.shard(), caller, &change).await;
-        if result.is_err() && !session_state.session.is_ended() {
+        let result = self.connection().change(self.file.shard(), caller, &change).await;
+        if result.is_err() && !self.connection().session.is_ended() {
             held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
         }
         result.map(drop).map_err(errno)

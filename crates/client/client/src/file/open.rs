@@ -1,56 +1,16 @@
 //! Opening and creating regular files.
 
-use bytes::Bytes;
-use shoal_proto::meta::{Intent, NewNode, Node, SetAttr};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
+use std::sync::Arc;
 
-use super::{File, Permit, Start};
+use bytes::Bytes;
+use shoal_proto::meta::{NewNode, Node, SetAttr};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name};
+
+use super::handle::{File, OpenFlags};
+use super::table::Binding;
 use crate::Client;
 use crate::lookup::RACES;
-use crate::request::unpack;
-
-/// The flags of `open(2)` that concern a file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OpenFlags {
-    pub rights: Rights,
-    pub truncate: bool,
-    /// Makes [`File::write`] ignore its offset, as `O_APPEND` does.
-    pub append: bool,
-    pub create: Option<Create>,
-}
-
-/// `O_CREAT`, and with `exclusive` also `O_EXCL`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Create {
-    pub mode: u16,
-    pub umask: u16,
-    pub exclusive: bool,
-}
-
-impl OpenFlags {
-    pub const READ: Self = Self::new(Rights::READ);
-    pub const WRITE: Self = Self::new(Rights::WRITE);
-    pub const READ_WRITE: Self = Self::new(Rights(Rights::READ.0 | Rights::WRITE.0));
-
-    pub const fn new(rights: Rights) -> Self {
-        Self { rights, truncate: false, append: false, create: None }
-    }
-
-    /// Adds `O_CREAT`.
-    pub const fn create(self, mode: u16) -> Self {
-        Self { create: Some(Create { mode, umask: 0, exclusive: false }), ..self }
-    }
-
-    /// Adds `O_CREAT | O_EXCL`.
-    pub const fn create_new(self, mode: u16) -> Self {
-        Self { create: Some(Create { mode, umask: 0, exclusive: true }), ..self }
-    }
-
-    /// Linux truncates even a file that is opened only to read, if the caller may write it.
-    fn intent(self) -> Intent {
-        Intent::Open(if self.truncate { self.rights | Rights::WRITE } else { self.rights })
-    }
-}
+use crate::session_state::SessionState;
 
 /// What was behind a name.
 pub enum Opening {
@@ -65,6 +25,13 @@ impl Opening {
             Self::Symlink(_) => Err(Errno::Loop),
         }
     }
+}
+
+/// What an open notes before it asks.
+struct Start {
+    /// So that a capability is never from an older session than its handle.
+    session_state: Arc<SessionState>,
+    censuses: u64,
 }
 
 impl Client {
@@ -84,12 +51,6 @@ impl Client {
                 result => return result?.not_following(),
             }
         }
-    }
-
-    /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
-    pub(crate) async fn open_again(&self, old: &Permit) -> Result<Node, Errno> {
-        let Permit { caller, capability, .. } = old;
-        unpack!(self.query(capability.file.shard(), caller, old.reopening()).await?, Node(node) => node)
     }
 
     /// Opens or creates the regular file called `name`. A symlink is `ELOOP`.
@@ -173,5 +134,32 @@ impl Client {
             file.attr = Box::pin(file.set_attr(empty)).await?;
         }
         Ok(Opening::File(file))
+    }
+
+    async fn start_open(&self) -> Result<Start, Errno> {
+        Ok(Start { session_state: self.session_state().await?, censuses: self.censuses() })
+    }
+
+    async fn bind(
+        &self,
+        Start { session_state, censuses }: Start,
+        caller: &Caller,
+        Node { mut attr, opened, .. }: Node,
+        flags: OpenFlags,
+        is_new: bool,
+    ) -> Result<File, Errno> {
+        let (files, opened) = (&session_state.files, opened.ok_or(Errno::Io)?);
+        if let Some(open) = files.get(attr.file) {
+            open.write_off().await;
+        }
+        let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
+        attr.size = binding.inode.data.size();
+        let reopening = binding.permit.reopening();
+        let file = File::new(self.clone(), binding, attr, flags, is_new);
+        // A census may have had it reaped since the shard answered, or since the answer was cached.
+        if file.attr.links == 0 || self.censuses() != censuses {
+            Box::pin(self.query(file.id().shard(), caller, reopening)).await?;
+        }
+        Ok(file)
     }
 }

@@ -8,9 +8,9 @@ use shoal_file_data::{Snapshot, Sought};
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::level::Level;
 use shoal_proto::meta::Intent;
-use shoal_proto::{Errno, Rights};
+use shoal_proto::{Attr, Errno, Rights};
 
-use super::File;
+use super::handle::File;
 use super::table::Binding;
 
 /// Which of other clients' writes a read must show.
@@ -27,6 +27,10 @@ enum Due {
 }
 
 impl File {
+    pub async fn stat(&self) -> Result<Attr, Errno> {
+        self.client.stat(&self.caller(), self.id()).await
+    }
+
     /// Up to `len` bytes, fewer only at the end of the file.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
         self.read_as(self.due(), offset, len).await
@@ -49,7 +53,7 @@ impl File {
     pub async fn snapshot(&self, offset: u64, len: usize) -> Result<Snapshot, Errno> {
         let bytes = &self.readable(offset, len)?;
         let take = |binding: Arc<Binding>| async move {
-            binding.inode.data.snapshot(&binding.permit, bytes.clone()).await
+            binding.inode.data.snapshot(&binding.link(), bytes.clone()).await
         };
         self.look_in_a_lull(bytes.clone(), || self.look_at(self.due(), bytes.clone(), take)).await
     }
@@ -58,7 +62,7 @@ impl File {
     pub async fn read_snapshot(&self, snapshot: &mut Snapshot, len: usize) -> Result<Bytes, Errno> {
         loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
-            let bytes = binding.inode.data.read_snapshot(&binding.permit, snapshot, len).await;
+            let bytes = binding.inode.data.read_snapshot(&binding.link(), snapshot, len).await;
             if bytes.is_ok() || !binding.has_ended() {
                 return self.check().map_err(|_| Errno::Io).and(bytes);
             }
@@ -69,9 +73,21 @@ impl File {
     pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
         let from = from.min(MAX_FILE_BYTES);
         self.look_at(self.due(), from..MAX_FILE_BYTES, |binding| async move {
-            binding.inode.data.seek(&binding.permit, from, sought).await
+            binding.inode.data.seek(&binding.link(), from, sought).await
         })
         .await
+    }
+
+    /// Has later reads see what others have written so far. Those of a writer do so anyway.
+    pub(super) async fn catch_up(&self) -> Result<(), Errno> {
+        if self.is_writable() { Ok(()) } else { self.ask_writers().await }
+    }
+
+    pub(super) async fn ask_writers(&self) -> Result<(), Errno> {
+        match Box::pin(self.stat()).await {
+            Ok(_) | Err(Errno::Stale) => Ok(()),
+            Err(errno) => Err(errno),
+        }
     }
 
     fn due(&self) -> Due {
@@ -85,9 +101,27 @@ impl File {
 
     async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
         self.look_at(due, self.readable(offset, len)?, |binding| async move {
-            binding.inode.data.read(&binding.permit, offset, len).await
+            binding.inode.data.read(&binding.link(), offset, len).await
         })
         .await
+    }
+
+    /// Runs `look` while no long write is under way in `bytes`.
+    async fn look_in_a_lull<T, F: Future<Output = T>>(
+        &self,
+        bytes: Range<u64>,
+        look: impl Fn() -> F,
+    ) -> T {
+        let inode = self.latest_inode();
+        let calm = || inode.state.lock().long_writes.calm(&bytes);
+        if let before @ Some(_) = calm() {
+            let found = look().await;
+            if calm() == before {
+                return found;
+            }
+        }
+        let _lull = Box::pin(inode.lull(&bytes)).await;
+        Box::pin(look()).await
     }
 
     /// Runs `look` once the file's data has the writes to `bytes` that are `due`.
@@ -110,7 +144,7 @@ impl File {
                 Due::Committed => look_after(Intent::Walk).await,
                 Due::Live => look_after(Intent::Read { start: bytes.start, end: bytes.end }).await,
                 Due::Written => {
-                    binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await
+                    binding.inode.look_past_writers(binding.link(), bytes.clone(), look).await
                 }
             };
             // A session that has ended may not have heard of its last commit.
@@ -124,7 +158,7 @@ impl File {
     /// a write lock first recalls the inode's cache lock, so a file that nobody writes takes no request.
     async fn learn(&self, binding: &Binding, intent: Intent) -> Result<(), Errno> {
         let Binding { inode, permit, .. } = binding;
-        let node = match permit.cached() {
+        let node = match binding.link().cached() {
             Some(node) => Ok(node),
             None => {
                 let is_known = self.client.map().has_level(Level::FOUR);

@@ -1,43 +1,44 @@
-//! Which files a session has open, and through how many handles.
+//! Which files a session has open, and what it has to do for them by the clock.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
-use shoal_proto::meta::Opened;
+use shoal_proto::meta::{Opened, PAGE_ITEMS};
 use shoal_proto::quota::BytesLeft;
-use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
+use tokio::time::sleep;
 
 use super::closed::Closed;
+use super::driver::{Common, OpenInode, ShardLink};
 use super::held::HandleId;
-use super::inode::OpenInode;
-use super::keeper;
-use super::latest::Latest;
 use super::loss::Losses;
 use super::permit::Permit;
-use super::room::Tallies;
 use super::sightings::Sightings;
 use super::write_lock::HeldBytes;
-use crate::session_state::SessionState;
+use crate::connection::Connection;
+
+const TICK: Duration = Duration::from_secs(1);
+/// The longest that a write stays unflushed, to the nearest tick.
+const COMMIT_PERIOD: Duration = Duration::from_secs(30);
 
 pub struct OpenFiles {
     pub(super) sightings: Sightings,
-    pub(super) tallies: Tallies,
+    common: Arc<Common>,
     losses: Arc<Losses>,
     table: Mutex<Table>,
-    last_generation: AtomicU64,
 }
 
 #[derive(Default)]
 struct Table {
     rows: HashMap<FileId, Row>,
-    /// Invariant: true while there are rows, or closed files.
-    has_keeper: bool,
+    /// The rows that a handle has open to write. Only they need the clock.
+    written: BTreeMap<FileId, Arc<OpenInode>>,
+    /// Invariant: true while any file is `written` or `closed`.
+    is_ticking: bool,
     last_handle: HandleId,
-    latest: Latest,
     closed: Closed,
     /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
     /// Up to that one, we may have given away a create's write lock before its reply came.
@@ -51,29 +52,23 @@ impl Table {
     }
 }
 
-/// What the keeper has to look after at one tick.
-pub struct Duties {
-    pub open: Vec<Arc<OpenInode>>,
-    pub closed: HashMap<FileId, Generation>,
-}
-
 struct Row {
     inode: Arc<OpenInode>,
     handles: usize,
-    writers: usize,
 }
 
 /// A handle's place in one session's table, which it leaves when dropped.
 pub struct Binding {
+    pub files: Arc<OpenFiles>,
     pub inode: Arc<OpenInode>,
     pub permit: Permit,
     pub handle: HandleId,
 }
 
 impl OpenFiles {
-    pub fn new(losses: Arc<Losses>) -> Self {
-        let (sightings, tallies, table, last_generation) = Default::default();
-        Self { sightings, tallies, losses, table, last_generation }
+    pub fn new(connection: Arc<Connection>, losses: Arc<Losses>) -> Arc<Self> {
+        let (sightings, table) = Default::default();
+        Arc::new(Self { sightings, common: Common::new(connection), losses, table })
     }
 
     pub fn all(&self) -> Vec<Arc<OpenInode>> {
@@ -84,21 +79,23 @@ impl OpenFiles {
         self.table.lock().rows.get(&file).map(|row| row.inode.clone())
     }
 
-    /// Whether the session may hold a `flock` or `fcntl` lock.
-    pub fn has_locks(&self) -> bool {
-        self.table.lock().rows.values().any(|row| !row.inode.locks.is_empty())
+    /// Those that a handle has open to write.
+    pub fn written(&self) -> Vec<Arc<OpenInode>> {
+        self.table.lock().written.values().cloned().collect()
     }
 
-    /// Also those where a lock is being asked for.
-    pub fn shards_with_locks(&self) -> BTreeSet<ShardId> {
-        let table = self.table.lock();
-        let locked = table.rows.values().filter(|row| row.inode.locks.is_in_use());
-        locked.map(|row| row.inode.file.shard()).collect()
+    pub fn is_written(&self, file: FileId) -> bool {
+        self.table.lock().written.contains_key(&file)
+    }
+
+    /// For requests about a file that need not be open.
+    pub fn link<'a>(&'a self, permit: &'a Permit) -> ShardLink<'a> {
+        ShardLink::new(&self.common, None, permit)
     }
 
     /// Takes in the outcome of our own change to a file's bytes or size.
-    pub fn note(&self, now: Time, attr: &Attr) {
-        self.table.lock().latest.note(now, attr.clone());
+    pub fn note(&self, attr: &Attr) {
+        self.common.latest.lock().note(self.common.connection.now(), attr.clone());
     }
 
     /// Adds our own writes to size, times and mode, and if the file is open tells it what its shard said.
@@ -106,12 +103,12 @@ impl OpenFiles {
         self.sightings.note(attr);
         // In this order, as a commit is noted before its writes stop being unflushed.
         let inode = self.get(attr.file);
-        let written = inode.as_ref().and_then(|inode| inode.unflushed_write());
-        self.table.lock().latest.catch_up(attr);
+        let written = inode.as_ref().and_then(|it| Some((it.data.unflushed_at()?, it.writer())));
+        self.common.latest.lock().catch_up(attr);
         if let Some(inode) = inode {
             inode.data.reconcile(attr);
             if let Some((written, author)) = written {
-                if let Some(author) = author.filter(|it| !it.is_root()) {
+                if let Some(author) = author.map(|it| it.caller).filter(|it| !it.is_root()) {
                     attr.access.mode =
                         Access::after_write(attr.access.mode, author.is_in(attr.access.gid));
                 }
@@ -124,130 +121,176 @@ impl OpenFiles {
 
     /// Whether we have nothing to add to `attr`, and no handle that could change that.
     pub fn is_at_rest(&self, attr: &Attr) -> bool {
-        let (has_writers, mut reconciled) = (self.writers(attr.file) > 0, attr.clone());
+        let (has_writers, mut reconciled) = (self.is_written(attr.file), attr.clone());
         self.reconcile(&mut reconciled);
         !has_writers && reconciled == *attr
     }
 
-    /// How many handles have the file open for writing.
-    pub fn writers(&self, file: FileId) -> usize {
-        self.table.lock().rows.get(&file).map_or(0, |row| row.writers)
-    }
-
-    /// Later than every generation that any file has had.
-    pub(super) fn new_generation(&self) -> Generation {
-        Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
-    }
-
     /// Answers a shard's recall of write locks. One of none only asks for a sign of life.
-    pub fn answer(
-        &self,
-        session_state: &Arc<SessionState>,
-        shard: ShardId,
-        recalls: Vec<WriteLock>,
-    ) {
+    pub fn answer(&self, shard: ShardId, recalls: Vec<WriteLock>) {
+        let session = &self.common.connection.session;
         if recalls.is_empty() {
-            return session_state.session.release(shard, Releases::Pending);
+            return session.release(shard, Releases::Pending);
         }
         let (mut table, mut closed) = (self.table.lock(), Vec::new());
         for recall @ WriteLock { file, .. } in recalls {
             table.meet(file);
             match table.rows.get(&file) {
-                Some(row) => row.inode.clone().answer(session_state, recall),
+                Some(row) => row.inode.clone().answer(recall),
                 None => {
                     shoal_proto::mark!(
                         "a write lock was recalled from a client that had closed the file"
                     );
                     table.closed.forget(file);
-                    closed.push((file, self.new_generation()));
+                    closed.push((file, self.common.new_generation()));
                 }
             }
         }
         if !closed.is_empty() {
-            session_state.session.release(shard, Releases::Files(closed));
+            session.release(shard, Releases::Files(closed));
         }
     }
 
-    /// `None` dismisses the keeper, so that an idle client has no timer running.
-    pub(super) fn duties(&self) -> Option<Duties> {
-        let mut table = self.table.lock();
-        table.has_keeper = !table.rows.is_empty() || !table.closed.is_empty();
-        let closed = table.closed.tick();
-        let open = table.rows.values().map(|row| row.inode.clone()).collect();
-        table.has_keeper.then_some(Duties { open, closed })
+    /// Commits the other files that draw on an account in which `len` more bytes of `inode` do not fit. Tasks do
+    /// it, since a commit that is dropped loses its writes.
+    pub(super) async fn commit_sharers(&self, inode: &OpenInode, len: u64) {
+        let short = inode.state.lock().allowance.short_of(len);
+        let shares = |other: &Arc<OpenInode>| {
+            // A commit that only gives up would still put off the file's periodic one.
+            other.file != inode.file
+                && !other.has_long_writes()
+                && other.state.lock().allowance.draws_on(&short)
+        };
+        let commit =
+            |it: Arc<OpenInode>| inode.connection().runtime.spawn(it.commit_unless_midway());
+        for commit in Vec::from_iter(self.written().into_iter().filter(shares).map(commit)) {
+            let _its_handles_are_told = commit.await;
+        }
+    }
+
+    /// Runs until the last writer has closed its file and the shard has been told, so that a client which
+    /// only reads has no timer running.
+    async fn tick(self: Arc<Self>) {
+        let session = &self.common.connection.session;
+        loop {
+            sleep(TICK).await;
+            let closed = {
+                let mut table = self.table.lock();
+                table.is_ticking = !table.written.is_empty() || !table.closed.is_empty();
+                if !table.is_ticking || session.is_ended() {
+                    return;
+                }
+                table.closed.tick()
+            };
+            self.deregister(closed);
+            let written = self.written();
+            // A recall could come while the session has nothing to say to its shard.
+            let is_held_at_rest = |inode: &Arc<OpenInode>| {
+                let state = inode.state.lock();
+                !state.write_lock.is_empty() && !state.is_committing()
+            };
+            if written.iter().any(is_held_at_rest) {
+                session.check_relay();
+            }
+            written.into_iter().for_each(|inode| self.tidy(inode));
+        }
+    }
+
+    /// If this is lost, the next to want one of the files has the shard ask.
+    fn deregister(&self, closed: HashMap<FileId, Generation>) {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        closed.into_iter().for_each(|it| by_shard.entry(it.0.shard()).or_default().push(it));
+        for (shard, files) in by_shard {
+            for files in files.chunks(PAGE_ITEMS) {
+                self.common.connection.session.release(shard, Releases::Files(files.to_vec()));
+            }
+        }
+    }
+
+    /// Commits are tasks of their own, so that a shard without a leader holds up no other.
+    fn tidy(&self, inode: Arc<OpenInode>) {
+        let connection = &self.common.connection;
+        let is_due = |span| span + TICK / 2 >= COMMIT_PERIOD;
+        if inode.failure().is_some() {
+            connection.runtime.spawn(async move { inode.write_off().await });
+        } else if !inode.data.is_dirty() {
+            inode.release_committed();
+        } else if inode.state.lock().dirty_for(connection.now()).is_some_and(is_due) {
+            connection.runtime.spawn(async move { inode.commit(None).await });
+        }
     }
 }
 
 impl Binding {
     pub fn new(
-        session_state: Arc<SessionState>,
+        files: Arc<OpenFiles>,
         caller: Caller,
         attr: &Attr,
         opened: Opened,
         is_new: bool,
     ) -> Self {
-        let permit = Permit::new(session_state, caller, opened.capability);
-        let session_state = &permit.session_state;
-        let mut table = session_state.files.table.lock();
+        let (common, file) = (&files.common, attr.file);
+        let permit = Permit::new(common.connection.session.id(), caller, opened.capability);
+        let mut table = files.table.lock();
         let mut latest = attr.clone();
-        table.latest.catch_up(&mut latest);
-        let is_locked =
-            is_new && permit.may_write() && table.met.get(&attr.file.shard()) < Some(&attr.file);
+        common.latest.lock().catch_up(&mut latest);
+        let is_locked = is_new && permit.may_write() && table.met.get(&file.shard()) < Some(&file);
         if !is_locked {
-            table.meet(attr.file);
+            table.meet(file);
         }
-        let held = || match is_locked {
-            true => HeldBytes::of_creator(),
-            false => HeldBytes::none(session_state.files.new_generation()),
-        };
-        let losses = || session_state.files.losses.of(attr.file);
-        let row = table.rows.entry(attr.file).or_insert_with(|| Row {
-            inode: Arc::new(OpenInode::new(session_state, attr, held(), losses())),
-            handles: 0,
-            writers: 0,
+        let row = table.rows.entry(file).or_insert_with(|| {
+            let held = match is_locked {
+                true => HeldBytes::of_creator(),
+                false => HeldBytes::none(common.new_generation()),
+            };
+            let inode = OpenInode::new(common, attr, held, files.losses.of(file));
+            Row { inode: Arc::new(inode), handles: 0 }
         });
-        row.inode.data.refresh(attr, opened.head);
-        row.inode.data.refresh(&latest, None);
         row.handles += 1;
-        if permit.may_write() {
-            row.writers += 1;
-            let left = opened.bytes_left.map_or(BytesLeft::of_owner(opened.room), |it| *it);
-            row.inode.admit_writer(&permit, is_new, left);
-        }
         let inode = row.inode.clone();
-        if !std::mem::replace(&mut table.has_keeper, true) {
-            session_state.runtime.spawn(keeper::keep(session_state.clone()));
+        inode.data.refresh(attr, opened.head);
+        inode.data.refresh(&latest, None);
+        if permit.may_write() {
+            let left = opened.bytes_left.map_or(BytesLeft::of_owner(opened.room), |it| *it);
+            inode.state.lock().open_writer(&permit, is_new, left);
+            table.written.insert(file, inode.clone());
+            if !std::mem::replace(&mut table.is_ticking, true) {
+                common.connection.runtime.spawn(files.clone().tick());
+            }
         }
         table.last_handle.0 += 1;
         let handle = table.last_handle;
         drop(table);
         if permit.may_write() {
             // Unflushed writes change its attributes, and end no lock.
-            session_state.with_cache(|cache, _| cache.withdraw(LockKey::Inode(attr.file)));
+            common.connection.with_cache(|cache, _| cache.withdraw(LockKey::Inode(file)));
         }
-        Self { inode, permit, handle }
+        Self { files, inode, permit, handle }
+    }
+
+    pub fn link(&self) -> ShardLink<'_> {
+        self.inode.link(&self.permit)
     }
 
     pub fn has_ended(&self) -> bool {
-        self.permit.session_state.session.is_ended()
+        self.inode.connection().session.is_ended()
     }
 }
 
 impl Drop for Binding {
     fn drop(&mut self) {
-        let (session_state, file) = (&self.permit.session_state, self.inode.file);
-        let mut table = session_state.files.table.lock();
+        let (mut table, file) = (self.files.table.lock(), self.inode.file);
+        if self.permit.may_write() {
+            if let Some(ended) = self.inode.close_writer() {
+                table.closed.insert(file, ended);
+            }
+            if self.inode.state.lock().writers() == 0 {
+                table.written.remove(&file);
+            }
+        }
         let row = table.rows.get_mut(&file).expect("a row outlasts its handles");
         row.handles -= 1;
-        row.writers -= usize::from(self.permit.may_write());
-        let Row { handles, writers, .. } = *row;
-        if self.permit.may_write()
-            && writers == 0
-            && let Some(ended) = self.inode.dismiss_writers(session_state.files.new_generation())
-        {
-            table.closed.insert(file, ended);
-        }
-        if handles == 0 {
+        if row.handles == 0 {
             table.rows.remove(&file);
         }
     }

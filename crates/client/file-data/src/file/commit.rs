@@ -59,7 +59,7 @@ impl FileData {
             self.note_write(&mut state);
             self.new_batch(link, &state)
         };
-        let _kept_by_the_batch = batch.write(offset, bytes).await;
+        let _kept_by_the_batch = batch.write(offset, bytes, link.called()).await;
         let result = self.send(link, &batch).await;
         self.state.lock().unflushed = match result {
             Ok(_) | Err(Errno::OverQuota) => Unflushed::None,
@@ -87,7 +87,7 @@ impl FileData {
 
     /// Commits a batch, or else gives up its objects so that their space comes back.
     pub(super) async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
-        let (has_objects, result) = match batch.finish().await {
+        let (has_objects, result) = match batch.finish(link.called()).await {
             Ok(mut commit) => {
                 let before = self.versions();
                 let result = self.insist(link, &mut commit).await;
@@ -160,7 +160,7 @@ impl FileData {
         let layout = self.state.lock().committed.attr.layout;
         let batch = self.data.copy(link, layout, commit.mode, &inline).await?;
         batch.send(tokio::time::Instant::now()).await;
-        let spilled = batch.finish().await;
+        let spilled = batch.finish(link.called()).await;
         commit.abandon_below = self.data.next_serial();
         commit.extents.extend(spilled?.extents);
         Ok(())

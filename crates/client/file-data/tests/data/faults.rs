@@ -261,7 +261,9 @@ async fn a_write_that_has_stood_in_another_line_gives_up_though_later_ones_hold_
     sleep(MINUTE * 3 / 2).await;
     later.write(0, &vec![1; 22 * MIB]).await.unwrap();
     let bytes = vec![1; 8 * MIB];
-    let _kept_for_the_commit = shoal_file_data::for_call(called, delayed.write(0, &bytes)).await;
+    delayed.shard.file().called = Some(called);
+    let _kept_for_the_commit = delayed.write(0, &bytes).await;
+    delayed.shard.file().called = None;
     assert_eq!(delayed.commit().await, Err(Errno::Io));
     assert!((2 * MINUTE..MINUTE * 5 / 2).contains(&called.elapsed()), "{:?}", called.elapsed());
 }

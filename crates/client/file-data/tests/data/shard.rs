@@ -8,6 +8,7 @@ use shoal_file_data::{Link, SegmentPage};
 use shoal_proto::data::{Extent, Layout, Object, SEGMENT_BYTES, Segment, Source};
 use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::*;
+use tokio::time::Instant;
 
 #[derive(Clone, Default)]
 pub struct Shard(Arc<Mutex<File>>);
@@ -30,6 +31,8 @@ pub struct File {
     pub has_large_segments: bool,
     /// How often segments were asked for.
     pub queries: usize,
+    /// When the calls began that write it, if not just now.
+    pub called: Option<Instant>,
 }
 
 impl Shard {
@@ -124,6 +127,10 @@ impl File {
 }
 
 impl Link for Shard {
+    fn called(&self) -> Instant {
+        self.file().called.unwrap_or_else(Instant::now)
+    }
+
     fn capability(&self) -> Capability {
         CapabilityKey([0; 32]).issue(SessionId(0), self.file().id, Rights::READ | Rights::WRITE)
     }

@@ -9,8 +9,8 @@ use shoal_proto::meta::Query;
 use shoal_proto::timeouts::{LOCK_WAIT_PERIOD, scale};
 use tokio::time::sleep;
 
-use crate::File;
-use crate::request::unpack;
+use crate::connection::unpack;
+use crate::file::handle::File;
 
 /// A shorter wait costs no request.
 const FIRST_PAUSE: Duration = scale(LOCK_WAIT_PERIOD, 1, 4);

@@ -1,5 +1,5 @@
-//! What an eviction or a failed write does to an open file. A handle that has lost neither locks nor
-//! writes is bound to the next session and goes on. Any other fails until it is closed.
+//! One open of a file, and what an eviction or a failed write does to it. A handle that has lost neither locks
+//! nor writes is bound to the next session and goes on. Any other fails until it is closed.
 //!
 //! Invariant: only this module sees a binding whose session is known to have ended. So every call
 //! acts in the present session, or fails.
@@ -7,18 +7,80 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::{Caller, Errno, SessionId};
+use shoal_proto::meta::Intent;
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
-use super::inode::OpenInode;
+use super::driver::OpenInode;
 use super::loss::{Loss, LossCount};
+use super::pattern::Pattern;
 use super::table::Binding;
-use super::{Edit, File, Merge};
-use crate::session_state::SessionState;
+use crate::Client;
+use crate::budget::Budget;
+use crate::connection::unpack;
+
+/// The flags of `open(2)` that concern a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenFlags {
+    pub rights: Rights,
+    pub truncate: bool,
+    /// Makes [`File::write`] ignore its offset, as `O_APPEND` does.
+    pub append: bool,
+    pub create: Option<Create>,
+}
+
+/// `O_CREAT`, and with `exclusive` also `O_EXCL`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Create {
+    pub mode: u16,
+    pub umask: u16,
+    pub exclusive: bool,
+}
+
+impl OpenFlags {
+    pub const READ: Self = Self::new(Rights::READ);
+    pub const WRITE: Self = Self::new(Rights::WRITE);
+    pub const READ_WRITE: Self = Self::new(Rights(Rights::READ.0 | Rights::WRITE.0));
+
+    pub const fn new(rights: Rights) -> Self {
+        Self { rights, truncate: false, append: false, create: None }
+    }
+
+    /// Adds `O_CREAT`.
+    pub const fn create(self, mode: u16) -> Self {
+        Self { create: Some(Create { mode, umask: 0, exclusive: false }), ..self }
+    }
+
+    /// Adds `O_CREAT | O_EXCL`.
+    pub const fn create_new(self, mode: u16) -> Self {
+        Self { create: Some(Create { mode, umask: 0, exclusive: true }), ..self }
+    }
+
+    /// Linux truncates even a file that is opened only to read, if the caller may write it.
+    pub(super) fn intent(self) -> Intent {
+        Intent::Open(if self.truncate { self.rights | Rights::WRITE } else { self.rights })
+    }
+}
+
+/// An open regular file.
+///
+/// If it is open for writing, its reads see every write that has returned on any client. If not, they
+/// see this client's writes, all that others have committed, and what others had written by the latest
+/// open, `stat`, sync or lock of the file by this client. Dropping it closes it in the background, where
+/// errors reach nobody.
+///
+/// If the file's unflushed writes are lost, every handle that is open by then fails until it is closed.
+pub struct File {
+    pub(super) client: Client,
+    pub(super) flags: OpenFlags,
+    pub(super) attr: Attr,
+    pub(super) is_new: bool,
+    pub(super) lock_budget: Option<Budget>,
+    pub(super) pattern: Mutex<Pattern>,
+    state: Mutex<HandleState>,
+}
 
 /// A handle's binding, and what it has lost.
-pub struct Standing(Mutex<State>);
-
-struct State {
+struct HandleState {
     /// Replaced after an eviction, unless that has cost the handle something.
     binding: Arc<Binding>,
     /// The file's losses that are not this handle's to tell.
@@ -31,26 +93,75 @@ struct State {
     write_backs: usize,
 }
 
-impl Standing {
-    pub fn new(binding: Binding) -> Self {
-        let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
-        Self(Mutex::new(State { binding, earlier, is_evicted: false, write_backs: 0 }))
-    }
-}
-
 /// Counts as one of the handle's write-backs, even if it is cancelled.
-struct WritingBack<'a>(&'a File);
+pub(super) struct WritingBack<'a>(&'a File);
 
 impl Drop for WritingBack<'_> {
     fn drop(&mut self) {
-        self.0.standing.0.lock().write_backs -= 1;
+        self.0.state.lock().write_backs -= 1;
     }
 }
 
 impl File {
+    pub(super) fn new(
+        client: Client,
+        binding: Binding,
+        attr: Attr,
+        flags: OpenFlags,
+        is_new: bool,
+    ) -> Self {
+        client.begin_reporting(&attr, &binding.permit.caller, flags.rights);
+        let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
+        let state = Mutex::new(HandleState { binding, earlier, is_evicted: false, write_backs: 0 });
+        Self { client, flags, attr, is_new, lock_budget: None, pattern: Mutex::default(), state }
+    }
+
+    pub fn id(&self) -> FileId {
+        self.attr.file
+    }
+
+    /// The attributes when it was opened.
+    pub fn attr(&self) -> &Attr {
+        &self.attr
+    }
+
+    /// Whether the open created it.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// The size as far as this client has heard. Asks nobody.
+    pub fn size(&self) -> u64 {
+        self.latest_inode().data.size()
+    }
+
+    /// The version that this handle's reads see at least, unless they may see unflushed writes too.
+    pub fn version(&self) -> Option<u64> {
+        self.latest_inode().data.clean_version()
+    }
+
+    /// The version that this handle's reads see at least, under any unflushed writes.
+    pub fn committed_version(&self) -> u64 {
+        *self.latest_inode().data.versions().end()
+    }
+
+    /// Whether the client holds a lock on the file, through any handle.
+    pub fn has_locks(&self) -> bool {
+        !self.latest_inode().locks.is_empty()
+    }
+
+    /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
+    pub fn own_end(&self) -> Option<u64> {
+        self.present()?.own_end()
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.flags.rights.contains(Rights::WRITE)
+    }
+
     /// The session in which it was last used.
     pub fn session(&self) -> SessionId {
-        self.standing.0.lock().binding.permit.session_state.session.id()
+        self.state.lock().binding.permit.session
     }
 
     /// Whether it has lost locks or writes, so that it only fails.
@@ -66,7 +177,7 @@ impl File {
     /// Whether it is open for writing, and writes to the file have been lost since.
     pub fn has_lost_writes(&self) -> bool {
         let is_failing = self.latest_inode().failure().is_some();
-        self.is_writable() && (is_failing || self.losses() > self.standing.0.lock().earlier.total())
+        self.is_writable() && (is_failing || self.losses() > self.state.lock().earlier.total())
     }
 
     /// Whether its owner takes a lock for held that was taken through this handle, lost or not.
@@ -78,7 +189,7 @@ impl File {
     /// handle that is open on the file by now fails until it is closed.
     pub fn lose(&self, errno: Errno) {
         let binding = self.bound();
-        let is_evicted = self.standing.0.lock().is_evicted;
+        let is_evicted = self.state.lock().is_evicted;
         binding.inode.losses.note(if is_evicted { Loss::Eviction } else { Loss::Failure(errno) });
     }
 
@@ -89,35 +200,18 @@ impl File {
         binding.has_ended() && binding.holds_locks()
     }
 
-    /// Writes bytes that have waited in a cache of the caller's, such as a mapping's pages, which
-    /// was empty before the session `cached_since`. If they may have been there during an eviction,
-    /// or cannot be written, they are lost as any other unflushed write is. No other write comes
-    /// between `merge` and its own.
-    pub async fn write_back(
-        &self,
-        cached_since: SessionId,
-        offset: u64,
-        len: usize,
-        merge: Merge<'_>,
-    ) -> Result<(), Errno> {
-        let written = async {
-            self.binding().await?;
-            self.standing.0.lock().write_backs += 1;
-            let _writing_back = WritingBack(self);
-            if self.session() > cached_since {
-                self.note_eviction();
-            }
-            self.edit(Edit::Merge { offset, len, merge }).await.map(drop)
-        };
-        written.await.inspect_err(|errno| self.lose(*errno))
+    /// The bytes of a write-back count as unflushed while the result lives.
+    pub(super) fn begin_write_back(&self) -> WritingBack<'_> {
+        self.state.lock().write_backs += 1;
+        WritingBack(self)
     }
 
     pub(super) fn note_eviction(&self) {
-        self.standing.0.lock().is_evicted = true;
+        self.state.lock().is_evicted = true;
     }
 
     pub fn caller(&self) -> Caller {
-        self.standing.0.lock().binding.permit.caller.clone()
+        self.state.lock().binding.permit.caller.clone()
     }
 
     /// Fails if the handle has lost anything. A call must ask this last too: writes that are dropped
@@ -126,7 +220,7 @@ impl File {
         let inode = self.latest_inode();
         // In this order, as a loss is counted before its writes are dropped.
         let (pending, count) = (inode.failure(), inode.losses.count());
-        let mut state = self.standing.0.lock();
+        let mut state = self.state.lock();
         state.is_evicted |= self.is_writable() && count.evictions > state.earlier.evictions;
         let failure = count.failure_since(&state.earlier).or(pending);
         state.is_evicted.then_some(Errno::Io).or(failure).map_or(Ok(()), Err)
@@ -135,7 +229,7 @@ impl File {
     /// As [`Self::check`], and a handle that only reads is told once of writes that an eviction took.
     pub(super) fn check_synced(&self) -> Result<(), Errno> {
         self.check()?;
-        let state = &mut *self.standing.0.lock();
+        let state = &mut *self.state.lock();
         let (told, evictions) =
             (state.earlier.evictions, state.binding.inode.losses.count().evictions);
         state.earlier.evictions = evictions;
@@ -144,19 +238,18 @@ impl File {
     }
 
     /// What the present session has of the file, through any handle. Asks nobody.
-    pub(super) fn present(&self) -> Option<(Arc<SessionState>, Arc<OpenInode>)> {
+    pub(super) fn present(&self) -> Option<Arc<OpenInode>> {
         let binding = self.bound();
         if !binding.has_ended() {
-            return Some((binding.permit.session_state.clone(), binding.inode.clone()));
+            return Some(binding.inode.clone());
         }
-        let session_state = self.client.current();
-        let inode = session_state.files.get(self.id())?;
-        (!inode.note_if_ended()).then_some((session_state, inode))
+        let inode = self.client.current().files.get(self.id())?;
+        (!inode.note_if_ended()).then_some(inode)
     }
 
     /// Only to be looked at: its session may have ended.
     pub(super) fn latest_inode(&self) -> Arc<OpenInode> {
-        self.present().map_or_else(|| self.bound().inode.clone(), |(_, inode)| inode)
+        self.present().unwrap_or_else(|| self.bound().inode.clone())
     }
 
     /// An intact binding to a session that is not known to have ended.
@@ -173,7 +266,7 @@ impl File {
 
     /// The latest binding, whose session may have ended. If so, what went with it is on record.
     fn bound(&self) -> Arc<Binding> {
-        let mut state = self.standing.0.lock();
+        let mut state = self.state.lock();
         let binding = state.binding.clone();
         if binding.inode.note_if_ended() {
             state.is_evicted |=
@@ -185,19 +278,21 @@ impl File {
     async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
         let (session_state, caller) = (self.client.session_state().await?, &old.permit.caller);
         let watch = session_state.files.sightings.watch();
-        let node = self.client.open_again(&old.permit).await.map_err(|_| Errno::Io)?;
+        let answer = self.client.query(self.id().shard(), caller, old.permit.reopening()).await;
+        let node = unpack!(answer.or(Err(Errno::Io))?, Node(node) => node)?;
         // The capability may be the next session's.
         if session_state.session.is_ended() {
             return Box::pin(self.reopen(old)).await;
         }
         let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
-        let binding = Binding::new(session_state.clone(), caller.clone(), &attr, opened, false);
+        let binding =
+            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, false);
         if watch.has_seen_later_than(&attr) {
             self.ask_writers().await?;
         }
         // The session may have ended since the caller looked, or a write have come in late.
         self.check()?;
-        let mut state = self.standing.0.lock();
+        let mut state = self.state.lock();
         if Arc::ptr_eq(&state.binding, &old) {
             state.binding = Arc::new(binding);
         }
@@ -208,13 +303,13 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         self.client.end_reporting(self.id());
-        let binding = &self.standing.0.get_mut().binding;
+        let binding = &self.state.get_mut().binding;
         let is_unsettled = binding.permit.may_write() && binding.inode.is_unsettled();
         if is_unsettled || binding.holds_locks() {
             // The binding keeps the file in the table, where its next handle finds these locks.
             let binding = binding.clone();
             self.client.0.runtime.spawn(async move {
-                let _told_to_writers = binding.inode.commit().await;
+                let _told_to_writers = binding.inode.commit(None).await;
                 binding.end_locks().await
             });
         }

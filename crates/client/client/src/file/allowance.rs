@@ -1,7 +1,7 @@
 //! How many bytes may be left unflushed under a quota. Nothing here waits or sends.
 //!
 //! A shard tells each file all that its accounts have left, and sets nothing aside. So what a session writes
-//! to any file counts against the room of all its open files that share a limited account with that one.
+//! to any file counts against the allowance of all its open files that share a limited account with that one.
 
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ struct Tally {
 pub struct Tallies(Mutex<HashMap<Account, Arc<Mutex<Tally>>>>);
 
 impl Tallies {
-    pub fn new_room(&self, access: &Access) -> Room {
+    pub fn new_allowance(&self, access: &Access) -> Allowance {
         let mut all = self.0.lock();
         let share = |account| {
             if !all.contains_key(&account) {
@@ -31,12 +31,12 @@ impl Tallies {
             let tally = all.entry(account).or_default().clone();
             Share { account, tally, limit: None, counted: 0 }
         };
-        Room { shares: Account::all_of(access).map(share), taken: 0 }
+        Allowance { shares: Account::all_of(access).map(share), taken: 0 }
     }
 }
 
 /// One file's.
-pub struct Room {
+pub struct Allowance {
     shares: [Share; 3],
     taken: u64,
 }
@@ -61,7 +61,7 @@ impl Share {
     }
 }
 
-impl Room {
+impl Allowance {
     pub fn is_limited(&self) -> bool {
         self.shares.iter().any(|it| it.limit.is_some())
     }
@@ -80,7 +80,7 @@ impl Room {
         self.shares.iter().filter(|it| !it.fits(bytes)).map(|it| it.account).collect()
     }
 
-    /// Whether its unflushed bytes need room in any of `accounts`.
+    /// Whether its unflushed bytes draw on any of `accounts`.
     pub fn draws_on(&self, accounts: &[Account]) -> bool {
         self.taken > 0 && self.shares.iter().any(|it| accounts.contains(&it.account))
     }
