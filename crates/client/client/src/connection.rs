@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
 use shoal_proto::lock::{Challenge, Releases};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
-use shoal_proto::timeouts::DOWN_AFTER;
+use shoal_proto::timeouts::{DOWN_AFTER, STUCK_CLIENT_LIMIT};
 use shoal_proto::{Caller, Errno, FileId, Name, ShardId, Time};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
@@ -95,6 +96,15 @@ impl Connection {
 
     pub fn now(&self) -> Time {
         self.session.env().now()
+    }
+
+    /// The calls of a session that has ended wait for the next one.
+    pub fn longest_wait(&self) -> Duration {
+        if self.session.is_ended() { Duration::MAX } else { self.session.longest_wait() }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.longest_wait() >= STUCK_CLIENT_LIMIT
     }
 
     pub fn with_cache<T>(&self, act: impl FnOnce(&mut Cache, Time) -> T) -> T {

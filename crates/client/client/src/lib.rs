@@ -18,6 +18,7 @@ mod listing;
 mod lookup;
 mod path;
 mod quota;
+mod recalls;
 mod repeats;
 mod request;
 mod session_state;
@@ -25,6 +26,7 @@ mod silent;
 mod space;
 mod uses;
 mod watch;
+mod watchers;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -41,13 +43,14 @@ use shoal_proto::timeouts::FAILOVER_LIMIT;
 use shoal_proto::{Caller, Errno, FileId, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
-use shoal_session::Session;
+use shoal_session::{Notices, Session};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
+use connection::Connection;
 pub use file::{
     Author, Create, File, Kept, LongWrite, Manner, OpenFlags, WriteCall, for_author, for_call,
 };
@@ -55,8 +58,7 @@ use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
-use lookup::Question;
-use lookup::StripeAttrs;
+use lookup::{Question, StripeAttrs};
 pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
@@ -127,8 +129,8 @@ impl Client {
     /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.
     pub async fn start(endpoint: Endpoint, options: Options) -> Result<Self, OpenError> {
         let (runtime, losses) = (Handle::current(), Arc::<Losses>::default());
-        let session_state =
-            SessionState::begin(&runtime, &endpoint, options.clone(), losses.clone()).await?;
+        let (session_state, notices) =
+            open_session(&runtime, &endpoint, options.clone(), losses.clone()).await?;
         let client = Self(Arc::new(Shared {
             endpoint,
             options,
@@ -149,7 +151,7 @@ impl Client {
             probes: SingleFlight::default(),
             silent: SilentWriters::default(),
         }));
-        client.current().client.get_or_init(|| Arc::downgrade(&client.0));
+        client.listen(&client.current(), notices);
         Ok(client)
     }
 
@@ -243,12 +245,12 @@ impl Client {
             self.current().files.all().iter().for_each(|inode| _ = inode.note_if_ended());
             let mut options = options.clone();
             options.session.managers = old.map().managers(&options.session.managers);
-            let new = SessionState::begin(runtime, endpoint, options, losses.clone()).await;
-            let new = new.map_err(|error| {
+            let new = open_session(runtime, endpoint, options, losses.clone()).await;
+            let (new, notices) = new.map_err(|error| {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io
             })?;
-            new.client.get_or_init(|| Arc::downgrade(&self.0));
+            self.listen(&new, notices);
             let mut former = self.0.former.lock();
             former.retain(|session_state| session_state.strong_count() > 0);
             let mut current = session_state.write();
@@ -265,4 +267,15 @@ impl Client {
     fn peek<T>(&self, look: impl FnOnce(&mut Cache, Time) -> T) -> T {
         self.0.session_state.read().with_cache(look)
     }
+}
+
+async fn open_session(
+    runtime: &Handle,
+    endpoint: &Endpoint,
+    options: Options,
+    losses: Arc<Losses>,
+) -> Result<(Arc<SessionState>, Notices), OpenError> {
+    let (session, notices) = Session::open(endpoint, options.session).await?;
+    let data = Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone()));
+    Ok((SessionState::new(Connection::new(session, runtime.clone(), data), losses), notices))
 }

@@ -1,10 +1,12 @@
 //! Questions about names and inodes, answered from the cache where a lock allows it.
 
+mod question;
+
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
 use shoal_proto::{
@@ -14,18 +16,9 @@ use shoal_proto::{
 use crate::Client;
 use crate::request::unpack;
 
-pub type StripeAttrs = Arc<[(ShardId, Attr)]>;
-
 /// How often a name is looked up again because its inode went in between. Each time, somebody
 /// else has completed a change of that name, so only a dangling name should ever use them up.
 pub(crate) const RACES: usize = 100;
-
-/// What callers may share a request for.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) enum Question {
-    Name(FileId, Name, Intent),
-    Inode(ShardId, FileId, Intent),
-}
 
 impl Client {
     /// What `name` stands for. Asks nothing of the inode, which may be on another shard, or on many.

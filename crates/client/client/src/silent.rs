@@ -4,40 +4,19 @@
 //! a client tells the shards which writers it has met silent. That is only a hint: an answer that rests
 //! on it counts if the shard that found the writer silent says, afterwards, that it still is.
 
+mod writers;
+
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
-use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId, Time};
+pub use writers::SilentWriters;
 
 use crate::Client;
 use crate::connection::unpack;
 use crate::file::Permit;
 use crate::session_state::SessionState;
-
-/// The most writers that a request names.
-const MOST_SILENT: usize = 64;
-
-/// For each writer, the shard that found it silent and when.
-#[derive(Default)]
-pub struct SilentWriters(Mutex<BTreeMap<SessionId, (ShardId, Time)>>);
-
-impl SilentWriters {
-    fn current(&self, now: Time) -> BTreeMap<SessionId, (ShardId, Time)> {
-        let mut writers = self.0.lock();
-        writers.retain(|_, (_, found)| now - *found < EVICTION_TIMEOUT);
-        writers.clone()
-    }
-
-    fn note(&self, now: Time, writer: SessionId, shard: ShardId) {
-        let mut writers = self.0.lock();
-        if writers.len() < MOST_SILENT {
-            writers.insert(writer, (shard, now));
-        }
-    }
-}
 
 impl Client {
     /// Gets the answer to a question about an inode from `ask`, which is given the silent writers.
@@ -90,7 +69,7 @@ impl Client {
             let answer = self.query(shard, &Caller::root(), Query::IsSilent(writer)).await?;
             if answer != Answer::IsSilent(true) {
                 shoal_proto::mark!("a writer that was presumed silent had spoken");
-                self.0.silent.0.lock().remove(&writer);
+                self.0.silent.forget(writer);
                 return Ok(false);
             }
         }

@@ -6,51 +6,16 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use shoal_proto::lock::{LockKey, Release};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::{LEASE, RENEWAL_NOTICE, RENEWAL_PERIOD, STUCK_CLIENT_LIMIT};
-use shoal_proto::{Caller, FileId, HashMap};
-use tokio::sync::mpsc::{self, error::TrySendError};
+use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
-use crate::session_state::SessionState;
 
 /// How often a watcher looks without an alert. None comes from a client that dies just after its `chown`.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
-
-impl SessionState {
-    /// The calls of a session that has ended wait for the next one.
-    fn longest_wait(&self) -> Duration {
-        if self.session.is_ended() { Duration::MAX } else { self.session.longest_wait() }
-    }
-
-    pub fn is_stalled(&self) -> bool {
-        self.longest_wait() >= STUCK_CLIENT_LIMIT
-    }
-}
-
-/// Who answers the recall of each `Watch` lock.
-#[derive(Default)]
-pub struct Watchers(Mutex<HashMap<FileId, mpsc::Sender<Release>>>);
-
-impl Watchers {
-    /// False if nobody is there to answer it. One that finds no room is sent again.
-    pub fn take(&self, recall: Release) -> bool {
-        let LockKey::Watch(file) = recall.key else { return false };
-        let sent = self.0.lock().get(&file).map(|watcher| watcher.try_send(recall));
-        matches!(sent, Some(Ok(()) | Err(TrySendError::Full(_))))
-    }
-
-    fn join(&self, file: FileId) -> mpsc::Receiver<Release> {
-        let ((watcher, recalls), mut all) = (mpsc::channel(1), self.0.lock());
-        all.retain(|_, watcher| !watcher.is_closed());
-        all.insert(file, watcher);
-        recalls
-    }
-}
 
 impl Client {
     /// For how long the oldest call has had no answer.

@@ -165,7 +165,7 @@ impl Batch {
             Some(((batch.clone(), chunk), (batch.capability, bytes)))
         };
         let (chunks, files): (Vec<_>, _) = batches.iter().copied().filter_map(seal).unzip();
-        for ((batch, chunk), stored) in chunks.into_iter().zip(data.pack(files).await) {
+        for ((batch, chunk), stored) in chunks.into_iter().zip(data.0.packer.pack(files).await) {
             let state = &mut *batch.state.lock();
             match stored {
                 Some(stored) => state.dirty.stored(chunk, stored),
@@ -179,7 +179,7 @@ impl Batch {
         let Shared { data, capability, state, .. } = &*self.0;
         let Some(room) = self.room_to_send(logged, called).await else { return };
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
-        let (stored, credit) = data.offer(*capability, bytes.clone(), called).await;
+        let (stored, credit) = data.0.packer.offer(*capability, bytes.clone(), called).await;
         let state = &mut *state.lock();
         let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
         state.dirty.stored(chunk, stored);

@@ -59,15 +59,9 @@ impl Data {
     pub fn new(cluster: impl Cluster, settings: Settings, pool: Handle) -> Self {
         let objects = Arc::new(Objects::new(Arc::new(cluster)));
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
+        let packer = Packer::new(objects.clone(), pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
-        Self(Arc::new(Shared {
-            settings,
-            memory,
-            objects,
-            packer: Packer::default(),
-            reader,
-            pool,
-        }))
+        Self(Arc::new(Shared { settings, memory, objects, packer, reader, pool }))
     }
 
     /// Above the serial of every object that the session has begun to store.

@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use shoal_proto::data::{MAX_PACK_BYTES, Member, Object, ObjectId, ShareKey};
 use shoal_proto::{Capability, mark};
 use shoal_session::Credit;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::Data;
 use crate::dirty::Stored;
 use crate::objects::Objects;
 use crate::place::LEAST_CODED_BYTES;
@@ -26,8 +26,11 @@ use crate::place::LEAST_CODED_BYTES;
 pub const MOST_SHARE_BYTES: usize = 1 << 20;
 
 /// The shares that wait for credit.
-#[derive(Default)]
-pub struct Packer(Mutex<Queue>);
+pub struct Packer {
+    objects: Arc<Objects>,
+    pool: Handle,
+    queue: Mutex<Queue>,
+}
 
 #[derive(Default)]
 struct Queue {
@@ -52,7 +55,7 @@ struct Place<'a>(&'a Packer, Ticket);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().shares.remove(&self.1);
+        self.0.queue.lock().shares.remove(&self.1);
     }
 }
 
@@ -83,28 +86,32 @@ impl Queue {
     }
 }
 
-impl Data {
+impl Packer {
+    pub fn new(objects: Arc<Objects>, pool: Handle) -> Self {
+        Self { objects, pool, queue: Mutex::default() }
+    }
+
     /// Where the bytes lie in a pack: `None` if too little had queued with them, or if the pack could
     /// not be stored. Also returns any credit that they have been granted and not used.
-    pub(crate) async fn offer(
+    pub async fn offer(
         &self,
         capability: Capability,
         bytes: Bytes,
         called: Instant,
     ) -> (Option<Stored>, Option<Credit>) {
-        let (packer, len) = (&self.0.packer, bytes.len() as u64);
+        let len = bytes.len() as u64;
         let ((loan, mut loan_ends), (stored, outcome)) = (oneshot::channel(), oneshot::channel());
         let place =
-            Place(packer, packer.0.lock().push(Share { capability, bytes, called, loan, stored }));
+            Place(self, self.queue.lock().push(Share { capability, bytes, called, loan, stored }));
         tokio::select! {
             biased;
             _ = &mut loan_ends => {}
-            credit = self.0.objects.await_credit(len) => {
-                let shares = packer.0.lock().take(place.1);
+            credit = self.objects.await_credit(len) => {
+                let shares = self.queue.lock().take(place.1);
                 match shares.len() {
                     0 => {}
                     1 => return (None, credit),
-                    _ => _ = self.0.pool.spawn(store(self.0.objects.clone(), shares)),
+                    _ => _ = self.pool.spawn(store(self.objects.clone(), shares)),
                 }
                 _ = loan_ends.await;
             }
@@ -113,14 +120,14 @@ impl Data {
     }
 
     /// Stores the bytes of different files as one pack, and says where each lies if that succeeds.
-    pub(crate) async fn pack(&self, files: Vec<(Capability, Bytes)>) -> Vec<Option<Stored>> {
+    pub async fn pack(&self, files: Vec<(Capability, Bytes)>) -> Vec<Option<Stored>> {
         let share = |(capability, bytes)| {
             let (stored, outcome) = oneshot::channel();
             let (called, loan) = (Instant::now(), oneshot::channel().0);
             (Share { capability, bytes, called, loan, stored }, outcome)
         };
         let (shares, outcomes): (_, Vec<_>) = files.into_iter().map(share).unzip();
-        store(self.0.objects.clone(), shares).await;
+        store(self.objects.clone(), shares).await;
         outcomes.into_iter().map(|mut outcome| outcome.try_recv().ok()).collect()
     }
 }

@@ -17,6 +17,7 @@ mod lease;
 mod links;
 mod managers;
 mod opening;
+mod outcome;
 mod probe;
 mod proxy;
 mod reporter;
@@ -31,18 +32,19 @@ use std::time::Duration;
 
 pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
+pub use outcome::{Notice, Notices, Outcome};
 pub use probe::Prober;
 pub use proxy::ManagerProxy;
 pub use reporter::{Progress, Reporter, Unanswered};
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::level::{Level, NotServed};
-use shoal_proto::lock::{Grant, Recall, Release, Releases, Renewed};
+use shoal_proto::lock::{Release, Releases};
 use shoal_proto::map::ClusterMap;
-use shoal_proto::meta::{Answer, Change, Query, Refusal};
+use shoal_proto::meta::{Change, Query, Refusal};
 use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, level3, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
@@ -97,34 +99,6 @@ impl OpenError {
     /// Whether it may be only that the managers are away.
     pub fn may_pass(&self) -> bool {
         matches!(self, Self::Managers(error) if error.may_pass())
-    }
-}
-
-/// The end of a call.
-#[derive(Debug)]
-pub struct Outcome {
-    /// A refusal here is final. After `ETIMEDOUT` or an eviction, a change may have been applied. After
-    /// `ETIMEDOUT` it is never applied later.
-    pub result: Result<Answer, Refusal>,
-    pub grant: Option<Grant>,
-    /// When the request was *first* sent: the reply may be to that copy, so a lease runs from then.
-    pub sent: Time,
-}
-
-/// What shards say of a session's locks, other than in a reply.
-#[derive(Debug, PartialEq)]
-pub enum Notice {
-    Recall(ShardId, Recall),
-    Renewed(Vec<Renewed>),
-}
-
-/// A session's notices, as they come.
-pub struct Notices(mpsc::Receiver<Notice>);
-
-impl Notices {
-    /// `None` once the session is over.
-    pub async fn next(&mut self) -> Option<Notice> {
-        self.0.recv().await
     }
 }
 

@@ -6,48 +6,21 @@
 //!
 //! This is the client's duty and not a session's: an idle descriptor outlives an eviction.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock, Weak};
+mod schedule;
 
-use futures_util::future::{BoxFuture, join, join_all};
-use parking_lot::Mutex;
+use std::sync::{Arc, Weak};
+
+use futures_util::future::{join, join_all};
+pub use schedule::Reports;
+use schedule::{Open, Search};
 use shoal_proto::lock::CensusId;
 use shoal_proto::meta::{Intent, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
-use shoal_proto::{Attr, Caller, Errno, FileId, Rights, ShardId, Timestamp};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, ShardId};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::request::unpack;
+use crate::connection::unpack;
 use crate::{Client, Shared};
-
-#[derive(Default)]
-pub struct Reports(Mutex<Schedule>, OnceLock<Search>);
-
-/// Is given a shard and its open files, in order. Finds which of its other unlinked files are held, and
-/// [keeps](Client::keep) them.
-type Search = Box<
-    dyn Fn(ShardId, Vec<FileId>) -> BoxFuture<'static, Result<Vec<FileId>, Errno>> + Send + Sync,
->;
-
-#[derive(Default)]
-struct Schedule {
-    open: BTreeMap<(ShardId, FileId), Open>,
-    /// How many censuses have been answered.
-    censuses: u64,
-    /// Those that are being answered.
-    answering: Vec<(ShardId, CensusId)>,
-    /// When to report next. `None` just while no task is there to do it.
-    due: Option<Instant>,
-}
-
-#[derive(Default)]
-struct Open {
-    handles: usize,
-    /// Its shard knows that we have it open without a name, and is to hear of its close.
-    is_held: bool,
-    /// Who last opened it to read, and its access time.
-    read: Option<(Caller, Timestamp)>,
-}
 
 /// Keeps an unlinked file as a handle would, until it is dropped.
 pub struct Kept(Client, FileId);
@@ -183,24 +156,6 @@ impl Client {
             open.entry((file.shard(), file)).and_modify(|open| open.read = read);
         };
         join_all(due.into_iter().map(renew)).await;
-    }
-}
-
-impl Schedule {
-    /// The files to report now, if any, and when to look again. `None` dismisses the task.
-    fn poll(&mut self, now: Instant) -> Option<(Vec<FileId>, Instant)> {
-        self.due.take_if(|_| self.open.is_empty());
-        let due = self.due.as_mut()?;
-        if now < *due {
-            return Some((Vec::new(), *due));
-        }
-        *due = now + OPEN_REPORT_PERIOD;
-        let next = *due;
-        Some((self.files(), next))
-    }
-
-    fn files(&self) -> Vec<FileId> {
-        self.open.keys().map(|(_, file)| *file).collect()
     }
 }
 

@@ -5,42 +5,21 @@
 
 mod mapping;
 mod program;
+mod table;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::BoxFuture;
 pub use mapping::{Acknowledger, MappingHold};
-use parking_lot::Mutex;
 pub use program::RunHold;
 use shoal_proto::level::Level;
-use shoal_proto::lock::UseMode;
 use shoal_proto::meta::{Query, Refusal};
-use shoal_proto::{Caller, Errno, FileId, HashMap, SessionId, level3};
+use shoal_proto::{Caller, Errno, FileId, level3};
 use shoal_session::Session;
-use tokio::sync::watch;
+pub use table::Uses;
+use table::{Beginning, HoldId, Key, Use};
 
 use crate::Client;
 use crate::request::errno;
-
-type Key = (FileId, UseMode);
-type Beginning = Shared<BoxFuture<'static, Result<(), Refusal>>>;
-
-/// It outlives a session, as a mapping or a program does.
-#[derive(Default)]
-pub struct Uses(Mutex<HashMap<Key, Use>>);
-
-#[derive(Default)]
-struct Use {
-    /// For each hold, the version that it has acknowledged, if it is a mapping's.
-    holds: watch::Sender<HashMap<HoldId, u64>>,
-    last_hold: HoldId,
-    /// The latest request to log the use, and the session that sent it.
-    beginning: Option<(SessionId, Beginning)>,
-    /// It does not end with its last hold, as the next hold may come soon.
-    lingers: bool,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct HoldId(u64);
 
 /// Keeps a use going until it is dropped.
 struct Hold {
