@@ -1,0 +1,26 @@
+# One state machine for each open file
+
+## The problem
+
+The review of release 0.3 found that `OpenInode` kept a dozen fields and flags under six locks, with five guards that undid them when a call was cancelled. It knew the session's state, which knew the table of open files, which knew it: eight files of the client formed one import circle. Two arguments of a write travelled unseen, as task-locals. A timer looked at every open file each second, also on a node that only ran a program from the mount.
+
+## What was built
+
+| layer | has | knows |
+|---|---|---|
+| `connection` | One session's requests and its cache | No file |
+| `file/state` | The write lock, writers, commits and long writes under way, the quota allowance | Nothing that waits, sends or reads a clock |
+| `file/driver` | The gate, the requests, the waits | One file |
+| `file/table` | A session's open files, and its timer | No handle |
+| `file/handle` and its calls | One open, and what it has lost | The client |
+
+All that is under way is an `Activity`, and one guard ends any of them. One notification serves every wait. The timer runs only while a file is open to write. The connection counts the session's file locks, so a change no longer searches all open files for one.
+
+## What was left out, and why
+
+- **The unflushed bytes stay in `FileData`, under its own lock.** Uploads finish on other threads and reads copy out of it, so one lock for both would make a recall wait for a copy of a megabyte.
+- **The losses stay apart.** They belong to the client and not to a session, since a handle may lie idle in one session while the next loses writes.
+- **The gate stays a semaphore.** A write holds a share of it while it waits for memory, which no step of a state machine can do. A read-write lock cannot say whether a write is the only one.
+- **A shard still learns of open files in several ways.** The review proposed one lease on an open file, with a mode. On reading, the five are three. Periodic reports, the census and a purge's watch are one message (`Hold`), sent on three occasions. `openers` is a hint of 40 lines that sends nothing. Uses are logged because a writer must wait for them through a failover. One way for all would have to log every open, or send one at every open from the cache, and a checkpoint's ranks can afford neither. What only mounts of release 0.3 need is already apart, in `mappers/level3.rs` and `proto/level3.rs`.
+
+**The aim of less code is missed.** The crate grew by about 200 lines: the state's fields became methods, and each table that the client holds needed a module that does not know the client.
