@@ -16,6 +16,8 @@ The review of release 0.3 found that `OpenInode` kept a dozen fields and flags u
 
 All that is under way is an `Activity`, and one guard ends any of them. One notification serves every wait. The timer runs only while a file is open to write. The connection counts the session's file locks, so a change no longer searches all open files for one.
 
+The first form let a handle keep only its session's table alive, while the client looked for idle handles through the whole state of each ended session. A `stat` then passed over a silent writer, although an idle handle had the file open to write. A story of the simulator caught it.
+
 ## What was left out, and why
 
 - **The unflushed bytes stay in `FileData`, under its own lock.** Uploads finish on other threads and reads copy out of it, so one lock for both would make a recall wait for a copy of a megabyte.

@@ -54,7 +54,7 @@ use connection::Connection;
 pub use file::{
     Author, Create, File, Kept, LongWrite, Manner, OpenFlags, WriteCall, for_author, for_call,
 };
-use file::{Losses, Reports};
+use file::{Losses, OpenFiles, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
@@ -94,8 +94,8 @@ struct Shared {
     session_state: RwLock<Arc<SessionState>>,
     /// Told whenever that is replaced.
     renewed: tokio::sync::Notify,
-    /// The states of sessions that have ended. Each lives on while a handle lies idle in it.
-    former: Mutex<Vec<Weak<SessionState>>>,
+    /// The open files of sessions that have ended. Each table lives on while a handle lies idle in it.
+    former: Mutex<Vec<Weak<OpenFiles>>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
     refuses_writes: AtomicBool,
@@ -215,10 +215,13 @@ impl Client {
         self.0.session_state.read().clone()
     }
 
-    /// The latest, and then those of ended sessions in which handles lie idle.
-    fn session_states(&self) -> Vec<Arc<SessionState>> {
+    /// The latest session's, and then those of ended sessions in which handles lie idle.
+    fn open_files(&self) -> Vec<Arc<OpenFiles>> {
         let former = self.0.former.lock();
-        [self.current()].into_iter().chain(former.iter().filter_map(Weak::upgrade)).collect()
+        [self.current().files.clone()]
+            .into_iter()
+            .chain(former.iter().filter_map(Weak::upgrade))
+            .collect()
     }
 
     /// The state of a session that is not known to have ended.
@@ -252,12 +255,12 @@ impl Client {
             })?;
             self.listen(&new, notices);
             let mut former = self.0.former.lock();
-            former.retain(|session_state| session_state.strong_count() > 0);
+            former.retain(|files| files.strong_count() > 0);
             let mut current = session_state.write();
             if let Some(publisher) = current.with_cache(|cache, _| cache.end_publishing()) {
                 new.with_cache(|cache, _| cache.begin_publishing(publisher));
             }
-            former.push(Arc::downgrade(&std::mem::replace(&mut current, new)));
+            former.push(Arc::downgrade(&std::mem::replace(&mut *current, new).files));
             self.0.renewed.notify_waiters();
             self.report_at_once();
         }

@@ -82,7 +82,7 @@ impl Client {
         session_state: &SessionState,
         file: FileId,
     ) -> Result<Option<Node>, Errno> {
-        let writer = self.session_states().iter().find_map(|it| it.files.get(file)?.writer());
+        let writer = self.open_files().iter().find_map(|it| it.get(file)?.writer());
         let Some(mut writer) = writer else { return Ok(None) };
         // The handle has not been used since an eviction, which ended its capability.
         if writer.session != session_state.session.id() {

@@ -1,7 +1,10 @@
 //! The free space, which only the managers can tell.
 
+mod known;
+
 use std::time::Duration;
 
+pub use known::KnownSpace;
 use shoal_proto::manager::{self, Capacity, Space};
 use shoal_proto::quota::Statistics;
 use shoal_proto::{Caller, Errno, FileId};
@@ -15,13 +18,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often the figure is renewed while files are allocated. An older one refuses nothing.
 const RENEWAL_PERIOD: Duration = Duration::from_secs(10);
-
-/// The managers' last word.
-#[derive(Default)]
-pub struct KnownSpace {
-    told: Option<(Capacity, Instant)>,
-    next_renewal: Option<Instant>,
-}
 
 impl Client {
     /// Within the quota of the project of `file`. `df` must not hang, so it shows the whole file system if a shard

@@ -85,8 +85,8 @@ impl File {
     /// The owner may have taken its locks through any handle, and so in any session.
     async fn unlock(&self, lock: FileLock) -> Result<(), Errno> {
         let mut result = Ok(());
-        for session_state in self.client.session_states() {
-            let inode = session_state.files.get(self.id());
+        for files in self.client.open_files() {
+            let inode = files.get(self.id());
             let Some(inode) = inode.filter(|it| it.locks.knows((lock.family, lock.owner))) else {
                 continue;
             };
