@@ -23,7 +23,7 @@ const MOST_IMPRESSIONS: usize = 10_000;
 
 impl Volume {
     /// Answers the kernel's request for attributes, whatever they are for.
-    pub async fn attributes(&self, walker: Walker, inode: INodeNo) -> Result<Inode, Errno> {
+    pub async fn attributes(&self, mut walker: Walker, inode: INodeNo) -> Result<Inode, Errno> {
         let file = self.file(inode);
         let (is_ours, is_cached) =
             (self.moves.caller(walker.thread).is_some(), !self.kernel_cache.is_zero());
@@ -38,6 +38,9 @@ impl Volume {
             Purpose::Stat if is_cached => Purpose::Unknown,
             purpose => purpose,
         };
+        if purpose == Purpose::Walk {
+            walker.trail.walk_on();
+        }
         match purpose {
             Purpose::Walk | Purpose::Unknown => {
                 self.step_out(&walker, inode, purpose).await?;

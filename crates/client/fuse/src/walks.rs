@@ -58,6 +58,8 @@ struct Step {
     dir: FileId,
     name: Name,
     found: Option<Found>,
+    /// The thread has walked a path since.
+    is_passed: bool,
 }
 
 /// The last two names that a thread has looked up since it made any other request.
@@ -137,15 +139,20 @@ impl Trail {
 
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
     pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<Found>) {
-        let last = self.last.replace(Step { dir, name: name.clone(), found });
+        let last = self.last.replace(Step { dir, name: name.clone(), found, is_passed: false });
         if last.as_ref().is_some_and(|last| !last.is_of(dir, name)) {
             self.earlier = last;
         }
     }
 
-    /// The name that was looked up before this one, if it stood for `file` too.
+    /// A `rename` walks both paths before it looks up its source, so no earlier lookup was of that.
+    pub fn walk_on(&mut self) {
+        self.last.iter_mut().chain(&mut self.earlier).for_each(|step| step.is_passed = true);
+    }
+
+    /// The name that was looked up just before this one, if it stood for `file` too.
     pub fn twin(&self, dir: FileId, name: &Name, file: FileId) -> Option<(FileId, &Name)> {
-        let other = self.steps().find(|step| !step.is_of(dir, name))?;
+        let other = self.steps().find(|step| !step.is_of(dir, name) && !step.is_passed)?;
         (other.found?.entry.file == file).then_some((other.dir, &other.name))
     }
 

@@ -214,11 +214,13 @@ impl Volume {
         }
         let mut is_adrift = true;
         for &inode in &inodes {
-            self.keep_in_place(caller, inode).await;
-            let whereabouts = self.inodes.lock().whereabouts(inode);
-            if let Some((parent, _)) = whereabouts {
-                self.watch_way_to(caller, parent).await;
-                is_adrift = false;
+            if named().is_none_or(|it| it == inode) || self.may_show_in_getcwd(inode) {
+                self.keep_in_place(caller, inode).await;
+                let whereabouts = self.inodes.lock().whereabouts(inode);
+                if let Some((parent, _)) = whereabouts {
+                    self.watch_way_to(caller, parent).await;
+                    is_adrift = false;
+                }
             }
             if self.inodes.lock().numbers_of(file).contains(&inode) {
                 let _looked_at_again = self.update_owner(caller, inode).await;
@@ -228,6 +230,24 @@ impl Volume {
         if let Some(named) = named() {
             self.give_name_to(caller, named).await;
         }
+    }
+
+    /// A number that has lost its name shows only in the paths of directories below it. Any other is best left
+    /// where it is: its move would take the name from a working directory for a moment, and needs locks that
+    /// our own rename holds while it waits for this look.
+    fn may_show_in_getcwd(&self, inode: INodeNo) -> bool {
+        let has_lost_name = {
+            let mut inodes = self.inodes.lock();
+            !inodes.is_reachable(inode)
+                && inodes.parent(inode).is_some_and(|parent| inodes.is_reachable(parent))
+        };
+        if !has_lost_name {
+            return true;
+        }
+        let watched = Vec::from_iter(self.watches.all.lock().keys().copied());
+        let inodes = self.inodes.lock();
+        let mut numbers = watched.into_iter().flat_map(|file| inodes.numbers_of(file));
+        numbers.any(|number| inodes.parent(number) == Some(inode))
     }
 
     /// The open files and directories to which a `chown` would give their openers new rights.

@@ -1,12 +1,14 @@
 //! A directory that another mount moves while calls on this one queue for the kernel's locks.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use shoal_proto::FileId;
 use shoal_proto::timeouts::WATCHER_LIMIT;
 use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
 
@@ -62,10 +64,6 @@ fn a_directory_follows_its_move_while_renames_between_other_directories_queue() 
     });
 }
 
-fn shard_of(cluster: &TestCluster, dir: &str) -> serde_json::Value {
-    cluster.json(&format!("getdirstripe /{dir}"))["stripes"][0]["shard"].take()
-}
-
 /// Two servers without which a shard is down, but not the root's. Then four new directories in `root` that are
 /// on the root's shard, and one that is on that other.
 fn dirs_beside_a_doomed_shard(cluster: &TestCluster, root: &Path) -> (Vec<String>, [String; 5]) {
@@ -77,7 +75,8 @@ fn dirs_beside_a_doomed_shard(cluster: &TestCluster, root: &Path) -> (Vec<String
     let majority = outsiders(doomed).into_iter().map(|it| it.as_str().unwrap().to_owned());
     let mut dirs =
         (0u32..).map(|it| it.to_string()).inspect(|it| fs::create_dir(root.join(it)).unwrap());
-    let on = |shard| dirs.find(|it| shard_of(cluster, it) == shard).unwrap();
+    let home = |dir: &str| FileId(fs::metadata(root.join(dir)).unwrap().ino()).shard();
+    let on = |shard| dirs.find(|it| usize::from(home(it).0) == shard).unwrap();
     (majority.collect(), [0, 0, 0, 0, doomed].map(on))
 }
 
@@ -151,28 +150,29 @@ fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_
     assert_eq!(told.unwrap(), here.join("done/job"));
 }
 
-/// The daemon learns of the move, and then needs a shard that is away for longer than the kernel may refuse
-/// one. The new path is long, so no walk that was given up can still make the move in time.
+/// One move needs a shard that is away, and the other waits for its turn behind that one. The kernel tries a walk
+/// again after one `ESTALE`, so the shard stays away for twice as long as the kernel may refuse a move.
 #[test]
-fn a_step_out_of_a_moved_directory_waits_for_a_shard_that_is_away_for_long() {
+fn steps_out_of_moved_directories_wait_for_a_shard_that_is_away_for_long() {
     let cluster = cluster!(meta: 6, mounts: 2);
     let there = cluster.mount(1);
-    let (majority, [job, _, _, _, far]) = dirs_beside_a_doomed_shard(&cluster, &there);
-    let new_parent = far + &"/d".repeat(40);
-    fs::create_dir_all(there.join(&new_parent)).unwrap();
-    fs::write(there.join(&new_parent).join("marker"), "").unwrap();
-    let held = hold(&cluster.mount(0).join(&job));
-    fs::rename(there.join(&job), there.join(&new_parent).join("job")).unwrap();
-    majority.iter().for_each(|server| cluster.pause(server));
-    let (has_waited, found) = thread::scope(|threads| {
-        let follower = threads.spawn(|| fs::metadata(path_of(&held).join("../marker")));
-        thread::sleep(Duration::from_secs(11));
-        let has_waited = !follower.is_finished();
-        majority.iter().for_each(|server| cluster.resume(server));
-        (has_waited, follower.join().unwrap())
+    let (majority, [first, second, near, _, far]) = dirs_beside_a_doomed_shard(&cluster, &there);
+    let held = [(first, far), (second, near)].map(|(job, parent)| {
+        let held = hold(&cluster.mount(0).join(&job));
+        fs::write(there.join(&parent).join("marker"), "").unwrap();
+        fs::rename(there.join(job), there.join(parent).join("job")).unwrap();
+        held
     });
-    found.unwrap();
-    assert!(has_waited, "the move has not needed the shard");
+    majority.iter().for_each(|server| cluster.pause(server));
+    thread::scope(|threads| {
+        let followers = held.each_ref().map(|held| {
+            thread::sleep(Duration::from_secs(1));
+            threads.spawn(|| fs::metadata(path_of(held).join("../marker")))
+        });
+        thread::sleep(Duration::from_secs(22));
+        majority.iter().for_each(|server| cluster.resume(server));
+        followers.into_iter().try_for_each(|it| it.join().unwrap().map(drop)).unwrap();
+    });
 }
 
 /// Each rename holds its kernel's rename lock, which that node needs to follow the other's.

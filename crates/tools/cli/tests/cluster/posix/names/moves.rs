@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use shoal_proto::FileId;
 use shoal_proto::meta::RenameMode;
+use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, hold, known_bug, path_of, run};
 
 use super::{assert_at_once, exchange};
@@ -96,7 +97,7 @@ fn getcwd_fails_in_a_directory_that_another_mount_has_removed() {
     }
 }
 
-/// The first mount's rename waits for a watcher that never answers, so its kernel moves the directory last.
+/// The first mount's rename waits for a slow watcher, so its kernel moves the directory last.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has_the_right_parent()
 {
@@ -111,7 +112,7 @@ async fn a_directory_that_is_moved_back_before_its_own_mounts_rename_returns_has
     let (has_lock, looking) = mpsc::channel();
     let look = move || {
         has_lock.send(()).unwrap();
-        std::future::pending()
+        tokio::time::sleep(LEASE)
     };
     tokio::spawn(async move { watcher.watch(job, look).await });
     looking.recv().unwrap();
@@ -204,6 +205,39 @@ fn getcwd_follows_its_own_mounts_rename_of_a_directory_that_another_had_moved() 
     };
     let told = || fs::read_link(&idle.borrow().as_ref().unwrap().1).unwrap();
     assert_at_once(&cluster, change, |turn| told() == here.join(format!("new/last{turn}/job")));
+}
+
+/// In each turn the second mount moves a directory that this thread holds away from `old`, a program enters
+/// it, and this thread renames it. A daemon that needs the rename's own locks would wait in every turn.
+fn rename_a_working_directory_that_another_mount_had_moved(old: &str) {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    fs::create_dir(there.join("below")).unwrap();
+    let rename = |turn: u32| {
+        let [old, new, last] = [old, "new", "last"].map(|it| format!("{it}{turn}"));
+        fs::create_dir(there.join(&old)).unwrap();
+        let _held = hold(&here.join(&old));
+        fs::rename(there.join(old), there.join(&new)).unwrap();
+        let (_idle, link) = idle_in(&here.join(&new));
+        let began = std::time::Instant::now();
+        fs::rename(here.join(new), here.join(&last)).unwrap();
+        let took = began.elapsed();
+        assert_eq!(fs::read_link(link).unwrap(), here.join(last));
+        took
+    };
+    assert!((0..5).map(rename).min().unwrap() < LEASE);
+}
+
+/// The descriptor keeps the directory's first number, which the `chdir` leaves without a name.
+#[test]
+fn a_rename_of_a_working_directory_that_the_kernel_has_twice_does_not_wait_for_itself() {
+    rename_a_working_directory_that_another_mount_had_moved("below/old");
+}
+
+/// The thread's last two lookups find one directory, as they do when another mount makes the same rename first.
+#[test]
+fn getcwd_follows_a_rename_by_a_thread_that_last_saw_the_directory_under_its_old_name() {
+    rename_a_working_directory_that_another_mount_had_moved("old");
 }
 
 /// A watch outlasts the program that has left. A remount has the kernel forget the directory.
