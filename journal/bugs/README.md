@@ -77,7 +77,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 |---|---|---|
 | [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) † | P28, P30 | **open** |
 | [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) † | P5 | **open** before Linux 6.18 |
-| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | **partly fixed** |
 | [Two mappings of one file were different memory](hard-link-mappings.md) † | P32, P34 | **partly fixed** |
 | [A read of over 1 MiB could mix two writes](long-read-is-torn.md) † | P39 | **partly fixed** |
 | [A reader on another node never saw new bytes](reader-never-sees-more.md) † | P30, P36 | **partly fixed** |
@@ -85,6 +84,8 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) † | P5, P28, P30 | **given up** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
+| [A path through a moved directory gave `ESTALE` across a partition](move-gives-up-across-a-partition.md) † | P7, P11, P22 | fixed |
 | [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) † | P23 | fixed |
 | [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
 | [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) † | P40 | fixed |
@@ -188,7 +189,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [An open that may create gave `ESTALE`](create-meets-symlink.md) † | P2, P24 | **partly fixed** |
 | [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) † | P24 | **partly fixed** |
 | [`fallocate` reserves no space](fallocate-reserves-nothing.md) † |  | **partly fixed** |
-| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) † | P2 | **open** |
+| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) † | P2 | **partly fixed** |
 | [A part of one large write outlived its mount](large-write-in-part.md) † | P10, P27, P39 | **given up** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) † | P19 | **given up** |
 | [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) † | P48 | **partly fixed** |
