@@ -7,6 +7,7 @@
 //!
 //! A copy has the faults of its source, so the two are no quorum until the third has agreed with all
 //! of it. Till then it sends the third its digests with no term: they are compared, and are no vote.
+//! Of five, a copy may make up the quorum of two tables that agree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -78,12 +79,17 @@ impl Consistency {
             && *self.pass_began.get_or_insert(index) < index
     }
 
-    /// Whether a quorum of `voters` has one digest, and `me` another at the same position.
+    /// Whether a quorum of `voters` has one digest, and `me` another at the same position. Two of
+    /// that quorum must be votes, and the rest may be copies.
     fn is_outvoted(&self, me: NodeId, voters: &BTreeSet<NodeId>) -> bool {
         let Some((position, ours)) = self.digests.get(&me) else { return false };
-        let votes = || voters.iter().filter_map(|voter| self.digests.get(voter));
-        let mut rivals = votes().filter(|(at, theirs)| at == position && theirs != ours);
-        rivals.any(|rival| votes().filter(|vote| *vote == rival).count() >= quorum(voters.len()))
+        let digests = voters.iter().filter_map(|voter| self.digests.get(voter));
+        let rivals = digests.filter(|(at, theirs)| at.index == position.index && theirs != ours);
+        rivals.clone().any(|(_, rival)| {
+            let side = rivals.clone().filter(|(_, theirs)| theirs == rival);
+            side.clone().count() >= quorum(voters.len())
+                && side.filter(|(at, _)| at == position).count() >= 2
+        })
     }
 }
 

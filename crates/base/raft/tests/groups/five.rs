@@ -5,6 +5,7 @@ use shoal_raft::disk::Disk;
 use shoal_raft::memory::MemoryDisk;
 
 use crate::cluster::{Cluster, ids};
+use crate::ledger::Input;
 use crate::seeded::{heal, roll_back, seeds};
 
 const FIVE: [usize; 5] = [0, 1, 2, 3, 4];
@@ -76,6 +77,28 @@ fn wedged_tables_are_replaced_until_a_quorum_has_room() {
         });
     }
     cluster.settle();
+}
+
+#[test]
+fn two_tables_and_their_copies_outvote_the_third_but_one_and_its_copies_outvote_nobody() {
+    // The leader's table is the one that the newcomers copy.
+    for (odd, is_rebuilt) in [(2, true), (0, false)] {
+        let mut cluster = Cluster::found(1, NODES, &[0, 1, 2]);
+        cluster.run_until(|it| it.acknowledged > 2000);
+        cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+        let line = if is_rebuilt { 1999 } else { 1000 };
+        cluster.nodes[odd].planted = Some(Input::Rot(line));
+        cluster.place(&FIVE);
+        let mut rebuilt = std::collections::BTreeSet::new();
+        for _ in 0..40_000 {
+            cluster.run(5);
+            let is_borrowing = |node: &usize| {
+                cluster.status(*node).is_some_and(|it| matches!(it.wait, Some(Wait::Table(_))))
+            };
+            rebuilt.extend(FIVE.into_iter().filter(is_borrowing));
+        }
+        assert_eq!(Vec::from_iter(rebuilt), Vec::from_iter(is_rebuilt.then_some(odd)));
+    }
 }
 
 /// Crashes, pauses, cuts and moves at will, to groups of any of the `sizes`. `damage` comes once
