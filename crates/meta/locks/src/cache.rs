@@ -250,10 +250,15 @@ impl CacheLocks {
 
     /// Whether every lock in `scope` that was recalled in `round` or earlier has ended.
     pub fn is_clear(&self, scope: Scope, round: Round) -> bool {
+        self.is_clear_but_for_handover(scope, round)
+            && self.handed_over.range(scope.keys()).next().is_none()
+    }
+
+    /// The same for a change whose own client is the only one that can have a handed-over lock in `scope`.
+    pub fn is_clear_but_for_handover(&self, scope: Scope, round: Round) -> bool {
         let (first, last) = scope.keys().into_inner();
         let range = (first, Round(0), SessionId(0))..=(last, round, SessionId(u64::MAX));
         self.recalled.range(range).next().is_none()
-            && self.handed_over.range(first..=last).next().is_none()
             && self
                 .inherited
                 .range((first, SessionId(0))..=(last, SessionId(u64::MAX)))

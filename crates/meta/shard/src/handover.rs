@@ -3,7 +3,7 @@
 //! A new leader cannot recall the cache locks of the last, so it waits until they have lapsed. If the
 //! last has logged which they are, only the changes that conflict with them need wait.
 
-use shoal_namespace::{Handover, Record};
+use shoal_namespace::{Handover, Record, Step};
 use shoal_proto::{Term, mark};
 
 use crate::leader::{Op, Turn};
@@ -27,6 +27,19 @@ impl Turn<'_, '_> {
             leader.log.note(Record::Handover(Handover { term: leader.term(), locks }));
             leader.log.propose(now, self.cx.wall, self.cx.proposals);
         }
+    }
+
+    /// Whether these steps commit the writes of a file's sole writer, while locks are handed over. Its write lock
+    /// has kept all others from caching the file, and it drops its own lock as it commits. The lock stays
+    /// for every other change.
+    pub fn is_beside_own_handed_over_lock(&self, steps: &[Step]) -> bool {
+        let [Step::Commit { file, session, token, commit, .. }] = steps else { return false };
+        self.leader.cache_locks.handed_over_until().is_some()
+            && commit.writes()
+            && self.view().inode(*file).is_some_and(|inode| {
+                self.view().writers(&inode) == [*session]
+                    && self.view().registration(&inode, *session).is_some_and(|it| it.1 == *token)
+            })
     }
 
     /// For a new leader. The record is complete only if no other leader can have come in between.

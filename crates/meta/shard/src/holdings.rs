@@ -1,6 +1,6 @@
 //! The locks and claims that an operation gathers on its way.
 
-use shoal_locks::{DemandId, Round};
+use shoal_locks::{DemandId, Round, Scope};
 use shoal_proto::{FileId, SessionId};
 
 use crate::claims::{Age, ClaimSet};
@@ -13,6 +13,8 @@ use crate::waits::{Event, OpId};
 pub struct Holdings {
     /// Cache locks that are not granted, and the round in which they were recalled.
     withheld: (Scopes, Round),
+    /// No other session can hold a handed-over lock that it spoils.
+    pub passes_handed_over: bool,
     /// Its place among those who wait for a file's write locks.
     pub demand: Option<(FileId, DemandId)>,
     /// The file on which it keeps write locks from being granted.
@@ -50,7 +52,11 @@ impl Turn<'_, '_> {
                 .into_iter()
                 .for_each(|old| locks.allow(old));
         }
-        match scopes.iter().find(|scope| !locks.is_clear(**scope, *round)) {
+        let is_clear = |scope: Scope| match holdings.passes_handed_over {
+            true => locks.is_clear_but_for_handover(scope, *round),
+            false => locks.is_clear(scope, *round),
+        };
+        match scopes.iter().find(|scope| !is_clear(**scope)) {
             Some(scope) => Err(self.block_on(id, Event::Cleared(*scope))),
             None => Ok(()),
         }

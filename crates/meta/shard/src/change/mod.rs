@@ -293,6 +293,7 @@ impl Turn<'_, '_> {
             Step::Split { dir, stripes, .. } => Some((*dir, *stripes)),
             _ => None,
         });
+        op.holdings.passes_handed_over = self.is_beside_own_handed_over_lock(&here);
         self.revoke(id, &mut op.holdings, &footprint.spoils, None)
             .or_else(|blocked| self.bequeath_locks(id, op, split.ok_or(blocked)?, &mut elsewhere))
             .inspect_err(|_| self.unclaim(&mut op.holdings))?;

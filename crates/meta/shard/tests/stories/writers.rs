@@ -368,3 +368,24 @@ fn no_write_lock_is_granted_between_a_truncations_recall_and_its_record() {
     };
     assert_eq!(attr.size, 7);
 }
+
+#[test]
+fn a_close_does_not_wait_for_its_creators_handed_over_lock_but_anothers_change_does() {
+    let mut world = World::new(1, 1);
+    let [own, stale] =
+        ["own", "stale"].map(|text| world.make(ROOT, text, Kind::File).opened.unwrap().capability);
+    world.hand_over(SHARD, 1);
+    let close = world.begin(commit(own, FencingToken::CREATOR, true));
+    let forged = world.begin(commit(stale, FencingToken(7), true));
+    world.pass(LEASE / 10);
+    assert!(world.poll(&close).unwrap().result.is_ok());
+    assert!(world.poll(&forged).is_none_or(|reply| reply.result.is_err()));
+
+    // The reply may be lost, and the creator's lock on the inode with it not be void.
+    world.session = OTHER;
+    let set = SetAttr { mode: Some(0o600), ..SetAttr::default() };
+    let chmod = world.begin(Change::SetAttr { file: own.file, set, capability: None });
+    world.pass(LEASE / 2);
+    assert!(world.poll(&chmod).is_none());
+    assert!(world.finish(&chmod).0.is_ok());
+}
