@@ -33,11 +33,35 @@ impl Consensus {
             return;
         }
         match raft.kind {
+            Kind::PreVote => self.heed_canvass(now, raft.position),
             Kind::Vote => self.break_tie(now, from, &raft),
             Kind::VoteReply => self.note_free_voter(now, raft.free_for),
             _ => {}
         }
         self.step(now, from, raft.unpack());
+    }
+
+    /// How long after the first in line it stands, once `leader` is gone. The line is the placement's.
+    /// The first waits a little too, for the promises of those who heard the leader a moment later.
+    pub(super) fn turn_after(&self, leader: NodeId) -> Duration {
+        let voters = &self.applied.membership.voters;
+        let placed = self.placement.iter().flat_map(|placement| &placement.members);
+        let line =
+            placed.clone().chain(voters.iter().filter(|it| !placed.clone().any(|id| id == *it)));
+        let ahead = line.take_while(|it| **it != self.me);
+        let rivals =
+            ahead.filter(|it| **it != leader && voters.contains(it) && !self.is_stood_down(**it));
+        timing::TURN / 3 + timing::TURN * rivals.count() as u32
+    }
+
+    /// A follower whose log is ahead of a candidate's refuses it, and so stands at once itself.
+    /// Any other leaves the candidate a turn to win in.
+    fn heed_canvass(&mut self, now: Time, theirs: Position) {
+        if self.raft.state == StateRole::Follower && self.failed_elections == 0 {
+            let is_ahead = self.last() > theirs;
+            self.next_campaign =
+                if is_ahead { now } else { self.next_campaign.max(now + timing::TURN) };
+        }
     }
 
     fn may_elect(&self, last: Position) -> bool {
@@ -63,13 +87,12 @@ impl Consensus {
     /// link go on arriving for seconds, and each would renew the promise.
     ///
     /// No promise to a later leader is voided: hearing one raises the term, and so does rejoining.
-    pub(super) fn handle_resignation(&mut self, now: Time, resignation: Resignation) {
+    pub(super) fn handle_resignation(&mut self, now: Time, from: NodeId, resignation: Resignation) {
         if resignation.term == self.raft.term && self.leadership.is_none() {
             mark!("a leader resigned");
             self.raft.become_follower(resignation.term + 1, raft::INVALID_ID);
             self.promised_until = no_later_than(now, resignation.free_for);
-            self.next_campaign =
-                now + timing::draw(&mut self.rng, Duration::ZERO..timing::HEARTBEAT);
+            self.next_campaign = now + self.turn_after(from);
             self.yielding.led_at = self.promised_until;
         }
     }

@@ -109,7 +109,7 @@ impl Consensus {
         let is_current = term == self.raft.term && self.leadership.is_none();
         if is_current {
             self.promised_until = now + timing::PROMISE;
-            self.next_campaign = now + timing::draw(&mut self.rng, timing::ELECTION);
+            self.next_campaign = now + timing::ELECTION.start + self.turn_after(from);
             self.failed_elections = 0;
             self.yielding.led_at = now;
         }

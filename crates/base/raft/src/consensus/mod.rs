@@ -245,7 +245,7 @@ impl Consensus {
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
             Body::Digest(position, digest) => self.handle_digest(from, position, digest),
-            Body::Resignation(resignation) => self.handle_resignation(now, resignation),
+            Body::Resignation(resignation) => self.handle_resignation(now, from, resignation),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
             Body::Raft(raft) => self.handle_raft(now, from, raft),
             Body::Piece(piece) => self.handle_piece(now, from, piece),

@@ -20,7 +20,9 @@ pub const LEASE: Duration = scale(ELECTION_TIMEOUT, 8, 10);
 /// How long a follower elects nobody, from hearing its leader. It outlasts [`LEASE`] even if one
 /// clock is 5% slow and the other 5% fast.
 pub const PROMISE: Duration = scale(ELECTION_TIMEOUT, 9, 10);
-/// The silence after which a follower stands for election.
+/// How much later each next follower in line stands for election.
+pub const TURN: Duration = scale(HEARTBEAT, 3, 10);
+/// The silence after which a follower stands for election, and the wait after one that has failed.
 pub const ELECTION: Range<Duration> = ELECTION_TIMEOUT..LONGEST_ELECTION_TIMEOUT;
 /// How long the others have to elect one of their own, before a member that is stood down may win.
 pub const LAST_RESORT: Duration = scale(ELECTION.end, 2, 1);
