@@ -22,7 +22,7 @@ const NEW_FILE: OpenFlags = OpenFlags::WRITE.create_new(0o644);
 const PAUSE: Millis = 40_000;
 
 #[test]
-fn a_silent_death_in_mid_checkpoint_holds_no_close_up_for_five_seconds() {
+fn a_silent_death_in_mid_checkpoint_holds_a_close_up_for_about_a_second() {
     let story = |seed: u64| {
         let mut cluster = Cluster::boot(seed);
         let job = cluster.add_job(Habit::PLAIN);
@@ -41,8 +41,9 @@ fn a_silent_death_in_mid_checkpoint_holds_no_close_up_for_five_seconds() {
         job.last_close() - barrier
     };
     let times = Vec::from_iter(SEEDS.map(|seed| panics::catch(|| story(seed)).unwrap()));
-    assert!(times.iter().all(|time| *time < 5000), "{times:?}");
-    assert!(times.iter().all(|time| *time > 1000), "a death held nobody up: {times:?}");
+    assert!(times.iter().all(|time| *time < 1500), "{times:?}");
+    // No leader is replaced before its lease has ended.
+    assert!(times.iter().all(|time| *time > 700), "a death held nobody up: {times:?}");
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub fn lower_reply(reply: &[u8]) -> Option<Bytes> {
     if reply.result == Err(Errno::TextBusy.into()) {
         reply.result = Err(Errno::Busy.into());
     }
+    // Release 0.3 would take it for a whole lease.
+    reply.grant.take_if(|grant| grant.shortfall_ms > 0);
     Some(optional::encode_without(&reply).into())
 }
 
@@ -138,6 +140,19 @@ mod tests {
             assert_eq!(lower_recall(&codec::encode(&recall)).unwrap(), old);
             assert_eq!(lift_recall(codec::decode(&old).unwrap()), recall);
         }
+    }
+
+    #[test]
+    fn release_0_3_gets_no_lease_that_it_would_trust_for_too_long() {
+        let is_granted = |shortfall_ms| {
+            let (epoch, stamp, locks, is_scarce, outdated) = Default::default();
+            let grant =
+                Some(crate::lock::Grant { epoch, stamp, locks, is_scarce, outdated, shortfall_ms });
+            let reply = Reply { seq: Default::default(), result: Ok(Answer::Done), grant };
+            let lowered = lower_reply(&codec::encode(&reply)).unwrap();
+            codec::decode::<Reply>(&lowered).unwrap().grant.is_some()
+        };
+        assert_eq!([0, 1].map(is_granted), [true, false]);
     }
 
     #[test]

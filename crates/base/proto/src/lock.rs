@@ -40,6 +40,7 @@ pub struct Stamp {
 
 /// Renews a session's lease with a shard, and grants it the locks on what the reply says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Grant {
     /// Locks stamped before this are void: the shard has forgotten them.
     pub epoch: Stamp,
@@ -49,6 +50,16 @@ pub struct Grant {
     pub is_scarce: bool,
     /// Locks that the session had better give up. Nobody waits for that, and this may be lost.
     pub outdated: Vec<LockKey>,
+    /// The lease is so much shorter than a whole one. From level 4.
+    #[serde(skip)]
+    pub shortfall_ms: u16,
+}
+crate::optional_fields!(Grant { shortfall_ms });
+
+impl Grant {
+    pub fn shortfall(&self) -> Duration {
+        Duration::from_millis(self.shortfall_ms.into())
+    }
 }
 
 /// A session's wish to have its leases renewed. It is neither held nor repeated: if it is lost they
@@ -63,6 +74,7 @@ pub struct Renewal {
 /// One shard's answer to a [`Renewal`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewed {
+    /// Backdated by the lease's shortfall, which every release understands.
     pub renewal: Renewal,
     pub shard: ShardId,
     pub grant: Grant,

@@ -25,10 +25,10 @@ pub const fn fit(spans: &[Duration], limit: Duration) -> bool {
 pub const FAILOVER_LIMIT: Duration = Duration::from_secs(60);
 /// The longest that a stuck client may hold up names and readers. It is promised.
 pub const STUCK_CLIENT_LIMIT: Duration = Duration::from_secs(2);
-/// How long a client may trust its cache locks on a shard, from the *sending* of the request whose
+/// The longest that a client may trust its cache locks on a shard, from the *sending* of the request whose
 /// reply renewed them.
 pub const LEASE: Duration = Duration::from_secs(1);
-/// The least silence after which a Raft follower stands for election.
+/// About the silence after which a Raft follower stands for election.
 pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The silence after which a dialer gives up a connection on which it expects something.
 pub const CONNECTION_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -47,7 +47,13 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long a server takes a lease to last.
 pub const LEASE_WITH_DRIFT: Duration = scale(LEASE, 11, 10);
-/// How often a client that uses its cache renews its leases.
+/// How long a shard's leader counts on its followers, from the *sending* of a heartbeat that they echo.
+pub const LEADER_LEASE: Duration = scale(ELECTION_TIMEOUT, 8, 10);
+/// A client's lease usually ends with its leader's, so that no new leader need wait for it. It lasts this long.
+pub const SHORT_LEASE: Duration = LEADER_LEASE.saturating_sub(scale(ELECTION_TIMEOUT, 1, 10));
+/// A client that uses its cache renews its leases when this much is left.
+pub const RENEWAL_LEAD: Duration = scale(LEASE, 2, 5);
+/// How often a client repeats what a shard remembers only for a lease.
 pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
 /// How soon a relay comes back to what it has put off, such as a request that waits for company.
 pub const RELAY_REMINDER: Duration = Duration::from_millis(10);
@@ -56,7 +62,7 @@ pub const SHARING_WINDOW: Duration = scale(RELAY_REMINDER, 2, 1);
 /// How long a preloaded thread answers by itself, before it lets its daemon see the cache in use.
 pub const RENEWAL_NOTICE: Duration = scale(LEASE, 1, 10);
 /// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.
-pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
+pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 10);
 /// How long it gathers the shards' answers, before it sends each session one message with all.
 pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 /// How long a client that only reads waits for a writer that says nothing.
@@ -71,7 +77,8 @@ pub const LOCK_WAIT_LIFETIME: Duration = scale(LOCK_WAIT_PERIOD, 5, 1);
 // Clocks drift by up to 5% each.
 const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));
 // A renewal is answered before the lease lapses, with a quarter of it to spare for queues.
-const _: () = assert!(fit(&[RENEWAL_PERIOD, RENEWAL_BATCH, RENEWED_BATCH], scale(LEASE, 3, 4)));
+const _: () = assert!(fit(&[RENEWAL_BATCH, RENEWED_BATCH, scale(LEASE, 1, 4)], RENEWAL_LEAD));
+const _: () = assert!(fit(&[RENEWAL_LEAD, RENEWAL_BATCH, RENEWED_BATCH], SHORT_LEASE));
 // A preloaded thread's late notice takes no more than half of that quarter.
 const _: () = assert!(fit(&[RENEWAL_NOTICE], scale(LEASE, 1, 8)));
 // A stuck client is waited out in time, though its silence is noticed only at the next resend.

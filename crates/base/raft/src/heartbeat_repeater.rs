@@ -64,6 +64,7 @@ mod tests {
             quorum_has: 1,
             everyone_has: 1,
             sent: Duration::ZERO,
+            span: None,
         };
         let (sender, body) = (Incarnation(1), Body::Heartbeat(heartbeat));
         let message = Message { group: GroupId(0), sender, receiver: None, body };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
-use shoal_proto::NodeId;
+use shoal_proto::{NodeId, optional_fields};
 
 use crate::GroupId;
 use crate::disk::{Applied, Digest, Entry, Membership, Position, Row};
@@ -173,6 +173,7 @@ impl Standing {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Heartbeat {
     pub term: u64,
     /// As far as the receiver is known to have it.
@@ -185,10 +186,15 @@ pub(crate) struct Heartbeat {
     pub everyone_has: u64,
     /// By the leader's clock, for it to read back.
     pub sent: Duration,
+    /// No client's lease that rests on this heartbeat lasts longer, from `sent`. From level 4.
+    #[serde(skip)]
+    pub span: Option<Duration>,
 }
+optional_fields!(Heartbeat { span });
 
 /// Answers a heartbeat, and promises to elect nobody else for a while.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Echo {
     pub term: u64,
     pub sent: Duration,
@@ -199,7 +205,11 @@ pub(crate) struct Echo {
     /// may not reach a leader in any other way.
     pub is_stood_down: bool,
     pub is_leader_stood_down: bool,
+    /// The heartbeat's.
+    #[serde(skip)]
+    pub span: Option<Duration>,
 }
+optional_fields!(Echo { span });
 
 /// A leader's word that its term is over, and that its followers' promises are void.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -222,6 +232,7 @@ pub(crate) struct Piece {
 
 /// The fields of raft-rs's message that its elections and appends use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Raft {
     pub kind: Kind,
     pub term: u64,
@@ -233,7 +244,11 @@ pub(crate) struct Raft {
     pub free_for: Duration,
     /// They follow `position`.
     entries: Vec<WireEntry>,
+    /// If this answers a request for a vote: for how much longer a client's lease may rest on the voter.
+    #[serde(skip)]
+    pub leases_left: Option<Duration>,
 }
+optional_fields!(Raft { leases_left });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
@@ -271,7 +286,11 @@ struct WireEntry {
 
 impl Raft {
     /// `None` for the kinds that we have our own messages for.
-    pub fn pack(message: eraftpb::Message, free_for: Duration) -> Option<Self> {
+    pub fn pack(
+        message: eraftpb::Message,
+        free_for: Duration,
+        leases_left: Option<Duration>,
+    ) -> Option<Self> {
         let (kind, _) = *KINDS.iter().find(|(_, kind)| *kind == message.msg_type)?;
         let is_handover = message.context == raft::CAMPAIGN_TRANSFER;
         let entries = message.entries.into_iter().map(|entry| WireEntry {
@@ -288,6 +307,7 @@ impl Raft {
             refusal: message.reject.then_some(message.reject_hint),
             free_for: if kind == Kind::VoteReply { free_for } else { Duration::ZERO },
             entries: entries.collect(),
+            leases_left: leases_left.filter(|_| kind == Kind::VoteReply),
         })
     }
 
@@ -345,7 +365,7 @@ mod tests {
             .map(|bytes| Entry { data: vec![bytes as u8; bytes].into(), ..Entry::default() });
         let (msg_type, entries) = (MessageType::MsgAppend, entries.to_vec().into());
         let append = eraftpb::Message { msg_type, entries, ..Default::default() };
-        let body = Body::Raft(Raft::pack(append, Duration::ZERO).unwrap());
+        let body = Body::Raft(Raft::pack(append, Duration::ZERO, None).unwrap());
         let sent = Message { group: GroupId(1), sender: Incarnation(2), receiver: None, body };
 
         let (parcel, parts) = Parcel::pack(sent.clone());

@@ -91,6 +91,7 @@ impl<M: Machine> Replica<M> {
         wall: Timestamp,
         inputs: impl Iterator<Item = M::Input>,
     ) -> Time {
+        self.consensus.allow_short_leases(self.machine.allows_short_leases());
         self.consensus.tick(now);
         self.follow_office(now, wall);
         let is_replaced = self.consensus.is_finished();
@@ -182,6 +183,7 @@ impl<M: Machine> Replica<M> {
             now,
             wall,
             is_confirmed: self.office.is_some() && self.consensus.is_confirmed(now),
+            leases: self.consensus.lease_bounds(),
             is_short_of_space: self.consensus.is_short_of_space(now),
             store: self.consensus.store(),
             proposals: &mut self.proposals,

@@ -46,6 +46,12 @@ pub trait Machine: Send + 'static {
     /// No earlier leader has been [confirmed](Context::is_confirmed) after `vacant_since`.
     fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, vacant_since: Time);
 
+    /// Whether it keeps its clients' leases within [`LeaseBounds`], and level 4 is active. If not, a
+    /// confirmed leader may always grant a whole lease, and its successor waits for that.
+    fn allows_short_leases(&self) -> bool {
+        false
+    }
+
     /// This leader is about to hand over, and [`Self::follow`] comes next. What it proposes now is
     /// the last of its term.
     fn hand_over(&mut self, _cx: &mut Context<'_, Self::Output>) {}
@@ -60,6 +66,24 @@ pub trait Machine: Send + 'static {
     fn flush(&mut self, cx: &mut Context<'_, Self::Output>);
 }
 
+/// What a leader must know of its clients' leases, by its own clock.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseBounds {
+    /// Until then a client may trust a lease from an earlier leader.
+    pub inherited_until: Time,
+    /// A lease that is granted in this turn must end by then.
+    pub granted_until: Time,
+}
+
+#[cfg(feature = "fakes")]
+impl LeaseBounds {
+    /// For a leader that was elected at `vacant_since`, and may grant whole leases.
+    pub fn whole(vacant_since: Time) -> Self {
+        let inherited_until = vacant_since + shoal_proto::timeouts::LEASE_WITH_DRIFT;
+        Self { inherited_until, granted_until: Time(Duration::MAX) }
+    }
+}
+
 /// A machine's view of the world for one turn.
 pub struct Context<'a, Output> {
     /// Read *after* the turn's inputs arrived. Were it read before, a server paused in between
@@ -68,6 +92,7 @@ pub struct Context<'a, Output> {
     pub wall: Timestamp,
     /// At `now` no other replica can have been elected, so the store has every acknowledged change.
     pub is_confirmed: bool,
+    pub leases: LeaseBounds,
     /// The disk is nearly full: refuse what would only fill it further.
     pub is_short_of_space: bool,
     pub store: &'a mut dyn Store,

@@ -114,6 +114,7 @@ impl World {
             now: self.now,
             wall: Timestamp::default(),
             is_confirmed: true,
+            leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: false,
             store: &mut self.store,
             proposals: &mut proposals,

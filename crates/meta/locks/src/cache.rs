@@ -166,7 +166,7 @@ impl CacheLocks {
         // would fill with locks on files that were read once, and leave none for anybody's paths.
         let is_scarce = self.held.len() > self.room / 4 * 3;
         let outdated = std::mem::take(&mut lease.outdated);
-        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce, outdated })
+        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce, outdated, shortfall_ms: 0 })
     }
 
     /// Has the holders of `key`, but for `spared`, told with their next grant that what it covers

@@ -52,6 +52,8 @@ pub enum Hop {
     StoodDown {
         epoch: u64,
     },
+    /// The sender relays for sessions of release 0.3. From level 4.
+    OldClients,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

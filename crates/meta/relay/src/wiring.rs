@@ -139,6 +139,10 @@ impl Wires for Wiring {
         self.outboxes.contains_key(&Port::Client(session))
     }
 
+    fn has_old_clients(&self) -> bool {
+        !self.level_3_clients.is_empty()
+    }
+
     fn send_client(
         &mut self,
         session: SessionId,

@@ -153,6 +153,7 @@ impl Host {
                 // The manager agent tells each replica of both, perhaps only after it has begun to lead.
                 shards: 0,
                 level: Default::default(),
+                may_have_old_clients: true,
                 epoch: 0,
                 fenced_until: Default::default(),
                 capability_key: keys.capability_key(),

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
@@ -15,7 +16,7 @@ use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
     ToShard,
 };
-use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
 use shoal_state_machine::{Context, VOUCH_LEAP};
 
@@ -123,10 +124,10 @@ impl Leader {
         term: Term,
         now: Time,
         vacant_since: Time,
+        leases_end: Time,
     ) -> Self {
         // No leader grants anything before the shard is formatted.
-        let changes_from =
-            if namespace.is_formatted() { vacant_since + LEASE_WITH_DRIFT } else { vacant_since };
+        let changes_from = if namespace.is_formatted() { leases_end } else { vacant_since };
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
@@ -151,11 +152,13 @@ impl Leader {
             mappers: Mappers::default(),
             changed_ranges: ChangedRanges::default(),
             programs: Programs::default(),
-            unlogged_mappers: UnloggedMappers::new(if namespace.is_formatted() {
-                now + LEASE
-            } else {
-                now
-            }),
+            unlogged_mappers: UnloggedMappers::new(
+                if namespace.is_formatted() && config.may_have_old_clients {
+                    now + LEASE
+                } else {
+                    now
+                },
+            ),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
@@ -274,7 +277,9 @@ impl Turn<'_, '_> {
         }
         let (shard, fences) = (self.config.id, self.namespace.fences());
         let renewals = renewals.into_iter().filter(|it| !fences.has_ended(it.session));
+        let shortfall = Duration::from_millis(self.shortfall_ms().into());
         let renewed = renewals.filter_map(|renewal| {
+            let renewal = Renewal { sent: renewal.sent.checked_sub(shortfall)?, ..renewal };
             self.leader.write_locks.hear(renewal.session);
             let grant = self.leader.cache_locks.grant(self.cx.now, renewal.session, [])?;
             mark!("a lease was renewed in its relay's batch");
@@ -532,7 +537,15 @@ impl Turn<'_, '_> {
         locks: impl IntoIterator<Item = LockKey>,
     ) -> Option<Grant> {
         let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
-        may_lease.then(|| self.leader.cache_locks.grant(self.cx.now, session, locks)).flatten()
+        let grant =
+            may_lease.then(|| self.leader.cache_locks.grant(self.cx.now, session, locks))??;
+        Some(Grant { shortfall_ms: self.shortfall_ms(), ..grant })
+    }
+
+    /// By how much a lease that is granted now must be shorter than a whole one.
+    fn shortfall_ms(&self) -> u16 {
+        let shortfall = LEASE.saturating_sub(self.cx.leases.granted_until - self.cx.now);
+        shortfall.as_nanos().div_ceil(1_000_000) as u16
     }
 
     /// Ends a request without an answer.

@@ -20,6 +20,7 @@
 
 mod alerts;
 mod atimes;
+mod bequests;
 mod census;
 mod change;
 mod claims;
@@ -65,6 +66,7 @@ use shoal_proto::{
 use shoal_state_machine::{Context, Empty, Machine, Read};
 pub use thresholds::Thresholds;
 
+use crate::bequests::Bequests;
 use crate::leader::{Leader, Turn};
 
 /// What a replica is told of its shard and its file system.
@@ -76,6 +78,8 @@ pub struct Config {
     pub shards: u16,
     /// The active one, as far as is known.
     pub level: Level,
+    /// Whether some session may be of release 0.3, or still take level 3 to be active.
+    pub may_have_old_clients: bool,
     /// The map's, as far as is known.
     pub epoch: u64,
     /// Until then the managers settle no fence that this replica lacks.
@@ -88,7 +92,7 @@ pub struct Config {
     pub seed: u64,
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map` and the fences.
+/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -110,6 +114,8 @@ pub enum Input {
     },
     /// Some session may have been out of reach for the eviction timeout, and not been evicted.
     UnheardSessions,
+    /// See [`Config::may_have_old_clients`].
+    OldClients(bool),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -151,12 +157,14 @@ pub struct Shard {
     fences: Arc<Fences>,
     /// From the last entry that was applied, if that was one.
     handover: Option<Handover>,
+    bequests: Bequests,
 }
 
 impl Shard {
     pub fn new(config: Config) -> Self {
         let namespace = Namespace::load(config.id, config.name_key, &Empty);
-        Self { config, namespace, leader: None, fences: Arc::default(), handover: None }
+        let (leader, fences, handover, bequests) = Default::default();
+        Self { config, namespace, leader, fences, handover, bequests }
     }
 
     fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
@@ -179,6 +187,7 @@ impl Machine for Shard {
             Some(Record::Handover(handover)) => Some(handover.clone()),
             _ => None,
         };
+        self.bequests.note(cx.now, &records);
         let (applied, discards) = self.namespace.apply(cx.store, wall, records);
         if let Some(mut turn) = self.turn(cx) {
             turn.on_applied(applied, discards);
@@ -198,12 +207,18 @@ impl Machine for Shard {
             term,
             cx.now,
             vacant_since,
+            cx.leases.inherited_until,
         ));
         let (fences, handover) = (self.fences.clone(), self.handover.take());
         let mut turn = self.turn(cx).expect("just now");
         turn.take_over(fences);
         handover.into_iter().for_each(|handover| turn.heed_handover(handover));
+        self.bequests.pass_to(&mut self.leader.as_mut().expect("just now").cache_locks);
         cx.outputs.push(Output::Leading(term));
+    }
+
+    fn allows_short_leases(&self) -> bool {
+        !self.config.may_have_old_clients
     }
 
     fn hand_over(&mut self, cx: &mut Context<'_, Output>) {
@@ -227,6 +242,7 @@ impl Machine for Shard {
                 self.config.shards = self.config.shards.max(shards);
                 self.config.level = self.config.level.max(level);
             }
+            (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)
             }

@@ -199,7 +199,7 @@ impl Turn<'_, '_> {
                     match step {
                         Step::Bind { dir, to: Some(_), .. } => self.split_if_large(*dir),
                         Step::Pin(_) => self.pin(txn.into()),
-                        // Should we be deposed, the next leader waits out a whole lease anyway.
+                        // Should we be deposed, the next leader has them from `Bequests`.
                         Step::Inherit(locks) => {
                             for &(key, holder) in locks {
                                 self.leader.cache_locks.inherit(self.cx.now, key, holder);

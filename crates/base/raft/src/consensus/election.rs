@@ -35,7 +35,7 @@ impl Consensus {
         match raft.kind {
             Kind::PreVote => self.heed_canvass(now, raft.position),
             Kind::Vote => self.break_tie(now, from, &raft),
-            Kind::VoteReply => self.note_free_voter(now, raft.free_for),
+            Kind::VoteReply => self.note_free_voter(now, &raft),
             _ => {}
         }
         self.step(now, from, raft.unpack());
@@ -79,8 +79,9 @@ impl Consensus {
 
     /// Every majority that confirmed an earlier leader has a member among the voters, or this
     /// replica. So that leader's lease was over by the latest end of their promises.
-    fn note_free_voter(&mut self, now: Time, free_for: Duration) {
-        self.vacant_since = self.vacant_since.max(no_later_than(now, free_for));
+    fn note_free_voter(&mut self, now: Time, vote: &Raft) {
+        self.vacant_since = self.vacant_since.max(no_later_than(now, vote.free_for));
+        self.leases.hear_vote(now, vote.leases_left);
     }
 
     /// Lets the election begin at once. It leaves the term, since entries that were queued on a slow
@@ -138,7 +139,9 @@ impl Consensus {
         if is_leader && self.leadership.is_none() {
             // A promise that still runs was made to a leader that has handed over.
             self.vacant_since = self.vacant_since.max(self.promised_until.min(now));
-            tracing::info!(group = %self.group, term, "elected");
+            self.leases.take_office(self.vacant_since);
+            let leases_left = self.leases.inherited_until() - now;
+            tracing::info!(group = %self.group, term, ?leases_left, "elected");
             metrics::counter!("shoal_elections_total").increment(1);
             self.leadership = Some(Leadership::new(now, self.last()));
             self.failed_elections = 0;

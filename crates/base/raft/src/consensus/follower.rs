@@ -13,7 +13,10 @@ use crate::message::{Body, Echo, Heartbeat, Piece, Raft};
 
 impl Consensus {
     pub(super) fn handle_heartbeat(&mut self, now: Time, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, committed, everyone_has, sent, .. } = heartbeat;
+        let Heartbeat { term, committed, everyone_has, sent, span, .. } = heartbeat;
+        if term >= self.raft.term {
+            self.leases.hear_heartbeat(now, span);
+        }
         if !self.hear_leader(now, from, term, committed) {
             return;
         }
@@ -25,6 +28,7 @@ impl Consensus {
         let echo = Echo {
             term,
             sent,
+            span,
             applied,
             has_space: !self.disk.is_short_of_space(),
             is_stood_down: self.is_stood_down(self.me),
@@ -86,6 +90,7 @@ impl Consensus {
             }
         }
         mark!("a follower was sent a snapshot");
+        self.leases.assume_the_worst(now);
         // raft-rs takes the snapshot if the log lacks its position, and either way tells the leader.
         let snapshot = Some(offer).into();
         self.step(
@@ -109,7 +114,9 @@ impl Consensus {
         let is_current = term == self.raft.term && self.leadership.is_none();
         if is_current {
             self.promised_until = now + timing::PROMISE;
-            self.next_campaign = now + timing::ELECTION.start + self.turn_after(from);
+            let patience =
+                self.leases.patience().clamp(timing::PATIENCE.start, timing::PATIENCE.end);
+            self.next_campaign = now + patience + self.turn_after(from);
             self.failed_elections = 0;
             self.yielding.led_at = now;
         }

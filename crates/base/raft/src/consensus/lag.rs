@@ -67,8 +67,15 @@ mod tests {
         for &(leader_has, quorum_has, ours) in logs {
             now = now + Duration::from_secs(1);
             let (term, committed, everyone_has, sent) = (1, 0, 0, now.0);
-            let heartbeat =
-                Heartbeat { term, committed, leader_has, quorum_has, everyone_has, sent };
+            let heartbeat = Heartbeat {
+                term,
+                committed,
+                leader_has,
+                quorum_has,
+                everyone_has,
+                sent,
+                span: None,
+            };
             lag.note(now, &heartbeat, ours);
             lags.push(lag.get(now, ours).as_secs());
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, MessageType};
 use shoal_proto::{NodeId, Term, Time, codec};
+use shoal_state_machine::LeaseBounds;
 
+use super::leases::or_full;
 use super::reshape::{self, Change, Step, View};
 use super::snapshot::Outgoing;
 use super::{Consensus, raft_id, timing};
@@ -25,6 +27,8 @@ pub struct Leadership {
     /// Chosen, and not yet told.
     successor: Option<NodeId>,
     pub next_heartbeat: Time,
+    /// The latest end of its own heartbeats' spans.
+    span_end: Time,
     followers: BTreeMap<NodeId, Follower>,
     /// The commit index at the last two samples, the older first.
     commits: [u64; 2],
@@ -41,6 +45,8 @@ pub struct Leadership {
 struct Follower {
     /// When the latest heartbeat that it has echoed was sent.
     confirmed: Option<Time>,
+    /// The latest end of the spans that it has echoed.
+    span_end: Option<Time>,
     /// When an echo last came, be it only a repeat.
     heard: Option<Time>,
     applied: Option<u64>,
@@ -75,6 +81,7 @@ impl Leadership {
             is_stood_down: false,
             successor: None,
             next_heartbeat: now,
+            span_end: now,
             followers: BTreeMap::new(),
             commits: [last.index; 2],
             next_sample: now,
@@ -88,6 +95,7 @@ impl Leadership {
         if let Some(follower) = self.followers.get_mut(&node) {
             *follower = Follower {
                 confirmed: follower.confirmed,
+                span_end: follower.span_end,
                 heard: follower.heard,
                 pin: follower.pin,
                 ..Follower::default()
@@ -95,17 +103,17 @@ impl Leadership {
         }
     }
 
-    /// The latest that `time_of` is for a majority. For this leader it is now.
+    /// The latest that `time_of` is for a majority. For this leader it is `own`.
     fn of_majority(
         &self,
-        now: Time,
+        own: Time,
         me: NodeId,
         membership: &Membership,
         time_of: fn(&Follower) -> Option<Time>,
     ) -> Option<Time> {
         let heard = |node: &NodeId| match self.followers.get(node) {
             Some(follower) => time_of(follower),
-            None => (*node == me).then_some(now),
+            None => (*node == me).then_some(own),
         };
         let voters = &membership.voters;
         let is_majority = |time: &Time| {
@@ -156,6 +164,18 @@ impl Consensus {
             it.of_majority(now, self.me, &self.applied.membership, |it| it.confirmed)
         });
         confirmed.is_some_and(|sent| now < sent + timing::LEASE)
+    }
+
+    pub fn allow_short_leases(&mut self, is_allowed: bool) {
+        self.leases.may_be_short = is_allowed;
+    }
+
+    pub fn lease_bounds(&self) -> LeaseBounds {
+        let granted_until = self.leadership.as_ref().and_then(|it| {
+            it.of_majority(it.span_end, self.me, &self.applied.membership, |it| it.span_end)
+        });
+        let inherited_until = self.leases.inherited_until();
+        LeaseBounds { inherited_until, granted_until: granted_until.unwrap_or_default() }
     }
 
     /// Whether so many voters' disks are nearly full that those of the rest who keep up are no
@@ -243,6 +263,7 @@ impl Consensus {
         let sent = Time(echo.sent);
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
+            follower.span_end = follower.span_end.max(Some(sent + or_full(echo.span)));
             follower.is_short_of_space = !echo.has_space;
             follower.is_stood_down = is_stood_down;
             follower.has_leader_stood_down = echo.is_leader_stood_down;
@@ -279,7 +300,10 @@ impl Consensus {
         if now >= leadership.next_heartbeat {
             leadership.next_heartbeat = now + timing::HEARTBEAT;
             leadership.review(now, self.me, membership, self.raft.raft_log.committed);
-            self.send_heartbeats(now);
+            let confirmed = leadership.of_majority(now, self.me, membership, |it| it.confirmed);
+            let span = self.leases.next_span(now, now - confirmed.unwrap_or(leadership.elected));
+            leadership.span_end = leadership.span_end.max(now + or_full(span));
+            self.send_heartbeats(now, span);
             self.steer(now);
         }
         self.send_snapshots(now);
@@ -294,7 +318,7 @@ impl Consensus {
         })
     }
 
-    fn send_heartbeats(&mut self, now: Time) {
+    fn send_heartbeats(&mut self, now: Time, span: Option<Duration>) {
         let members: Vec<_> = self.applied.membership.members().collect();
         let awaited = members.iter().filter(|node| !self.is_left_behind(now, **node));
         self.everyone_has = awaited.map(|node| self.matched(*node)).min().unwrap_or(0);
@@ -304,7 +328,7 @@ impl Consensus {
                 let committed = quorum_has.min(self.matched(node));
                 let (term, everyone_has, sent) = (self.raft.term, self.everyone_has, now.0);
                 let heartbeat =
-                    Heartbeat { term, committed, leader_has, quorum_has, everyone_has, sent };
+                    Heartbeat { term, committed, leader_has, quorum_has, everyone_has, sent, span };
                 self.send_once_ballot_is_synced(node, Body::Heartbeat(heartbeat));
             }
         }

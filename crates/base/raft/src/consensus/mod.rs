@@ -1,13 +1,14 @@
 //! One member of one Raft group: raft-rs, and the rules that we keep around it.
 //!
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
-//! `election`, `leader`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
+//! `election`, `leases`, `leader`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
 
 mod consistency;
 mod election;
 mod follower;
 mod lag;
 mod leader;
+mod leases;
 mod log;
 mod outbox;
 mod rejoin;
@@ -33,6 +34,7 @@ use shoal_state_machine::{LEADER_TURN, Store};
 use self::consistency::Consistency;
 use self::lag::Lag;
 use self::leader::Leadership;
+use self::leases::Leases;
 use self::log::{CachedLog, Horizon};
 use self::outbox::Outbox;
 use self::rejoin::Inquiry;
@@ -113,6 +115,7 @@ pub struct Consensus {
     promised_until: Time,
     /// No other leader's lease has rested since then on any who voted for this replica.
     vacant_since: Time,
+    leases: Leases,
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
@@ -176,6 +179,7 @@ impl Consensus {
             is_retired: false,
             promised_until: now + timing::PROMISE,
             vacant_since: now,
+            leases: Leases::new(now),
             next_campaign: now,
             ballot: (0, 0),
             failed_elections: 0,
@@ -364,7 +368,10 @@ impl Consensus {
         }
         for message in due {
             let to = node_id(message.to);
-            let Some(raft) = Raft::pack(message, now - self.promised_until) else { continue };
+            let Some(raft) = Raft::pack(message, now - self.promised_until, self.leases.left(now))
+            else {
+                continue;
+            };
             match raft.kind {
                 Kind::PreVote | Kind::PreVoteReply | Kind::TakeOver => {
                     self.outbox.send(to, Body::Raft(raft))

@@ -4,7 +4,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_proto::timeouts::{ELECTION_TIMEOUT, LONGEST_ELECTION_TIMEOUT, fit, scale};
+use shoal_proto::timeouts::{
+    ELECTION_TIMEOUT, LEADER_LEASE, LONGEST_ELECTION_TIMEOUT, SHORT_LEASE, fit, scale,
+};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -16,13 +18,19 @@ pub const LATE: Duration = scale(HEARTBEAT, 2, 1);
 /// But after this long its thread is taken to be stuck, and not starved.
 pub const STUCK: Duration = millis(10_000);
 /// How long a leader counts on an echo, from the *sending* of its heartbeat.
-pub const LEASE: Duration = scale(ELECTION_TIMEOUT, 8, 10);
+pub const LEASE: Duration = LEADER_LEASE;
+/// A leader whose last echoed heartbeat is older than this asks for more time. It remembers that for so long.
+pub const STRAIN: Duration = scale(HEARTBEAT, 3, 1);
+pub const STRAIN_MEMORY: Duration = scale(ELECTION_TIMEOUT, 10, 1);
 /// How long a follower elects nobody, from hearing its leader. It outlasts [`LEASE`] even if one
 /// clock is 5% slow and the other 5% fast.
 pub const PROMISE: Duration = scale(ELECTION_TIMEOUT, 9, 10);
+/// The silence after which the first follower in line stands for election. It waits for leases to end,
+/// within these bounds.
+pub const PATIENCE: Range<Duration> = PROMISE..scale(ELECTION_TIMEOUT, 5, 4);
 /// How much later each next follower in line stands for election.
 pub const TURN: Duration = scale(HEARTBEAT, 3, 10);
-/// The silence after which a follower stands for election, and the wait after one that has failed.
+/// The wait after a start, or after an election that has failed.
 pub const ELECTION: Range<Duration> = ELECTION_TIMEOUT..LONGEST_ELECTION_TIMEOUT;
 /// How long the others have to elect one of their own, before a member that is stood down may win.
 pub const LAST_RESORT: Duration = scale(ELECTION.end, 2, 1);
@@ -70,9 +78,13 @@ pub const CATCH_UP: Duration = millis(60_000);
 
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
 // Nobody stands for election while it has promised not to, nor for one late heartbeat.
-const _: () = assert!(fit(&[PROMISE], ELECTION.start) && fit(&[LATE, HEARTBEAT], LEASE));
+const _: () =
+    assert!(PROMISE.as_millis() <= PATIENCE.start.as_millis() && fit(&[LATE, HEARTBEAT], LEASE));
 // A follower has applied its backlog before it can be elected, and a leader outlasts a vain election.
-const _: () = assert!(fit(&[UNEASE, BACKLOG], ELECTION.start) && fit(&[ELECTION.end], ABDICATION));
+const _: () = assert!(fit(&[UNEASE, BACKLOG], PATIENCE.start) && fit(&[ELECTION.end], ABDICATION));
+// The last of five members stands in time, and a prompt group leaves its clients the lease that they count on.
+const _: () = assert!(fit(&[PATIENCE.end, scale(TURN, 5, 1)], LONGEST_ELECTION_TIMEOUT));
+const _: () = assert!(SHORT_LEASE.as_millis() + HEARTBEAT.as_millis() <= LEASE.as_millis());
 
 pub fn draw(rng: &mut fastrand::Rng, range: Range<Duration>) -> Duration {
     Duration::from_micros(rng.u64(range.start.as_micros() as u64..range.end.as_micros() as u64))

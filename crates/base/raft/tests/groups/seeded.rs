@@ -186,7 +186,9 @@ fn a_group_waits_for_a_lost_table_only_if_that_had_the_last_copy_of_some_entries
 /// Returns whether any group has had to wait.
 fn lose_tables_beside_old_disks(spare_log_bytes: usize) -> bool {
     let mut has_waited = false;
-    for seed in seeds().chain([150, 599, 2670]) {
+    // Few seeds keep a member away for long enough, and which they are changes with every timeout.
+    let drawn = seeds().chain([150, 599, 2670]).map(|seed| (seed, 0));
+    for (seed, longer) in drawn.chain((0..4).map(|seed| (seed, 4000))) {
         println!("seed {seed}");
         let mut cluster = Cluster::found_with(seed, NODES, &[0, 1, 2], spare_log_bytes);
         cluster.mischief = cluster.rng.f64() / 20.0;
@@ -197,6 +199,9 @@ fn lose_tables_beside_old_disks(spare_log_bytes: usize) -> bool {
             let disk = cluster.copy_disk(forgetful);
             let [before, apart, after] = [3000, 2000, 3000].map(|most| cluster.rng.u64(..most));
             cluster.run(before);
+            // An absent leader logs on, so the end of its log would not show what it lacks.
+            let is_follower = cluster.leader().is_some_and(|(leader, _)| leader != absent);
+            let apart = apart + longer * u64::from(is_follower);
             cluster.isolate(absent);
             cluster.run(apart);
             cluster.lose_table(tableless);

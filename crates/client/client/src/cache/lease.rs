@@ -78,7 +78,7 @@ impl Lease {
         if grant.epoch > self.epoch {
             (self.epoch, self.end) = (grant.epoch, Time::default());
         }
-        self.end = self.end.max(first_sent + LEASE);
+        self.end = self.end.max(first_sent + LEASE.saturating_sub(grant.shortfall()));
     }
 
     /// Whether the locks of a grant that has renewed the lease count.

@@ -13,7 +13,7 @@ mod tests;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, Intent, Node, PAGE_ITEMS, Refusal};
-use shoal_proto::timeouts::{LEASE, RENEWAL_PERIOD};
+use shoal_proto::timeouts::{RENEWAL_LEAD, SHORT_LEASE};
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
 
 use fact::Fact;
@@ -83,19 +83,19 @@ impl Cache {
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 
-    /// The shards whose leases should be renewed now: all that are in use, once one of them is half over.
+    /// The shards whose leases should be renewed now: all that are in use, once one of them nears its end.
     pub fn begin_renewal(&mut self, now: Time) -> Vec<ShardId> {
         if now < self.next_renewal {
             return Vec::new();
         }
         let in_use = || self.leases.iter().filter(|(_, lease)| lease.is_in_use(now));
         let first_end = in_use().map(|(_, lease)| lease.end).filter(|end| now < *end).min();
-        let left = first_end.map_or(LEASE, |end| end - now);
-        if left > LEASE - RENEWAL_PERIOD {
-            self.next_renewal = now + (left - (LEASE - RENEWAL_PERIOD));
+        let left = first_end.map_or(SHORT_LEASE, |end| end - now);
+        if left > RENEWAL_LEAD {
+            self.next_renewal = now + (left - RENEWAL_LEAD);
             return Vec::new();
         }
-        self.next_renewal = now + RENEWAL_PERIOD;
+        self.next_renewal = now + (SHORT_LEASE - RENEWAL_LEAD);
         in_use().map(|(shard, _)| *shard).collect()
     }
 

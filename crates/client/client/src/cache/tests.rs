@@ -41,7 +41,14 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
 
 fn grant(epoch: u64, serial: u64, locks: &[LockKey]) -> Grant {
     let (epoch, stamp) = (stamp(epoch), stamp(serial));
-    Grant { epoch, stamp, locks: locks.into(), is_scarce: false, outdated: Vec::new() }
+    Grant {
+        epoch,
+        stamp,
+        locks: locks.into(),
+        is_scarce: false,
+        outdated: Vec::new(),
+        shortfall_ms: 0,
+    }
 }
 
 impl Cache {
@@ -244,7 +251,7 @@ fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
 }
 
 #[test]
-fn all_leases_in_use_are_renewed_together_when_one_is_half_over() {
+fn all_leases_in_use_are_renewed_together_when_one_nears_its_end() {
     assert_eq!(
         roamer(8).0.begin_renewal(at(1100)),
         [],
@@ -252,15 +259,17 @@ fn all_leases_in_use_are_renewed_together_when_one_is_half_over() {
     );
 
     let (mut cache, dirs) = roamer(8);
-    assert_eq!(cache.begin_renewal(at(499)), []);
-    for now in (500..5000).step_by(500) {
+    assert_eq!(cache.begin_renewal(at(599)), []);
+    for now in (600..5000).step_by(300) {
         assert_eq!(cache.begin_renewal(at(now)).len(), 8);
-        assert_eq!(cache.begin_renewal(at(now + 499)), [], "also while no answer comes");
-        cache.renew(HOME, &grant(1, 2, &[]), at(now));
+        assert_eq!(cache.begin_renewal(at(now + 299)), [], "also while no answer comes");
+        cache.renew(HOME, &Grant { shortfall_ms: 300, ..grant(1, 2, &[]) }, at(now));
     }
     assert!(cache.lookup(at(5000), dirs[0], &name("sub")).is_some());
     assert!(cache.lookup(at(5000), dirs[1], &name("sub")).is_none());
-    assert_eq!(cache.begin_renewal(at(5000)), [HOME]);
+    assert_eq!(cache.begin_renewal(at(5100)), [HOME]);
+    assert!(cache.lookup(at(5499), dirs[0], &name("sub")).is_some());
+    assert!(cache.lookup(at(5500), dirs[0], &name("sub")).is_none(), "its lease was a short one");
 }
 
 #[test]

@@ -489,7 +489,7 @@ async fn renewals_cost_a_session_one_message_each_way_and_a_shard_one_for_each_r
         for Delivery { server, shard, input } in arrivals(&mut world, MOMENT).await {
             let Inbound::Renew(relay, renewals) = input else { panic!("{input:?}") };
             let (epoch, stamp, locks, is_scarce, outdated) = Default::default();
-            let grant = Grant { epoch, stamp, locks, is_scarce, outdated };
+            let grant = Grant { epoch, stamp, locks, is_scarce, outdated, shortfall_ms: 0 };
             let renew = |renewal| Renewed { renewal, shard, grant: grant.clone() };
             let renewed = renewals.into_iter().map(renew).collect();
             world.emit(server, shard, Outbound::Renewed(relay, renewed));
