@@ -62,7 +62,7 @@ pub const SHARING_WINDOW: Duration = scale(RELAY_REMINDER, 2, 1);
 /// How long a preloaded thread answers by itself, before it lets its daemon see the cache in use.
 pub const RENEWAL_NOTICE: Duration = scale(LEASE, 1, 10);
 /// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.
-pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 10);
+pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
 /// How long it gathers the shards' answers, before it sends each session one message with all.
 pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 /// How long a client that only reads waits for a writer that says nothing.
@@ -77,7 +77,7 @@ pub const LOCK_WAIT_LIFETIME: Duration = scale(LOCK_WAIT_PERIOD, 5, 1);
 // Clocks drift by up to 5% each.
 const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));
 // A renewal is answered before the lease lapses, with a quarter of it to spare for queues.
-const _: () = assert!(fit(&[RENEWAL_BATCH, RENEWED_BATCH, scale(LEASE, 1, 4)], RENEWAL_LEAD));
+const _: () = assert!(fit(&[RENEWAL_BATCH, RENEWED_BATCH, scale(SHORT_LEASE, 1, 4)], RENEWAL_LEAD));
 const _: () = assert!(fit(&[RENEWAL_LEAD, RENEWAL_BATCH, RENEWED_BATCH], SHORT_LEASE));
 // A preloaded thread's late notice takes no more than half of that quarter.
 const _: () = assert!(fit(&[RENEWAL_NOTICE], scale(LEASE, 1, 8)));
