@@ -21,12 +21,14 @@ impl Consensus {
             _ if !raft.is_well_formed() => false,
             Kind::Append => return self.handle_append(now, from, raft),
             Kind::AppendReply => {
-                raft.term != self.raft.term || raft.position.index <= self.last().index
+                (raft.term != self.raft.term || raft.position.index <= self.last().index)
+                    && self.takes_acknowledgment(now, from)
             }
             Kind::PreVote if self.is_stood_down(from) && !is_overdue => false,
             Kind::PreVote | Kind::Vote => is_free && self.may_elect(raft.position),
             Kind::HandoverVote => self.may_elect(raft.position),
-            Kind::PreVoteReply | Kind::VoteReply => true,
+            Kind::PreVoteReply => true,
+            Kind::VoteReply => self.takes_votes(now),
             Kind::TakeOver => self.may_stand(),
         };
         if !is_acceptable {
@@ -148,6 +150,9 @@ impl Consensus {
         }
         let ballot = (term, self.raft.vote);
         let has_voted = std::mem::replace(&mut self.ballot, ballot) != ballot && ballot.1 != 0;
+        if has_voted {
+            self.voted_at = now;
+        }
         if has_left || has_voted {
             // An election takes two syncs. Each that fails allows longer, in case disks are slow.
             self.failed_elections = (self.failed_elections + 1).min(4);

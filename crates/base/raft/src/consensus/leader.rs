@@ -47,6 +47,8 @@ struct Follower {
     confirmed: Option<Time>,
     /// The latest end of the spans that it has echoed.
     span_end: Option<Time>,
+    /// The same, of its present incarnation alone.
+    incarnation_confirmed: Time,
     /// When an echo last came, be it only a repeat.
     heard: Option<Time>,
     applied: Option<u64>,
@@ -120,6 +122,11 @@ impl Leadership {
             voters.iter().filter(|node| heard(node) >= Some(*time)).count() >= quorum(voters.len())
         };
         voters.iter().filter_map(heard).filter(is_majority).max()
+    }
+
+    /// The followers that may have been down for `span`, since they last spoke in this term.
+    pub fn unconfirmed_for(&self, now: Time, span: Duration) -> Vec<NodeId> {
+        self.followers_where(|it| now >= it.incarnation_confirmed.max(self.elected) + span)
     }
 
     fn followers_where(&self, test: impl Fn(&Follower) -> bool) -> Vec<NodeId> {
@@ -264,6 +271,7 @@ impl Consensus {
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
             follower.span_end = follower.span_end.max(Some(sent + or_full(echo.span)));
+            follower.incarnation_confirmed = sent;
             follower.is_short_of_space = !echo.has_space;
             follower.is_stood_down = is_stood_down;
             follower.has_leader_stood_down = echo.is_leader_stood_down;

@@ -5,6 +5,7 @@
 
 mod consistency;
 mod election;
+mod expiry;
 mod follower;
 mod lag;
 mod leader;
@@ -119,6 +120,7 @@ pub struct Consensus {
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
+    voted_at: Time,
     failed_elections: u32,
 
     everyone_has: u64,
@@ -170,7 +172,7 @@ impl Consensus {
             has_fresh_term: false,
             leadership: None,
             incoming: None,
-            inquiry: Some(Inquiry::new(setup.node)),
+            inquiry: Some(Inquiry::new(now, setup.node)),
             next_question: now,
             questions: BTreeMap::new(),
             has_lost_a_disk: setup.disk.has_replaced_damage(),
@@ -182,6 +184,7 @@ impl Consensus {
             leases: Leases::new(now),
             next_campaign: now,
             ballot: (0, 0),
+            voted_at: now,
             failed_elections: 0,
             everyone_has: 0,
             horizon: Horizon::new(setup.limits.spare_log_bytes),

@@ -27,6 +27,10 @@ impl Outbox {
         self.peers.insert(from, message.sender) != Some(message.sender)
     }
 
+    pub fn reincarnate(&mut self, me: Incarnation) {
+        self.me = me;
+    }
+
     pub fn is_for_me(&self, message: &Message) -> bool {
         message.receiver == Some(self.me)
     }

@@ -7,8 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_proto::{Membership, NodeId, Position};
+use shoal_proto::{Membership, NodeId, Position, Time};
 
+use super::expiry::is_large;
+use super::timing;
 use crate::group::{Placement, quorum};
 use crate::message::Standing;
 use crate::status::Wait;
@@ -17,6 +19,8 @@ use crate::status::Wait;
 pub struct Inquiry {
     me: NodeId,
     answers: BTreeMap<NodeId, Standing>,
+    /// When its earlier words [expire](super::expiry). `None` once all answers are from after that.
+    words_expire: Option<Time>,
     /// From the first verdict on: the lowest [`Verdict::floor`] so far. The replica goes on asking
     /// until it has reached it, since the witness that set it may lose those entries in its turn.
     pub floor: Option<Position>,
@@ -36,8 +40,26 @@ pub struct Verdict {
 }
 
 impl Inquiry {
-    pub fn new(me: NodeId) -> Self {
-        Self { me, answers: BTreeMap::new(), floor: None }
+    pub fn new(now: Time, me: NodeId) -> Self {
+        Self {
+            me,
+            answers: BTreeMap::new(),
+            words_expire: Some(now + timing::EXPIRED),
+            floor: None,
+        }
+    }
+
+    pub fn is_due_afresh(&self, now: Time) -> bool {
+        self.words_expire.is_some_and(|due| now >= due)
+    }
+
+    pub fn knows_of_a_large_group(&self, own: &Standing) -> bool {
+        self.answers.values().chain([own]).any(|standing| is_large(&standing.membership))
+    }
+
+    pub fn begin_afresh(&mut self) {
+        self.answers.clear();
+        self.words_expire = None;
     }
 
     pub fn record(&mut self, from: NodeId, answer: Standing) {
@@ -80,6 +102,10 @@ impl Inquiry {
         if !is_vouched {
             if !self.covers(&membership, &witnesses) {
                 return Err(Wait::Answers(self.silent(witnesses)));
+            }
+            let silent = self.silent(membership.members());
+            if is_large(&membership) && self.words_expire.is_some() && !silent.is_empty() {
+                return Err(Wait::Answers(silent));
             }
             // A sole voter has no witness. Only the placement can say that the group has grown.
             if membership.voters.iter().eq([&self.me]) {

@@ -101,6 +101,7 @@ impl Consensus {
     }
 
     pub(super) fn tick_standing(&mut self, now: Time) {
+        self.ask_afresh_if_due(now);
         match self.verdict() {
             Some(Ok(verdict)) if self.is_in_doubt() => self.rejoin(now, verdict),
             Some(Ok(verdict)) => self.lower_floor(verdict.floor),

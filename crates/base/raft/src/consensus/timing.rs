@@ -51,6 +51,10 @@ pub const BACKLOG: Duration = millis(300);
 pub const UNEASE: Duration = scale(HEARTBEAT, 3, 1);
 /// How often a replica in doubt asks the others.
 pub const QUESTION: Duration = millis(200);
+/// For how long a large group counts a vote or an acknowledgment. An election's two syncs must fit.
+pub const EXPIRY: Duration = millis(7000);
+/// How long after its start a replica takes those to have expired, on any clock.
+pub const EXPIRED: Duration = millis(8000);
 /// How often the table is checkpointed and the log compacted.
 pub const HOUSEKEEPING: Duration = millis(1000);
 /// How often the replicas compare digests.
@@ -76,6 +80,7 @@ pub const STRAGGLING: Duration = millis(30_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
 
+const _: () = assert!(EXPIRY.as_millis() * 105 <= EXPIRED.as_millis() * 95);
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
 // Nobody stands for election while it has promised not to, nor for one late heartbeat.
 const _: () =

@@ -34,7 +34,7 @@ fn four_come_back_from_a_power_cut_but_three_wait() {
     for dead in FIVE {
         let mut cluster = five(dead as u64);
         cut_power(&mut cluster, &[dead]);
-        assert_eq!((cluster.run(5000) > 0, &cluster.breach), (true, &None));
+        assert_eq!((cluster.run(13_000) > 0, &cluster.breach), (true, &None));
     }
     let mut cluster = five(1);
     cut_power(&mut cluster, &[0, 1]);
@@ -51,6 +51,25 @@ fn two_empty_members_wait_for_the_only_one_that_has_what_they_acknowledged() {
     [1, 2].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
     assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
     assert_eq!(cluster.status(1).unwrap().wait, Some(Wait::Answers(ids(&[0]))));
+    heal(&mut cluster);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments() {
+    let mut cluster = five(1);
+    cluster.part(&[0, 1]);
+    cluster.run(500);
+    // Now 1 forgets, and asks 2, 3 and 4, which lack those entries. Only then does 2 get them.
+    (0..NODES).for_each(|node| cluster.nodes[node].is_idle = true);
+    cluster.part(&[0]);
+    cluster.restart_on(1, MemoryDisk::default());
+    cluster.run(100);
+    cluster.part(&[0, 2]);
+    cluster.run(300);
+    cluster.part(&[1, 3, 4]);
+    (0..NODES).for_each(|node| cluster.nodes[node].is_idle = false);
+    cluster.run(15_000);
     heal(&mut cluster);
     cluster.settle();
 }

@@ -1,0 +1,56 @@
+//! Votes and acknowledgments expire, so that a replica can rejoin beside a silent member.
+//!
+//! A silent leader or candidate may still hold what a replica told it before a restart. Of five voters,
+//! that and a later word from one of the replica's witnesses would be a quorum, of which the witness's
+//! answer said nothing. Of three there is no such third party, as a quorum is two.
+//!
+//! Invariant: in a large group, no quorum is made with a word that is older than [`timing::EXPIRY`]. A
+//! replica that cannot hear all members uses only answers that were given later than that after its start.
+
+use shoal_proto::{Membership, NodeId, Time};
+
+use super::{Consensus, raft_id, timing};
+use crate::Wait;
+use crate::message::Incarnation;
+
+/// Whether the group has five voters, or may have after one more change.
+pub fn is_large(membership: &Membership) -> bool {
+    membership.voters.len() >= 4
+}
+
+impl Consensus {
+    /// Whether a candidate may still count the votes of this term.
+    pub(super) fn takes_votes(&self, now: Time) -> bool {
+        !is_large(&self.applied.membership) || now < self.voted_at + timing::EXPIRY
+    }
+
+    /// Voids what the followers that have long been silent have acknowledged beyond the commit index.
+    /// Says whether `from` is none of those.
+    pub(super) fn takes_acknowledgment(&mut self, now: Time, from: NodeId) -> bool {
+        let leadership = self.leadership.as_ref().filter(|_| is_large(&self.applied.membership));
+        let expired =
+            leadership.map(|it| it.unconfirmed_for(now, timing::EXPIRY)).unwrap_or_default();
+        let committed = self.raft.raft_log.committed;
+        for &node in &expired {
+            if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(node)) {
+                progress.matched = progress.matched.min(committed);
+            }
+        }
+        !expired.contains(&from)
+    }
+
+    /// Asks everybody again once its earlier words have expired. Under a new incarnation it takes no
+    /// answer that was given before now.
+    pub(super) fn ask_afresh_if_due(&mut self, now: Time) {
+        let Some(inquiry) = self.inquiry.as_ref().filter(|it| it.is_due_afresh(now)) else {
+            return;
+        };
+        if inquiry.knows_of_a_large_group(&self.standing())
+            && matches!(self.verdict(), Some(Err(Wait::Answers(_))))
+        {
+            self.inquiry.iter_mut().for_each(|inquiry| inquiry.begin_afresh());
+            self.outbox.reincarnate(Incarnation(self.rng.u64(..)));
+            self.next_question = now;
+        }
+    }
+}
