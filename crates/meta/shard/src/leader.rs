@@ -35,6 +35,7 @@ use crate::mappers::{ChangedRanges, Mappers, UnloggedMappers};
 use crate::openers::Openers;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
+use crate::prefetch::Arrival;
 use crate::programs::Programs;
 use crate::query::QueryOp;
 use crate::quota::Quotas;
@@ -72,7 +73,9 @@ pub struct Leader {
     pub jitter: fastrand::Rng,
 
     pub ops: HashMap<OpId, Box<Op>>,
-    /// The requests among `ops`. A repeat of one is dropped, as its answer is coming.
+    /// The requests that wait for rows from the disk, and how often each has.
+    pub cold: HashMap<OpId, (Arrival, u8)>,
+    /// The requests among those two. A repeat of one is dropped, as its answer is coming.
     unanswered: HashMap<Asker, Option<Charge>>,
     /// The operation for each transaction that we coordinate or take part in.
     pub txns: HashMap<TxnId, OpId>,
@@ -135,6 +138,7 @@ impl Leader {
             changes_from,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
+            cold: HashMap::default(),
             unanswered: HashMap::default(),
             txns: HashMap::default(),
             waits: Waits::default(),
@@ -239,7 +243,7 @@ impl Turn<'_, '_> {
         let is_inspection = matches!(&body, Body::Query(query) if query.is_inspection());
         // What a commit needs has as much room again, as all the others may be waiting for it.
         let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit(&body)));
-        if self.leader.ops.len() >= room && !is_inspection {
+        if self.leader.ops.len() + self.leader.cold.len() >= room && !is_inspection {
             mark!("an overloaded leader turned a request away");
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
@@ -262,11 +266,7 @@ impl Turn<'_, '_> {
             caller = caller.squashed();
         }
         let id = self.new_op();
-        let op = match body {
-            Body::Query(query) => Op::Query(self.new_query(asker, riders, caller, query)),
-            Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
-        };
-        self.run(id, Box::new(op));
+        self.admit(id, Arrival { asker, riders, caller, body }, 0);
     }
 
     /// A session that is not renewed is told nothing.
@@ -402,6 +402,7 @@ impl Turn<'_, '_> {
         self.leader.listings.pass_time(now);
         self.leader.watches.pass_time(now);
         self.leader.unfenced.pass_time(now, &mut self.leader.waits);
+        self.admit_fetched();
         self.advance_quotas();
         self.admit_bulk();
         for _ in 0..self.config.thresholds.wakes_per_turn {

@@ -7,6 +7,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `leader` | takes inputs, and runs each operation until it must wait |
+//! | `prefetch` | holds a request back while its rows come from the disk |
 //! | `query`, `listing` | answer from the store, with locks |
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `writers` | grants write locks, and gets others past unflushed writes |
@@ -38,6 +39,7 @@ mod mappers;
 mod openers;
 mod participant;
 mod peer;
+mod prefetch;
 mod programs;
 mod query;
 mod quota;
