@@ -25,6 +25,8 @@ const SPAN: Millis = (LONGEST_ELECTION_TIMEOUT.as_millis() + LEASE.as_millis()) 
 const CHANGES: u64 = 20;
 /// Only a pair whose holder is routed to the old leader, and whose changer past it, meets the lease.
 const PAIRS: usize = 6;
+/// A pause that just avoids an election.
+const STRAIN: Millis = 700;
 /// Long enough for a server to get its shards back.
 const RECOVERY: Millis = 6000;
 
@@ -64,12 +66,23 @@ fn cut_off_each_server(cluster: &mut Cluster, cached: &[Cached]) -> Result<(), F
         Vec::from_iter((0..PAIRS).map(|it| Pair::start(cluster, it, cached[it % cached.len()])));
     for victim in cluster.hosts_of(Some(Role::Meta)) {
         cluster.world.run_for(RECOVERY);
+        if cluster.world.rng.bool() {
+            strain(cluster, victim);
+        }
         cut_off(cluster, victim, &pairs)?;
     }
     for user in pairs.iter().flat_map(|pair| [&pair.holder, &pair.changer]) {
         user.run(cluster, async |client| _ = client.close().await);
     }
     Ok(())
+}
+
+/// Has a leader grant whole leases for a while. Its usual ones are over before anybody else is elected.
+fn strain(cluster: &mut Cluster, server: Host) {
+    for (is_paused, span) in [(true, STRAIN), (false, 300)] {
+        cluster.world.set_paused(server, is_paused);
+        cluster.world.run_for(span);
+    }
 }
 
 fn cut_off(cluster: &mut Cluster, victim: Host, pairs: &[Pair]) -> Result<(), Failure> {

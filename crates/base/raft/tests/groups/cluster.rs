@@ -36,6 +36,8 @@ pub enum Breach {
     TwoLeaders(Term),
     /// This term's leader was told that the one before had ended sooner than it did.
     FalseVacancy(Term),
+    /// Or that its predecessors' leases would.
+    LiveLease(Term),
 }
 
 #[derive(Default)]
@@ -85,6 +87,9 @@ pub struct Cluster {
     pub terms: BTreeMap<Term, Duration>,
     /// When each term's leader last answered a read.
     last_reads: BTreeMap<Term, Duration>,
+    lease_ends: BTreeMap<Term, Duration>,
+    /// How long the last leader to be elected had to wait for earlier leases.
+    pub lease_wait: Duration,
     pub breach: Option<Breach>,
 }
 
@@ -122,6 +127,8 @@ impl Cluster {
             reads: 0,
             terms: BTreeMap::new(),
             last_reads: BTreeMap::new(),
+            lease_ends: BTreeMap::new(),
+            lease_wait: Duration::ZERO,
             breach: None,
         };
         (0..nodes).for_each(|node| cluster.start(node));
@@ -374,7 +381,19 @@ impl Cluster {
 
     fn check(&mut self, node: usize, output: Output) -> Option<Breach> {
         match output {
-            Output::Leading { term, vacant_since } => {
+            Output::Lease(term, end) => {
+                let end = end.0.div_f64(self.nodes[node].clock_rate);
+                let latest = self.lease_ends.entry(term).or_default();
+                *latest = end.max(*latest);
+                None
+            }
+            Output::Leading { term, vacant_since, inherited_until } => {
+                let waits_until =
+                    self.now.max(inherited_until.0.div_f64(self.nodes[node].clock_rate));
+                self.lease_wait = waits_until - self.now;
+                if self.lease_ends.range(..term).any(|(_, end)| *end > waits_until + ROUNDING) {
+                    return Some(Breach::LiveLease(term));
+                }
                 let vacant_since = vacant_since.0.div_f64(self.nodes[node].clock_rate);
                 let is_false = |(_, read): (_, &Duration)| *read > vacant_since + ROUNDING;
                 let twin = self.terms.insert(term, vacant_since).map(|_| Breach::TwoLeaders(term));

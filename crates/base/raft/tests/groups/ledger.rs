@@ -30,9 +30,19 @@ pub enum Input {
 
 #[derive(Debug)]
 pub enum Output {
-    Leading { term: Term, vacant_since: Time },
-    Applied { line: u64, text: Vec<u8>, is_acknowledged: bool },
+    Leading {
+        term: Term,
+        vacant_since: Time,
+        inherited_until: Time,
+    },
+    Applied {
+        line: u64,
+        text: Vec<u8>,
+        is_acknowledged: bool,
+    },
     Length(Term, u64),
+    /// It could have granted a lease until then.
+    Lease(Term, Time),
 }
 
 pub fn lines(store: &dyn Read) -> Vec<Vec<u8>> {
@@ -75,7 +85,15 @@ impl Machine for Ledger {
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
         assert!(!self.is_leading && term > self.last_term, "led twice in term {term}");
         (self.is_leading, self.last_term) = (true, term);
-        cx.outputs.push(Output::Leading { term, vacant_since });
+        cx.outputs.push(Output::Leading {
+            term,
+            vacant_since,
+            inherited_until: cx.leases.inherited_until,
+        });
+    }
+
+    fn allows_short_leases(&self) -> bool {
+        true
     }
 
     fn follow(&mut self, _: &mut Context<'_, Output>) {
@@ -90,6 +108,8 @@ impl Machine for Ledger {
                 cx.proposals.push(text);
             }
             Input::Length if cx.is_confirmed => {
+                let lease_end = cx.leases.granted_until.min(cx.now + shoal_proto::timeouts::LEASE);
+                cx.outputs.push(Output::Lease(self.last_term, lease_end));
                 cx.outputs.push(Output::Length(self.last_term, self.length))
             }
             Input::Misapply(text) => self.slip = Some(text),

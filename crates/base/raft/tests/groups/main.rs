@@ -4,6 +4,7 @@ mod ambush;
 mod cluster;
 mod damage;
 mod divergence;
+mod failover;
 mod five;
 mod full;
 mod ledger;

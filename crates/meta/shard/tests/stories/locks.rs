@@ -168,6 +168,23 @@ fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
 }
 
 #[test]
+fn a_stripes_next_leader_waits_for_the_locks_that_a_split_left_to_it_though_for_no_others() {
+    let (mut world, dir, absent) = holding_absent_names();
+    let split = world.begin(Change::Split { dir, stripes: 0 });
+    world.pass(LEASE / 10);
+    assert!(world.poll(&split).is_some());
+
+    let stripes = Vec::from_iter(world.shards().filter(|shard| *shard != dir.shard()));
+    stripes.iter().for_each(|stripe| world.fail_over_after_short_leases(*stripe));
+    let mut begin = |text: &String| world.begin(create(dir, text, Kind::File));
+    let conflicting = Vec::from_iter(absent.iter().map(&mut begin));
+    let unrelated = Vec::from_iter((0..8).map(|number| begin(&number.to_string())));
+    world.pass(LEASE * 9 / 10);
+    assert!(unrelated.iter().all(|call| world.poll(call).is_some()));
+    assert!(conflicting.iter().all(|call| world.poll(call).is_none()));
+}
+
+#[test]
 fn a_holder_that_a_split_has_passed_does_not_wait_for_its_own_lock() {
     let (mut world, dir, absent) = holding_absent_names();
     world.begin(Change::Split { dir, stripes: 0 });

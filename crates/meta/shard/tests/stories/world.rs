@@ -222,6 +222,18 @@ impl World {
         });
     }
 
+    /// The last leader's leases have ended with its own.
+    pub fn fail_over_after_short_leases(&mut self, id: ShardId) {
+        let server = &mut self.servers[usize::from(id.0)];
+        server.term.0 += 1;
+        let term = server.term;
+        self.turn(id, |shard, cx| {
+            shard.follow(cx);
+            cx.leases.inherited_until = cx.now;
+            shard.lead(cx, term, cx.now);
+        });
+    }
+
     pub fn has_applied_all(&self, id: ShardId) -> bool {
         self.servers[usize::from(id.0)].log.is_empty()
     }
