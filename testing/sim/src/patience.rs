@@ -145,6 +145,6 @@ fn creates_for_live_stripes_do_not_wait_to_hear_of_the_split_from_a_dead_home() 
         let create = |number| create(client, number).map(|()| began.elapsed());
         join_all((0..30).map(create)).await
     });
-    let prompt = waits.iter().filter(|wait| **wait < Duration::from_secs(1)).count();
+    let prompt = waits.iter().filter(|wait| **wait < Duration::from_millis(750)).count();
     assert!((15..30).contains(&prompt), "{waits:?}");
 }
