@@ -13,6 +13,7 @@ pub struct Ledger {
     length: u64,
     last_term: Term,
     is_leading: bool,
+    grants_whole_leases: bool,
     unanswered: BTreeSet<Vec<u8>>,
     /// What it stores in place of the next line.
     slip: Option<Vec<u8>>,
@@ -26,6 +27,8 @@ pub enum Input {
     Misapply(Vec<u8>),
     /// Changes a stored line behind the log's back, as bad memory would.
     Rot(u64),
+    /// Its followers then wait long enough for a member that is already canvassing to come first.
+    GrantWholeLeases,
 }
 
 #[derive(Debug)]
@@ -93,7 +96,7 @@ impl Machine for Ledger {
     }
 
     fn allows_short_leases(&self) -> bool {
-        true
+        !self.grants_whole_leases
     }
 
     fn follow(&mut self, _: &mut Context<'_, Output>) {
@@ -113,6 +116,7 @@ impl Machine for Ledger {
                 cx.outputs.push(Output::Length(self.last_term, self.length))
             }
             Input::Misapply(text) => self.slip = Some(text),
+            Input::GrantWholeLeases => self.grants_whole_leases = true,
             Input::Rot(line) => cx.store.put(&line.to_be_bytes(), b"rot"),
             _ => {}
         }

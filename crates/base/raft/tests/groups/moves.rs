@@ -137,6 +137,7 @@ fn an_emptied_former_member_is_no_witness_that_an_old_disk_is_current() {
 fn a_removed_member_does_not_elect_one_who_led_for_a_moment_in_the_middle_of_the_move() {
     let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
     cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+    cluster.nodes[0].planted = Some(crate::ledger::Input::GrantWholeLeases);
     cluster.run(500);
     let (term, start) = (cluster.status(0).unwrap().term, cluster.logged(0).1);
     let (promotion, removal) = (start + 2, start + 3);

@@ -68,6 +68,7 @@ fn one_who_has_long_been_cut_off_learns_from_its_voter_how_long_the_last_leader_
     for voter in [0, 1] {
         let mut cluster = three();
         cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+        cluster.nodes[0].planted = Some(crate::ledger::Input::GrantWholeLeases);
         cluster.run(500);
         cluster.isolate(2);
         cluster.run(5000);
