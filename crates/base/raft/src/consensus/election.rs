@@ -133,10 +133,11 @@ impl Consensus {
     /// Keeps our own state in step with the role and the ballot that raft-rs has.
     pub(super) fn note_role(&mut self, now: Time) {
         let (term, is_leader) = (self.raft.term, self.raft.state == StateRole::Leader);
-        let has_left = self.leadership.take_if(|it| !is_leader || it.term != term).is_some();
-        if has_left {
-            // Its own lease rested on it until now.
-            self.promised_until = self.promised_until.max(now);
+        let ended = self.leadership.take_if(|it| !is_leader || it.term != term);
+        let has_left = ended.is_some();
+        if let Some(ended) = ended {
+            // Its own lease rested on it for as long as it was in office.
+            self.promised_until = self.promised_until.max(ended.left_office.unwrap_or(now));
         }
         if is_leader && self.leadership.is_none() {
             // A promise that still runs was made to a leader that has handed over.

@@ -21,7 +21,7 @@ pub struct Leadership {
     pub term: u64,
     elected: Time,
     /// Once set, it never again trusts its lease: the successor's election may come at any time.
-    left_office: Option<Time>,
+    pub left_office: Option<Time>,
     /// Its node has been told that it is stood down, ahead of any placement.
     is_stood_down: bool,
     /// Chosen, and not yet told.
