@@ -21,6 +21,11 @@ use crate::disk::{Applied, Entry, Position};
 use crate::group::quorum;
 use crate::message::Body;
 
+/// A slice is this small a part of what its pass has hashed so far, and at most [`LARGEST_SLICE`] times
+/// the least. So a small table costs next to nothing, and a large one takes hours instead of days.
+const SLICE_GROWTH: usize = 256;
+const LARGEST_SLICE: usize = 16;
+
 pub struct Consistency {
     next_check: Time,
     /// The index of the last check that this replica logged.
@@ -29,6 +34,8 @@ pub struct Consistency {
     /// Where the slice that was last hashed here begins, and where the next does.
     last_slice: Bytes,
     next_slice: Bytes,
+    /// About how many bytes this pass has hashed here.
+    passed_bytes: usize,
     /// The latest of each member, this one among them.
     digests: BTreeMap<NodeId, (Position, Digest)>,
     /// Those whose digest was not ours, the last time that both were of one position.
@@ -55,6 +62,7 @@ impl Consistency {
             scan: None,
             last_slice: Bytes::new(),
             next_slice: Bytes::new(),
+            passed_bytes: 0,
             digests: BTreeMap::new(),
             differing: BTreeSet::new(),
             pass_began: None,
@@ -93,6 +101,10 @@ impl Consistency {
     }
 }
 
+fn slice_bytes(least: usize, passed_bytes: usize) -> usize {
+    (passed_bytes / SLICE_GROWTH).clamp(least, LARGEST_SLICE * least)
+}
+
 fn divergences() -> metrics::Counter {
     metrics::counter!("shoal_divergences_total")
 }
@@ -129,7 +141,9 @@ impl Consensus {
     fn propose_check(&mut self) {
         let Consistency { last_slice, next_slice, .. } = &self.consistency;
         let from = if self.differing().is_empty() { next_slice } else { last_slice };
-        let slice = Slice { from: from.clone(), bytes: self.limits.piece_bytes };
+        let passed_bytes = if from.is_empty() { 0 } else { self.consistency.passed_bytes };
+        let bytes = slice_bytes(self.limits.piece_bytes, passed_bytes);
+        let slice = Slice { from: from.clone(), bytes };
         let context = codec::encode(&slice).into();
         self.append([Entry { context, ..Entry::default() }].into_iter());
         self.consistency.last_check = self.raft.raft_log.last_index();
@@ -143,6 +157,8 @@ impl Consensus {
         let Applied { position, writes: mut digest, .. } = self.applied;
         let outcome = Arc::<OnceLock<_>>::default();
         let from = slice.from.clone();
+        let before = if from.is_empty() { 0 } else { self.consistency.passed_bytes };
+        self.consistency.passed_bytes = before.saturating_add(slice.bytes);
         self.consistency.scan = Some(Scan { position, from, outcome: outcome.clone() });
         let rows = self.table.whole_snapshot();
         self.disk.run_in_background(Box::new(move || {
@@ -208,4 +224,15 @@ impl Consensus {
         let (checked, _) = self.consistency.digests[&self.me];
         self.drop_through(now, checked.index);
     }
+}
+
+#[test]
+fn a_pass_over_64_gib_takes_under_three_hours_and_a_small_table_keeps_small_slices() {
+    let (mut passed, mut checks) = (0, 0);
+    while passed < 64 << 30 {
+        let bytes = slice_bytes(1 << 20, passed);
+        assert!(bytes == 1 << 20 || passed > 256 << 20);
+        (passed, checks) = (passed + bytes, checks + 1);
+    }
+    assert!((timing::CONSISTENCY_CHECK * checks).as_secs() < 3 * 3600);
 }
