@@ -32,6 +32,8 @@ use crate::survey::Survey;
 use crate::watch::{Objection, Silence, Watch};
 use crate::{health, review, upgrade};
 
+/// How many sessions, with their hosts, the log names of those that are evicted together.
+const EVICTIONS_NAMED: usize = 8;
 /// How often the leader looks for something to put right.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// How often it brings its metrics up to date, and the silences in the log.
@@ -556,18 +558,21 @@ impl<Ticket> Lead<Ticket> {
             .all(|(id, _)| survey.shard(id).leader().is_some());
         let may_evict =
             self.watch.listened(now) >= if is_led { HEARTBEAT_DEADLINE } else { EVICTION_TIMEOUT };
-        let mut are_all_heard = true;
+        let (mut are_all_heard, mut evicted) = (true, Vec::new());
         let open = state.sessions.iter().filter(|(session, _)| !closing.contains(session));
         for (&session, OpenSession { host, .. }) in open {
             if may_evict && self.watch.silence(session).is_overdue_in(Duration::ZERO) {
-                if is_client(host) {
-                    tracing::warn!(%session, host, "evicting a silent client");
-                    metrics::counter!("shoal_evictions_total").increment(1);
-                }
+                evicted.extend(is_client(host).then_some((session.0, host)));
                 record.ended.push(session);
             } else {
                 are_all_heard &= self.watch.is_session_heard(now, session);
             }
+        }
+        if !evicted.is_empty() {
+            // A dead job has thousands.
+            let (count, first) = (evicted.len(), &evicted[..evicted.len().min(EVICTIONS_NAMED)]);
+            tracing::warn!(count, ?first, "evicting a silent client, or several");
+            metrics::counter!("shoal_evictions_total").increment(count as u64);
         }
         are_all_heard
     }
