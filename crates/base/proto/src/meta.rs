@@ -24,6 +24,8 @@ use crate::{
 
 /// The most names in a page of a listing, and the most items in any other list of a request.
 pub const PAGE_ITEMS: usize = 1024;
+/// The most names that one change unlinks.
+pub const MOST_UNLINKS: usize = 256;
 
 /// All that a session may send to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +94,7 @@ impl Request {
         let Body::Query(query) = &self.body else { return false };
         let is_alike_for_all = match query {
             Query::Lookup { .. } | Query::Inode { .. } | Query::ProjectRoom(_) => true,
+            Query::Names { with_attrs, .. } => !with_attrs,
             Query::BeginUse { mode, .. } | Query::EndUse { mode, .. } => *mode == UseMode::Run,
             _ => false,
         };
@@ -271,6 +274,9 @@ pub enum Query {
     ScanNames(ScanNames),
     /// As `Attrs`, but the session gets no lock, and is taken to hold none of the files.
     ScanInodes(Vec<FileId>),
+    /// From level 4 on. Without a `cut`, a split directory's stripe gives its names as they are now, with
+    /// [`Page::version`]. Otherwise it is `List` or `Page`, which a crowd cannot share. Answer: `Page`.
+    Names { dir: FileId, cut: Option<CutId>, after: Option<Name>, with_attrs: bool },
 }
 
 impl Query {
@@ -330,6 +336,9 @@ pub enum Change {
     /// From an audit: compactions that began under a map before this epoch may have lost their
     /// objects, and must not be committed behind its back. Answer: `Done`.
     BarCompactions { epoch: u64 },
+    /// From level 4 on. Unlinks all of these names of one stripe, or none. They are in order, and at most
+    /// [`MOST_UNLINKS`]. Answer: `Done`.
+    UnlinkAll { dir: FileId, names: Vec<Name> },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -635,6 +644,7 @@ pub struct CutId {
 /// Some of one stripe's names, in order. A listing with attributes comes with `Name` and `Inode`
 /// locks for what has not changed since the snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Page {
     pub cut: CutId,
     pub dir: DirView,
@@ -642,7 +652,12 @@ pub struct Page {
     pub parent: Option<FileId>,
     pub names: Vec<Listed>,
     pub is_last: bool,
+    /// That of the stripe, if the page is of no snapshot but as things are.
+    #[serde(skip)]
+    pub version: Option<u64>,
 }
+
+crate::optional_fields!(Page { version });
 
 /// One name of a [`Page`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -713,6 +728,7 @@ impl Change {
             | Self::RemoveDir { dir, name, .. }
             | Self::Expire { dir, name, .. }
             | Self::Rename { dir, name, .. } => Some((*dir, name)),
+            Self::UnlinkAll { dir, names } => Some((*dir, names.first()?)),
             _ => None,
         }
     }
@@ -739,6 +755,7 @@ impl Body {
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. }
                 | Query::Page { .. }
+                | Query::Names { .. }
                 | Query::Glance { .. }
                 | Query::OwnNames { .. } => "list",
                 Query::TestLock { .. } | Query::Waiting(_) => "testlock",
@@ -761,7 +778,7 @@ impl Body {
                 Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",
                 Change::Create { .. } => "create",
                 Change::Link { .. } => "link",
-                Change::Unlink { .. } => "unlink",
+                Change::Unlink { .. } | Change::UnlinkAll { .. } => "unlink",
                 Change::RemoveDir { .. } => "rmdir",
                 Change::Expire { .. } => "purge",
                 Change::Rename { .. } => "rename",

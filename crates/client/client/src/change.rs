@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{
-    Answer, Change, Expiry, Found, NewNode, Node, RenameMode, Scattered, SetAttr, XattrMode,
+    Answer, Change, Expiry, Found, MOST_UNLINKS, NewNode, Node, Refusal, RenameMode, Scattered,
+    SetAttr, XattrMode,
 };
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
@@ -57,6 +60,52 @@ impl Client {
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
         let change = Change::Unlink { dir, name: name.clone() };
         self.change_name(caller, &change).await.map(drop)
+    }
+
+    /// As [`Self::unlink`] of each name. Those of one stripe share a request, unless one of them is refused.
+    pub async fn unlink_all(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        names: &[Name],
+    ) -> Vec<Result<(), Errno>> {
+        let most = if self.map().has_level(Level::FOUR) { MOST_UNLINKS } else { 1 };
+        let mut placed = self.peek(|cache, _| {
+            Vec::from_iter(names.iter().zip(0..).map(|(it, at)| (cache.locate(dir, it).0, it, at)))
+        });
+        placed.sort_unstable();
+        let mut batches = Vec::new();
+        for batch in placed.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(most)) {
+            let names = batch.iter().map(|(_, name, _)| (*name).clone()).collect();
+            batches.push(self.unlink_together(caller, dir, names));
+        }
+        let mut outcomes = vec![Ok(()); names.len()];
+        for (&(.., at), outcome) in placed.iter().zip(join_all(batches).await.concat()) {
+            outcomes[at] = outcome;
+        }
+        outcomes
+    }
+
+    async fn unlink_together(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        names: Vec<Name>,
+    ) -> Vec<Result<(), Errno>> {
+        if names.len() > 1 {
+            let change = Change::UnlinkAll { dir, names: names.clone() };
+            let shard = self.peek(|cache, _| cache.locate(dir, &names[0]).0);
+            match self.try_change(shard, caller, &change).await {
+                // After these it may have been applied.
+                Err(Refusal::Errno(Errno::TimedOut)) => {
+                    return vec![Err(Errno::TimedOut); names.len()];
+                }
+                Err(Refusal::Evicted) => return vec![Err(Errno::Io); names.len()],
+                Err(_) => {}
+                Ok(_) => return vec![Ok(()); names.len()],
+            }
+        }
+        join_all(names.iter().map(|name| self.unlink(caller, dir, name))).await
     }
 
     /// `ESTALE` if `name` stands for another directory than `only`.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
-use shoal_proto::meta::{Answer, Intent, Node, Query};
+use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
 };
@@ -241,14 +241,26 @@ impl Client {
             Ok::<_, Errno>((shard, self.node_on(shard, caller, dir, Intent::Walk).await?.attr))
         };
         let rounds = async {
-            let first = try_join_all(home.stripes.shards(dir).skip(1).map(ask)).await?;
-            let second = try_join_all(home.stripes.shards(dir).map(ask)).await?;
+            let all = async || try_join_all(home.stripes.shards(dir).map(ask)).await;
+            // An earlier call's last round serves as the first, while the directory stays as it was.
+            let known = self.peek(|cache, _| cache.hints.listings.stripes(dir));
+            let first = match known.filter(|known| known[0].1 == *home) {
+                Some(known) => match all().await? {
+                    now if now == *known => return Ok(known),
+                    now => now,
+                },
+                None => {
+                    let others = try_join_all(home.stripes.shards(dir).skip(1).map(ask)).await?;
+                    [(dir.shard(), home.clone())].into_iter().chain(others).collect()
+                }
+            };
             // Versions only rise, so each stripe was like this between the rounds.
-            let is_still = second[0].1 == *home && second[1..] == first;
-            match is_still {
-                true => Ok(second.into()),
-                false => self.cut_stripes(caller, home).await,
-            }
+            let stripes: StripeAttrs = match all().await? == first {
+                true => first.into(),
+                false => self.cut_stripes(caller, home).await?,
+            };
+            self.peek(|cache, _| cache.hints.listings.note_stripes(stripes.clone()));
+            Ok(stripes)
         };
         self.0.stripes.share((caller.clone(), dir), || None, tokio::task::yield_now(), rounds).await
     }
@@ -315,7 +327,13 @@ impl Client {
             Some(answer) => answer,
             None => {
                 let question = Question::Name(dir, name.clone(), intent);
-                Box::pin(self.share(caller, question, cached)).await
+                let answer = Box::pin(self.share(caller, question, cached)).await;
+                if matches!(intent, Intent::Walk | Intent::Stat)
+                    && matches!(answer, Ok(Answer::Found(Found { entry: Some(_), .. })))
+                {
+                    Box::pin(self.fetch_listed_page(caller, dir, name)).await;
+                }
+                answer
             }
         };
         let found = unpack!(answer?, Found(found) => found)?;

@@ -50,7 +50,7 @@ pub struct Facts {
     pub gid: u32,
 }
 
-/// Some of a directory's names, in order. It comes after the page that names the directory.
+/// Some of a directory's names, a stripe at a time. It comes after the page that names the directory.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     /// The directory's [`Scanned::number`]. The top's is 0.

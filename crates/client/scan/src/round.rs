@@ -172,7 +172,6 @@ fn merge(asked: Stripes, pages: Vec<Option<Answered>>) -> Progress {
     let mut names = Vec::with_capacity(pages.iter().map(|page| page.names.len()).sum());
     names.extend(pages.into_iter().flat_map(|page| page.names));
     names.retain(|listed| after.as_ref().is_none_or(|after| listed.name <= *after));
-    names.sort_by(|a, b| a.name.cmp(&b.name));
     Progress::Read { names, after }
 }
 
@@ -198,7 +197,7 @@ mod tests {
         let pages =
             vec![page(three, "af", false), page(three, "bd", false), page(three, "c", true)];
         let after = Name::new("d").ok();
-        assert_eq!(merge(three, pages), Progress::Read { names: listed("abcd"), after });
+        assert_eq!(merge(three, pages), Progress::Read { names: listed("abdc"), after });
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -17,6 +16,7 @@ use shoal_proto::{
 use shoal_state_machine::{Read, Store};
 
 use crate::content::{Budget, Editor};
+use crate::fences;
 use crate::file_locks::FileLocks;
 use crate::ledger::{Charge, adds_bytes, xattr_charge};
 use crate::modified;
@@ -38,7 +38,7 @@ pub struct Namespace {
     name_key: NameKey,
     /// `None` until the shard is formatted.
     header: Option<Header>,
-    fences: Arc<Fences>,
+    fences: Fences,
     replies: Replies,
     locks: FileLocks,
     ledger: Ledger,
@@ -49,7 +49,7 @@ pub struct Namespace {
 
 impl Namespace {
     pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
-        let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
+        let fences = fences::load(store);
         let replies = Replies::load(store, &fences);
         let locks = FileLocks::load(store, &fences);
         let (header, ledger) = (HEADER.get(store, &()), Ledger::load(store));
@@ -192,7 +192,8 @@ impl Writer<'_> {
             Record::Resolve { txn, committed } => self.resolve(txn, committed),
             Record::Forget(txns) => txns.iter().for_each(|txn| DECISIONS.delete(self.store, txn)),
             Record::Format => self.format(),
-            Record::Fence(fences) => self.fence(fences),
+            Record::Fence(news) => self.fence(&news, fences::add_in_one_row),
+            Record::FenceInRuns(news) => self.fence(&news, fences::add_in_runs),
             Record::Strikes(counts) => counts.iter().for_each(|row| match row {
                 (session, 0) => STRIKES.delete(self.store, session),
                 (session, _) => STRIKES.put(self.store, session, row),
@@ -365,29 +366,24 @@ impl Writer<'_> {
         }
     }
 
-    fn fence(&mut self, fences: Arc<Fences>) {
+    fn fence(&mut self, news: &Fences, add: fn(&mut dyn Store, &mut Fences, &Fences)) {
         self.discards.has_new_fences = true;
-        // A fence is for good, whatever a later list leaves out.
-        let mut merged = Fences::clone(&self.shard.fences);
-        for settled in fences.settled.iter() {
-            for new in merged.settled.gaps(settled) {
-                let sessions = SessionId(new.start)..SessionId(new.end);
-                self.shard.replies.forget(sessions.clone());
-                self.shard.locks.depart(sessions);
-            }
+        for new in news.settled.iter().flat_map(|run| self.shard.fences.settled.gaps(run)) {
+            let sessions = SessionId(new.start)..SessionId(new.end);
+            self.shard.replies.forget(sessions.clone());
+            self.shard.locks.depart(sessions);
         }
         if self.shard.locks.has_departed() {
-            self.header.barrier = self.header.barrier.max(fences.settled_version);
+            self.header.barrier = self.header.barrier.max(news.settled_version);
         }
-        merged.version = merged.version.max(fences.version);
-        merged.ended.extend(fences.ended.iter().cloned());
-        merged.settled.extend(fences.settled.iter().cloned());
-        for session in self.shard.readers.extract_if(.., |it| merged.has_ended(*it)) {
-            READERS.delete(self.store, &session);
+        add(self.store, &mut self.shard.fences, news);
+        for run in news.ended.iter() {
+            let ended = SessionId(run.start)..SessionId(run.end);
+            for session in self.shard.readers.extract_if(ended, |_| true) {
+                READERS.delete(self.store, &session);
+            }
         }
-        self.discards.ended_uses.extend(self.shard.uses.fence(&merged));
-        FENCES.put(self.store, &(), &merged);
-        self.shard.fences = Arc::new(merged);
+        self.discards.ended_uses.extend(self.shard.uses.fence(&self.shard.fences));
     }
 
     fn check(&self, steps: &[Step]) -> Result<(), Obstacle> {

@@ -8,6 +8,7 @@
 mod apply;
 mod content;
 mod fact;
+mod fences;
 mod file_locks;
 mod ledger;
 mod modified;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Object;
+use shoal_proto::level::Level;
 use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
@@ -72,12 +73,24 @@ pub enum Record {
     EndUses(UseRequests),
     /// On the quota master, from level 4 on: how these accounts now stand with their soft limits.
     Graces(Vec<(Account, [Grace; 2])>),
+    /// From level 4 on. As `Fence`, and stores them in a row for each run.
+    FenceInRuns(Arc<Fences>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
 pub(crate) const ALL_READERS: SessionId = SessionId(u64::MAX);
 
 impl Record {
+    /// Adds those of `fences` to the log that are not `known` there.
+    pub fn fence(fences: &Fences, known: &Fences, level: Level) -> Self {
+        let news = Arc::new(Fences {
+            ended: fences.ended.iter().flat_map(|run| known.ended.gaps(run)).collect(),
+            settled: fences.settled.iter().flat_map(|run| known.settled.gaps(run)).collect(),
+            ..*fences
+        });
+        if level >= Level::FOUR { Self::FenceInRuns(news) } else { Self::Fence(news) }
+    }
+
     pub fn all_readers_known() -> Self {
         Self::Readers(vec![ALL_READERS])
     }

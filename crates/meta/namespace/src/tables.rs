@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,9 @@ use crate::{Decision, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
 pub const FENCES: Table<(), Fences> = Table::new(b'f');
+/// From level 4 on, the runs of the fences' two sets, by their first session.
+pub const ENDED: Table<u64, Range<u64>> = Table::new(b'e');
+pub const SETTLED: Table<u64, Range<u64>> = Table::new(b'E');
 
 /// Inodes that were born here, and this shard's stripe of each directory that has split.
 pub const INODES: Table<FileId, Inode> = Table::new(b'i');
@@ -262,6 +265,8 @@ fn it_is_encoded_as_listed() {
     shoal_encodings::check::<crate::Batch>("log: shard");
     check(HEADER);
     check(FENCES);
+    check(ENDED);
+    check(SETTLED);
     check(INODES);
     check(NAMES);
     check(XATTRS);

@@ -349,7 +349,8 @@ impl Turn<'_, '_> {
         if fences.version > self.leader.fences_proposed {
             self.leader.fences_proposed = fences.version;
             self.leader.unfenced.on_fences(&fences);
-            self.leader.log.note(Record::Fence(fences));
+            let record = Record::fence(&fences, self.namespace.fences(), self.config.level);
+            self.leader.log.note(record);
         } else {
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }

@@ -3,13 +3,15 @@
 //! Nothing has been decided for it by then, so it is as if the network had delayed it. The request is answered
 //! from the store as it is afterwards.
 
-use shoal_namespace::Prefetch;
+use shoal_namespace::{Prefetch, View};
 use shoal_proto::data::SEGMENT_BYTES;
-use shoal_proto::meta::{Body, Change, Intent, PAGE_ITEMS, Query, Rider};
+use shoal_proto::meta::{Body, Change, Intent, MOST_UNLINKS, PAGE_ITEMS, Query, Rider};
+use shoal_proto::scan::ScanNames;
 use shoal_proto::{Caller, FileId, Name, Rights, ShardId, mark};
 use shoal_state_machine::Waiter;
 
 use crate::leader::{Asker, Op, Turn};
+use crate::listing::scan::{MOST_CURSORS, one_page_of};
 use crate::waits::OpId;
 
 /// A name leads to an inode, and the store may lose a round's rows. After these the request reads for itself.
@@ -27,7 +29,8 @@ impl Turn<'_, '_> {
     /// `rounds` counts the times that it has waited for the disk.
     pub fn admit(&mut self, id: OpId, arrival: Arrival, rounds: u8) {
         let prefetch = Prefetch::new(self.cx.store, Some(Waiter(id.0)));
-        if rounds < MOST_ROUNDS && !(Rows { prefetch, shard: self.config.id }).has(&arrival.body) {
+        let rows = Rows { prefetch, view: self.view(), shard: self.config.id };
+        if rounds < MOST_ROUNDS && !rows.has(&arrival.body) {
             mark!("a request waited for rows from the disk");
             self.leader.cold.insert(id, (arrival, rounds + 1));
             return;
@@ -54,6 +57,7 @@ impl Turn<'_, '_> {
 /// Knows which rows each kind of request reads.
 struct Rows<'a> {
     prefetch: Prefetch<'a>,
+    view: View<'a>,
     shard: ShardId,
 }
 
@@ -70,7 +74,9 @@ impl Rows<'_> {
         match *query {
             Query::Lookup { dir, ref name, intent, .. } => self.name(dir, name, intent),
             Query::Inode { file, intent, .. } => self.file(file, intent),
-            Query::Attrs(ref files) => {
+            Query::ScanNames(ref scan) => self.scan(scan),
+            Query::Glance { dir, ref after } => self.page(dir, after.as_ref()),
+            Query::Attrs(ref files) | Query::ScanInodes(ref files) => {
                 files.iter().take(PAGE_ITEMS).for_each(|file| self.prefetch.inode(*file));
             }
             Query::Segments { ref capability, first, .. } => {
@@ -92,6 +98,9 @@ impl Rows<'_> {
             | Change::Unlink { dir, ref name }
             | Change::RemoveDir { dir, ref name, .. }
             | Change::Expire { dir, ref name, .. } => self.name(dir, name, Intent::Walk),
+            Change::UnlinkAll { dir, ref names } => {
+                names.iter().take(MOST_UNLINKS).for_each(|name| self.name(dir, name, Intent::Walk));
+            }
             Change::Rename { dir, ref name, to_dir, ref to_name, .. } => {
                 self.name(dir, name, Intent::Walk);
                 self.name(to_dir, to_name, Intent::Walk);
@@ -107,6 +116,21 @@ impl Rows<'_> {
             }
             _ => {}
         }
+    }
+
+    fn scan(&mut self, scan: &ScanNames) {
+        scan.cursors.iter().take(MOST_CURSORS).for_each(|cursor| self.prefetch.inode(cursor.dir));
+        if self.prefetch.has_all && scan.with_attrs {
+            for (cursor, _) in one_page_of(self.view, &scan.cursors) {
+                self.page(cursor.dir, cursor.after.as_ref());
+            }
+        }
+    }
+
+    /// The names themselves lie together, and are read here.
+    fn page(&mut self, dir: FileId, after: Option<&Name>) {
+        let files = self.view.names(dir, after, PAGE_ITEMS).into_iter().map(|(_, it)| it.file);
+        files.filter(|file| file.shard() == self.shard).for_each(|file| self.prefetch.inode(file));
     }
 
     fn name(&mut self, dir: FileId, name: &Name, intent: Intent) {

@@ -203,7 +203,9 @@ impl Turn<'_, '_> {
             |file: &FileId| self.view().attr(*file).is_some_and(|it| it.kind == Kind::File);
         let shows_files = match query {
             Query::Attrs(files) => files.iter().take(PAGE_ITEMS).any(is_file),
-            Query::List { with_attrs, .. } | Query::Page { with_attrs, .. } => *with_attrs,
+            Query::List { with_attrs, .. }
+            | Query::Page { with_attrs, .. }
+            | Query::Names { with_attrs, .. } => *with_attrs,
             _ => false,
         };
         if shows_files {
@@ -304,7 +306,11 @@ impl Turn<'_, '_> {
             Query::List { dir, with_attrs } => {
                 Answer::Page(self.list(id, reader, dir, with_attrs)?)
             }
-            Query::Page { dir, cut, ref after, with_attrs } => {
+            Query::Names { dir, cut: None, ref after, with_attrs } => {
+                Answer::Page(self.live_page(id, reader, dir, after.as_ref(), with_attrs)?)
+            }
+            Query::Page { dir, cut, ref after, with_attrs }
+            | Query::Names { dir, cut: Some(cut), ref after, with_attrs } => {
                 Answer::Page(self.page(reader, dir, cut, after.as_ref(), with_attrs)?)
             }
             Query::OwnNames { dir, cut, ref after } => {

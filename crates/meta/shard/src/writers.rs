@@ -189,7 +189,11 @@ impl Turn<'_, '_> {
             self.cx.outputs.push(Output::Evicting(session));
         }
         if !fences.ended.is_empty() {
-            self.leader.log.note(Record::Fence(fences.into()));
+            self.leader.log.note(Record::fence(
+                &fences,
+                self.namespace.fences(),
+                self.config.level,
+            ));
         }
     }
 

@@ -24,6 +24,12 @@ impl Cache {
                 self.give_up_named_inode(*dir, name, true);
                 self.give_up_name(*dir, name);
             }
+            Change::UnlinkAll { dir, names } => {
+                for name in names {
+                    self.give_up_named_inode(*dir, name, true);
+                    self.give_up_name(*dir, name);
+                }
+            }
             Change::Rename { dir, name, to_dir, to_name, .. } => {
                 self.give_up_named_inode(*dir, name, false);
                 self.give_up_named_inode(*to_dir, to_name, true);

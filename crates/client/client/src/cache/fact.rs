@@ -96,9 +96,10 @@ impl Topic {
     pub fn of_query(query: &Query) -> Self {
         match query {
             Query::Lookup { dir, name, .. } => Self::Name(*dir, name.clone()),
-            Query::List { dir, .. } | Query::Page { dir, .. } | Query::Glance { dir, .. } => {
-                Self::Listing(*dir)
-            }
+            Query::List { dir, .. }
+            | Query::Page { dir, .. }
+            | Query::Names { dir, .. }
+            | Query::Glance { dir, .. } => Self::Listing(*dir),
             Query::Watch(file) => Self::Watch(*file),
             _ => Self::Other,
         }

@@ -8,6 +8,7 @@ use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, FileId, HashMap, Kind, Stripes, Time};
 
 use super::Topic;
+use crate::listing::RecentListings;
 
 /// A client roams if it asks its way into this many directories within a lease.
 const ROAMING_LOOKUPS: u32 = 16;
@@ -23,6 +24,7 @@ pub struct Hints {
     /// Since when how many lookups have found a directory.
     descents: (Time, u32),
     roams_until: Time,
+    pub listings: RecentListings,
 }
 
 impl Hints {

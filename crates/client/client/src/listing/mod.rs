@@ -3,19 +3,25 @@
 //! Only a shard's leader has its part of a snapshot, and going on from another could show a renamed
 //! file twice, or not at all. So all names are read before any is shown, while a lost snapshot only
 //! means starting over. Attributes are bulky and belong to no snapshot: they follow the reader.
+//!
+//! A split directory is first read as it is, which logs nothing and which a crowd can share. That is a
+//! snapshot if no stripe's version has moved by the end. Otherwise the shards take one.
 
 mod memory;
+mod recent;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page, Query};
-use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId};
+use shoal_proto::level::Level;
+use shoal_proto::meta::{CutId, Intent, Listed, PAGE_ITEMS, Page, Query};
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, Stripes};
 use tokio::sync::mpsc;
 
 pub use memory::ListingMemory;
 use memory::Names;
+pub(crate) use recent::RecentListings;
 
 use crate::request::unpack;
 use crate::{Budget, Client};
@@ -30,9 +36,10 @@ pub enum Attributes {
     Ignored,
     /// Ignored, and the directory's owner gets its names whatever its mode.
     Barred,
-    /// Brought into the cache just ahead of the reader, so that a `stat` needs no request.
+    /// Brought into the cache, so that a `stat` needs no request. A large directory's come a page at a
+    /// time, and only once somebody asks for them, as a glob never does.
     Cached,
-    /// Cached, and told by [`Listing::next`], but for a file that has gone since and for a split
+    /// Cached just ahead of the reader, and told by [`Listing::next`], but for a file that has gone since and for a split
     /// directory.
     Listed,
 }
@@ -75,6 +82,8 @@ struct Snapshot {
     unfinished: Unfinished,
     /// Those of round 0.
     attrs: Attrs,
+    /// Those of the stripes that were read as they are.
+    versions: BTreeMap<ShardId, u64>,
 }
 
 struct Lister {
@@ -109,7 +118,10 @@ impl Client {
         let lister = Lister { client, caller, dir, attributes, memory };
         let (parent, Snapshot { pages, attrs, .. }) = lister.snapshot().await?;
         let pages = Arc::<[KeptPage]>::from(pages);
-        let done = pages.partition_point(|page| page.round == 0 || !lister.wants_attrs());
+        if attributes == Attributes::Cached && pages.len() > 1 {
+            self.peek(|cache, _| cache.hints.listings.note(dir, &pages));
+        }
+        let done = pages.partition_point(|it| it.round == 0 || attributes != Attributes::Listed);
         let ahead = (done < pages.len()).then(|| {
             let ((reader, ahead), pages) = (mpsc::channel(1), pages.clone());
             self.0.runtime.spawn(async move { lister.read_ahead(&pages[done..], reader).await });
@@ -184,44 +196,87 @@ impl Listing {
 }
 
 impl Lister {
+    /// Whether the pages of round 0 bring their attributes along.
     fn wants_attrs(&self) -> bool {
-        matches!(self.attributes, Attributes::Cached | Attributes::Listed)
+        match self.attributes {
+            Attributes::Listed => true,
+            Attributes::Cached => !self.client.has_split(self.dir),
+            Attributes::Ignored | Attributes::Barred => false,
+        }
     }
 
     /// With the directory's parent.
     async fn snapshot(&self) -> Result<(FileId, Snapshot), Errno> {
-        for _ in 0..RESTARTS {
+        for attempt in 0..RESTARTS {
             let (dir, room) = (self.dir, self.memory.room_to_fetch(1).await);
-            let list = Query::List { dir, with_attrs: self.wants_attrs() };
+            let with_attrs = self.wants_attrs();
+            let list = match self.attributes {
+                Attributes::Barred => Query::OwnNames { dir, cut: None, after: None },
+                _ if attempt == 0 && self.client.map().has_level(Level::FOUR) => {
+                    Query::Names { dir, cut: None, after: None, with_attrs }
+                }
+                _ => Query::List { dir, with_attrs },
+            };
             let home = self.page(dir.shard(), list).await?;
-            let (cut, parent) = (home.cut, home.parent.ok_or(Errno::Io)?);
-            let unfinished = home.dir.stripes.shards(dir).map(|shard| (shard, None)).collect();
+            let (stripes, parent) = (home.dir.stripes, home.parent.ok_or(Errno::Io)?);
+            let cut = home.version.is_none().then_some(home.cut);
+            let unfinished = stripes.shards(dir).map(|shard| (shard, None)).collect();
             let mut snapshot = Snapshot { unfinished, ..Snapshot::default() };
             self.add(&mut snapshot, 0, vec![(dir.shard(), home)]).await?;
             drop(room);
-            match self.read_on(&mut snapshot, cut).await {
+            match self.read_on(&mut snapshot, stripes, cut).await {
                 Err(Errno::Stale) => {}
+                // The directory has gone, or has a new mode, since its first page.
+                Err(Errno::NotFound | Errno::Denied) if cut.is_none() => {}
                 result => return result.map(|()| (parent, snapshot)),
             }
         }
         Err(Errno::Stale)
     }
 
-    /// Reads the rest of the snapshot that the home's first page is from.
-    async fn read_on(&self, snapshot: &mut Snapshot, cut: CutId) -> Result<(), Errno> {
+    /// Reads the rest of the snapshot that the home's first page is from. `ESTALE` if that is lost.
+    async fn read_on(
+        &self,
+        snapshot: &mut Snapshot,
+        stripes: Stripes,
+        cut: Option<CutId>,
+    ) -> Result<(), Errno> {
         let mut round = 0;
         while !snapshot.unfinished.is_empty() {
             let _room = self.memory.room_to_fetch(snapshot.unfinished.len()).await;
             let (dir, with_attrs) = (self.dir, round == 0 && self.wants_attrs());
+            let is_level_4 = self.client.map().has_level(Level::FOUR);
             let pages = snapshot.unfinished.iter().map(|(&shard, after)| {
-                self.page(shard, Query::Page { dir, cut, after: after.clone(), with_attrs })
+                let after = after.clone();
+                let query = match cut {
+                    _ if self.attributes == Attributes::Barred => {
+                        Query::OwnNames { dir, cut, after }
+                    }
+                    Some(cut) if !is_level_4 => Query::Page { dir, cut, after, with_attrs },
+                    _ => Query::Names { dir, cut, after, with_attrs },
+                };
+                self.page(shard, query)
             });
             let pages = try_join_all(pages).await?;
+            if pages.iter().any(|page| page.dir.stripes != stripes) {
+                return Err(Errno::Stale);
+            }
             let pages = snapshot.unfinished.keys().copied().zip(pages).collect();
             self.add(snapshot, round, pages).await?;
             round += 1;
         }
-        Ok(())
+        self.confirm(stripes, &snapshot.versions).await
+    }
+
+    /// Versions only rise, so stripes that still have these all had them just before this call.
+    async fn confirm(&self, stripes: Stripes, read: &BTreeMap<ShardId, u64>) -> Result<(), Errno> {
+        let confirm = |(&shard, &version): (&ShardId, &u64)| async move {
+            let query = Query::Inode { file: self.dir, intent: Intent::Walk, silent: Vec::new() };
+            let answer = self.client.query(shard, &self.caller, query).await?;
+            let now = unpack!(answer, Node(node) => node.attr)?;
+            (now.version == version && now.stripes == stripes).then_some(()).ok_or(Errno::Stale)
+        };
+        try_join_all(Vec::from_iter(read.iter().map(confirm))).await.map(drop)
     }
 
     async fn add(
@@ -230,7 +285,10 @@ impl Lister {
         round: usize,
         pages: Vec<(ShardId, Page)>,
     ) -> Result<(), Errno> {
-        for (shard, Page { names, is_last, .. }) in &pages {
+        for (shard, Page { names, is_last, version, .. }) in &pages {
+            if version.is_some_and(|it| *snapshot.versions.entry(*shard).or_insert(it) != it) {
+                return Err(Errno::Stale);
+            }
             let after = match names.last().filter(|_| !is_last) {
                 Some(last) => snapshot.unfinished.insert(*shard, Some(last.name.clone())),
                 None => snapshot.unfinished.remove(shard),
@@ -249,15 +307,6 @@ impl Lister {
     }
 
     async fn page(&self, shard: ShardId, query: Query) -> Result<Page, Errno> {
-        let query = match (self.attributes, query) {
-            (Attributes::Barred, Query::List { dir, .. }) => {
-                Query::OwnNames { dir, cut: None, after: None }
-            }
-            (Attributes::Barred, Query::Page { dir, cut, after, .. }) => {
-                Query::OwnNames { dir, cut: Some(cut), after }
-            }
-            (_, query) => query,
-        };
         unpack!(self.client.query(shard, &self.caller, query).await?, Page(page) => page)
     }
 

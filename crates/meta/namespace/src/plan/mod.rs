@@ -72,6 +72,7 @@ impl Setting<'_> {
             }
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
             Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
+            Change::UnlinkAll { dir, names } => planner.unlink_all(*dir, names),
             Change::RemoveDir { dir, name, only } => planner.remove(*dir, name, true, *only),
             Change::Expire { dir, name, expiry } => planner.expire(*dir, name, *expiry),
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode } => {

@@ -1,6 +1,6 @@
 //! The rules for making, removing and moving names.
 
-use shoal_proto::meta::{Expiry, NewNode, RenameMode};
+use shoal_proto::meta::{Expiry, MOST_UNLINKS, NewNode, RenameMode};
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
@@ -92,6 +92,31 @@ impl Planner<'_> {
         self.may_alter(&place)?;
         self.discard(entry, as_directory, Step::Unlink)?;
         self.bind(&place, None);
+        Ok(Outcome::Done)
+    }
+
+    /// Every name is checked before any is acted on. One that came twice would be unlinked twice.
+    pub(super) fn unlink_all(&mut self, dir: FileId, names: &[Name]) -> Planned {
+        require(names.len() <= MOST_UNLINKS && names.is_sorted_by(|a, b| a < b), Errno::Invalid)?;
+        let mut places = Vec::with_capacity(names.len());
+        for name in names {
+            let place = self.own_place(dir, name)?;
+            let entry = place.entry.ok_or(Errno::NotFound)?;
+            self.may_alter(&place)?;
+            require(entry.kind != Kind::Directory, Errno::IsDirectory)?;
+            places.push((place, entry.file));
+        }
+        // Each name has rested the plan on the directory anew.
+        let mut repeats = 0;
+        self.steps.retain(|(_, step)| {
+            let is_of_dir = matches!(step, Step::Expect(Probe::Node(it), _) if *it == dir);
+            repeats += usize::from(is_of_dir);
+            !is_of_dir || repeats == 1
+        });
+        for (place, file) in places {
+            self.steps.push((file.shard(), Step::Unlink(file)));
+            self.bind(&place, None);
+        }
         Ok(Outcome::Done)
     }
 

@@ -3,8 +3,11 @@
 //! A *cut* is a transaction that claims every stripe of a directory, and has each keep a snapshot
 //! of its store: a *pin*. Changes wait only for that transaction. Clients then read the pins, and
 //! hold nobody up. Pins end with their leader, and a client that misses one starts over.
+//!
+//! A directory that nobody is changing needs no cut. Clients read its stripes as they are, and tell by
+//! their versions that they have a snapshot.
 
-mod scan;
+pub mod scan;
 
 use std::time::Duration;
 
@@ -117,6 +120,27 @@ impl Turn<'_, '_> {
         self.read_page(reader, pinned, dir, cut, after, with_attrs)
     }
 
+    /// A page of a split directory as it is now, or the first of a whole directory's listing.
+    pub fn live_page(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        after: Option<&Name>,
+        with_attrs: bool,
+    ) -> Answering<Page> {
+        if matches!(reader.cut, CutState::Unasked) {
+            let stripe = self.stripe(id, reader, dir, Rights::READ)?;
+            if stripe.stripes.is_split() {
+                self.await_outcome(id, LockKey::Inode(dir), reader.horizon)?;
+                let unpinned = self.new_txn().into();
+                let page = self.read_page(reader, self.view(), dir, unpinned, after, with_attrs)?;
+                return Ok(Page { version: Some(stripe.version), ..page });
+            }
+        }
+        self.list(id, reader, dir, with_attrs)
+    }
+
     /// For a `stat`, which takes no right to the directory.
     pub fn stripe_in_cut(
         &mut self,
@@ -194,7 +218,14 @@ impl Turn<'_, '_> {
             names.push(Listed { name, entry, attr });
         }
         let is_last = names.len() < PAGE_ITEMS;
-        Ok(Page { cut, dir: self.dir_view(&then), parent: then.parent, names, is_last })
+        Ok(Page {
+            cut,
+            dir: self.dir_view(&then),
+            parent: then.parent,
+            names,
+            is_last,
+            version: None,
+        })
     }
 
     /// Keeps the store as it is now. A late copy of a cut's prepare must not replace its pin.

@@ -1,9 +1,10 @@
 //! A shard's part in a scan of a tree. It keeps nothing, logs nothing and grants no lock.
 
+use shoal_namespace::View;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Listed, PAGE_ITEMS};
 use shoal_proto::scan::{Cursor, ScanNames, StripePage};
-use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Rights};
+use shoal_proto::{Attr, Errno, FileId, Kind, Rights};
 
 use crate::leader::Turn;
 use crate::query::{Answering, Reader};
@@ -11,24 +12,39 @@ use crate::waits::OpId;
 
 /// To find a directory's first name costs as much as to read so many more.
 const SEEK_ITEMS: usize = 4;
+pub const MOST_CURSORS: usize = PAGE_ITEMS / SEEK_ITEMS;
+
+/// The first cursor, and the next for as long as their stripes fit whole into a page. Each has its stripe.
+pub fn one_page_of<'a>(view: View<'_>, cursors: &'a [Cursor]) -> Vec<(&'a Cursor, Option<Attr>)> {
+    let (mut taken, mut items) = (Vec::new(), 0);
+    for cursor in cursors.iter().take(MOST_CURSORS) {
+        let stripe = view.attr(cursor.dir).filter(|attr| attr.kind == Kind::Directory);
+        let wanted = stripe.as_ref().filter(|it| it.stripes == cursor.stripes);
+        items += SEEK_ITEMS + wanted.map_or(0, |it| it.size as usize);
+        if items > PAGE_ITEMS && !taken.is_empty() {
+            break;
+        }
+        taken.push((cursor, stripe));
+    }
+    taken
+}
 
 impl Turn<'_, '_> {
     pub fn scan_names(&mut self, id: OpId, reader: &Reader, scan: &ScanNames) -> Answering {
-        let cursors = &scan.cursors[..scan.cursors.len().min(PAGE_ITEMS / SEEK_ITEMS)];
-        for key in cursors.iter().flat_map(|it| [LockKey::Access(it.dir), LockKey::Inode(it.dir)]) {
-            self.await_outcome(id, key, reader.horizon)?;
+        let cursors = one_page_of(self.view(), &scan.cursors);
+        for (cursor, _) in &cursors {
+            self.await_outcome(id, LockKey::Access(cursor.dir), reader.horizon)?;
+            self.await_outcome(id, LockKey::Inode(cursor.dir), reader.horizon)?;
         }
-        let (mut pages, mut items) = (Vec::new(), 0);
-        for cursor in cursors {
-            let stripe = self.searchable(&reader.caller, cursor.dir);
-            let wanted = stripe.as_ref().ok().filter(|it| it.stripes == cursor.stripes);
-            items += SEEK_ITEMS + wanted.map_or(0, |it| it.size as usize);
-            if items > PAGE_ITEMS && !pages.is_empty() {
-                break;
+        let page = |(cursor, stripe): (&Cursor, Option<Attr>)| {
+            let stripe = stripe.ok_or(Errno::NotFound)?;
+            // An ACL may grant each of these to another of the caller's groups.
+            for rights in [Rights::READ, Rights::EXECUTE] {
+                stripe.access.check(stripe.kind, &reader.caller, rights)?;
             }
-            pages.push(stripe.map(|stripe| self.stripe_page(&stripe, cursor, scan.with_attrs)));
-        }
-        Ok(Answer::Scanned(pages))
+            Ok(self.stripe_page(&stripe, cursor, scan.with_attrs))
+        };
+        Ok(Answer::Scanned(cursors.into_iter().map(page).collect()))
     }
 
     pub fn scan_inodes(&mut self, id: OpId, reader: &Reader, files: &[FileId]) -> Answering {
@@ -39,16 +55,6 @@ impl Turn<'_, '_> {
             self.await_outcome(id, LockKey::Inode(*file), reader.horizon)?;
         }
         Ok(Answer::Attrs(files.iter().filter_map(|file| self.shown_attr(*file)).collect()))
-    }
-
-    fn searchable(&self, caller: &Caller, dir: FileId) -> Result<Attr, Errno> {
-        let stripe = self.view().attr(dir).filter(|attr| attr.kind == Kind::Directory);
-        let stripe = stripe.ok_or(Errno::NotFound)?;
-        // An ACL may grant each of these to another of the caller's groups.
-        for rights in [Rights::READ, Rights::EXECUTE] {
-            stripe.access.check(stripe.kind, caller, rights)?;
-        }
-        Ok(stripe)
     }
 
     fn stripe_page(&self, stripe: &Attr, cursor: &Cursor, with_attrs: bool) -> StripePage {

@@ -184,3 +184,29 @@ fn a_truncation_that_leaves_little_of_an_object_names_it() {
     let Answer::Truncated { scattered, .. } = truncate(&mut world, file, 1) else { panic!() };
     assert_eq!(scattered, [Scattered { segment: 0, thin: vec![large.id] }]);
 }
+
+#[test]
+fn a_sessions_end_logs_and_stores_little_however_many_others_live() {
+    let mut world = World::new(1, 1);
+    let every_other = (0..MANY / 10).map(|number| 1000 + 2 * number..1001 + 2 * number);
+    let mut fences = Fences { version: 1, ended: every_other.collect(), ..Fences::default() };
+    let mut tell = |fences: &Fences| {
+        world.measure(|world| {
+            world.input(ShardId(0), Input::Fences(Arc::new(fences.clone())));
+            world.pass(Duration::from_millis(100));
+        })
+    };
+    tell(&fences);
+    fences.version += 1;
+    fences.ended.insert(1001..1002);
+    let costs = tell(&fences);
+    let bytes: usize = costs.iter().map(|turn| turn.bytes + turn.logged_bytes).sum();
+    assert!((1..1000).contains(&bytes), "{bytes}");
+
+    world.fail_over(ShardId(0));
+    for (session, has_ended) in [(1001, true), (1003, false), (1004, true)] {
+        world.session = SessionId(session);
+        let answer = world.query(ShardId(0), Query::Xattrs(ROOT));
+        assert_eq!(answer == Err(Refusal::Evicted), has_ended);
+    }
+}

@@ -269,3 +269,63 @@ fn a_rename_that_waits_for_a_dead_shard_holds_up_nobody_in_its_line() {
     assert!(free.iter().all(|free| world.poll(free).unwrap().result == Ok(Answer::Done)));
     assert!(world.poll(&stuck).is_none());
 }
+
+#[test]
+fn many_names_are_unlinked_together_or_not_at_all_wherever_their_files_are() {
+    let mut world = World::new(4, 1);
+    let mut dirs = (0..).map(|number| world.mkdir(ROOT, &format!("d{number}")));
+    let other = dirs.find(|dir| dir.shard() != ROOT.shard()).unwrap();
+    let before = world.list(ROOT);
+    let file = world.make(other, "a", Kind::File).attr.file;
+    world.change(Change::Link { dir: ROOT, name: name("b"), file }).unwrap();
+    world.change(rename(other, "a", ROOT, "a")).unwrap();
+    world.make(ROOT, "c", Kind::File);
+    let all = |names: &[&str]| Change::UnlinkAll {
+        dir: ROOT,
+        names: names.iter().map(|it| name(it)).collect(),
+    };
+
+    let refusals = [
+        (["a", "c", "c"], Errno::Invalid),
+        (["a", "c", "x"], Errno::NotFound),
+        (["a", "c", "d0"], Errno::IsDirectory),
+    ];
+    for (names, errno) in refusals {
+        assert_eq!(world.change(all(&names)), Err(errno.into()));
+    }
+    let root = std::mem::replace(&mut world.caller, Caller::new(1000, 1000));
+    assert_eq!(world.change(all(&["a", "b"])), Err(Errno::Denied.into()));
+    world.caller = root;
+    assert_eq!(world.list(ROOT).len(), before.len() + 3);
+
+    let call = world.begin(all(&["a", "b", "c"]));
+    assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+    world.fail_over(ROOT.shard());
+    world.resend(&call);
+    assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+    assert_eq!(world.list(ROOT), before);
+    world.assert_sound();
+}
+
+#[test]
+fn reading_a_split_directory_as_it_is_logs_nothing_and_each_change_moves_a_version() {
+    let mut world = World::new(4, 1);
+    let dir = world.split_dir(ROOT, "run");
+    let versions = |world: &mut World| -> u64 {
+        let version = |shard| match world
+            .query(shard, Query::Names { dir, cut: None, after: None, with_attrs: false })
+        {
+            Ok(Answer::Page(page)) => page.version.unwrap(),
+            other => panic!("{other:?}"),
+        };
+        (0..4).map(ShardId).map(version).sum()
+    };
+    world.pass(std::time::Duration::from_secs(5));
+    let mut before = 0;
+    let costs = world.measure(|world| before = versions(world));
+    assert!(costs.iter().all(|turn| turn.logged_bytes == 0));
+
+    world.make(dir, "draft", Kind::File);
+    world.change(rename(dir, "draft", dir, "final")).unwrap();
+    assert_eq!(versions(&mut world), before + 3);
+}

@@ -398,6 +398,7 @@ impl World {
             | Change::RemoveDir { dir, name, .. }
             | Change::Expire { dir, name, .. }
             | Change::Rename { dir, name, .. } => self.locate(*dir, name),
+            Change::UnlinkAll { dir, names } => self.locate(*dir, &names[0]),
             Change::Commit { capability, .. } => capability.file.shard(),
             Change::SetAttr { file, .. }
             | Change::SetXattr { file, .. }

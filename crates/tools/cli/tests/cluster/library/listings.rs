@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::HashSet;
 use std::thread;
 
+use shoal_client::{Attributes, Budget, ListingMemory};
 use shoal_proto::meta::NewNode;
 use shoal_proto::meta::RenameMode::NoReplace;
 use shoal_proto::{Errno, FileId, Kind, Name};
@@ -117,6 +118,48 @@ async fn ls_l_of_400_000_names_takes_at_most_2_000_requests() {
     println!("{counts:?}");
     assert_eq!(count, 400_000);
     assert!(counts.total() <= 2000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_glob_fetches_names_alone_and_the_stats_that_follow_fetch_whole_pages() {
+    const NAMES: u64 = 30_000;
+    let cluster = cluster!(meta: 4);
+    let [lister, maker] = clients(&cluster).await;
+    let dir = root(&maker).mkdir("/run", 0o755).await.unwrap().file;
+    fill(&maker, dir, "restart.", NAMES as usize).await;
+    lister.stat(&ROOT, dir).await.unwrap();
+
+    let memory = ListingMemory::new(Budget::unlimited());
+    drop(lister.list_within(&memory, &ROOT, dir, Attributes::Cached).await.unwrap());
+    let names = || (0..NAMES).map(|number| Name::new(format!("restart.{number}")).unwrap());
+    assert!(names().all(|name| !lister.is_cached(dir, &name)));
+
+    let before = Counts::take(&maker).await;
+    for name in names() {
+        lister.stat_at(&ROOT, dir, &name).await.unwrap();
+    }
+    let counts = Counts::take(&maker).await.since(&before);
+    assert!(counts.total() < NAMES / 20, "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_that_are_unlinked_together_share_requests_and_each_has_its_own_outcome() {
+    let cluster = cluster!(meta: 4);
+    let [client] = clients(&cluster).await;
+    let dir = root(&client).mkdir("/run", 0o755).await.unwrap().file;
+    fill(&client, dir, "f", 4000).await;
+    root(&client).mkdir("/run/sub", 0o755).await.unwrap();
+    let name = |text: &str| Name::new(text).unwrap();
+
+    let before = Counts::take(&client).await;
+    let most = Vec::from_iter((2..4000).map(|number| name(&format!("f{number}"))));
+    assert!(client.unlink_all(&ROOT, dir, &most).await.iter().all(Result::is_ok));
+    let counts = Counts::take(&client).await.since(&before);
+    assert!(counts.total() < 400, "{counts:?}");
+
+    let outcomes = client.unlink_all(&ROOT, dir, &["sub", "f1", "f2", "f0"].map(name)).await;
+    assert_eq!(outcomes, [Err(Errno::IsDirectory), Ok(()), Err(Errno::NotFound), Ok(())]);
+    assert_eq!(names(&client, "/run").await, ["sub"]);
 }
 
 #[test]
