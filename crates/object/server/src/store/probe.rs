@@ -7,8 +7,8 @@
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use shoal_datadir::mark::{Mark, Progress, Tail, seal, unseal};
 use shoal_proto::codec;
 use shoal_proto::object::Cursor;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::log_file::LogFileId;
@@ -38,7 +38,9 @@ pub struct Probe {
     /// `writes`, when the progress last rose.
     counted_writes: AtomicU64,
     fault: Mutex<Option<String>>,
-    has_hung: watch::Sender<bool>,
+    has_hung: AtomicBool,
+    /// A `watch` would wake its waiters in an order that no simulation can replay.
+    hung: Notify,
     bookmark: Mutex<Option<Cursor>>,
 }
 
@@ -60,7 +62,8 @@ impl Probe {
             writes: 0.into(),
             counted_writes: 0.into(),
             fault: Mutex::default(),
-            has_hung: watch::Sender::default(),
+            has_hung: false.into(),
+            hung: Notify::new(),
             bookmark: Mutex::new(bookmark),
         }
     }
@@ -84,7 +87,10 @@ impl Probe {
 
     /// Resolves once the disk has hung.
     pub async fn hang(&self) {
-        drop(self.has_hung.subscribe().wait_for(|has_hung| *has_hung).await);
+        let hung = self.hung.notified();
+        if !self.has_hung.load(SeqCst) {
+            hung.await;
+        }
     }
 
     pub fn note_write(&self) {
@@ -109,11 +115,12 @@ impl Probe {
                 Err(_) if self.writes.load(Relaxed) > writes => {}
                 Err(_) => {
                     self.set_fault(Some(format!("no write ended in {HANG_TIMEOUT:?}")));
-                    self.has_hung.send_replace(true);
+                    self.has_hung.store(true, SeqCst);
+                    self.hung.notify_waiters();
                 }
             }
         };
-        self.has_hung.send_replace(false);
+        self.has_hung.store(false, SeqCst);
         *passed += u64::from(outcome.is_ok());
         let fault = outcome.err().filter(|error| !is_full(error) && !is_shortage(error));
         self.set_fault(fault.as_ref().map(io::Error::to_string));
