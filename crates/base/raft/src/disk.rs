@@ -41,6 +41,9 @@ pub trait Disk: Send + Sync {
     /// It has used up most of even that.
     fn is_full(&self) -> bool;
 
+    /// How much log each group may keep for a member that is away.
+    fn spare_log_bytes(&self) -> usize;
+
     /// The log is taking a surge, with room to spare, so work that nobody waits for should follow later.
     fn is_in_surge(&self) -> bool;
 

@@ -30,6 +30,7 @@ struct Contents {
     is_backlogged: bool,
     snapshots: Snapshots,
     is_in_surge: bool,
+    spare_log_bytes: usize,
     syncer: Option<Waker>,
     progress: Progress,
     mark: Option<Mark>,
@@ -183,6 +184,10 @@ impl MemoryDisk {
         self.0.lock().snapshots = snapshots;
     }
 
+    pub fn set_spare_log_bytes(&self, bytes: usize) {
+        self.0.lock().spare_log_bytes = bytes;
+    }
+
     pub fn set_in_surge(&self, is_in_surge: bool) {
         self.0.lock().is_in_surge = is_in_surge;
     }
@@ -234,6 +239,10 @@ impl Disk for MemoryDisk {
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         work();
+    }
+
+    fn spare_log_bytes(&self) -> usize {
+        self.0.lock().spare_log_bytes
     }
 
     fn is_in_surge(&self) -> bool {

@@ -192,6 +192,7 @@ impl Cluster {
         Planner {
             nodes: &self.map.nodes,
             shards: &mut self.shards,
+            moves: &self.map.moves,
             disks,
             replicas: self.replicas,
             epoch: self.map.epoch + 1,

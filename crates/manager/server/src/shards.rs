@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{Node, Role};
-use shoal_proto::{NodeId, ReplicaCount, ShardId};
+use shoal_proto::{Membership, NodeId, ReplicaCount, ShardId};
 
 /// Where one shard should be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ struct Cost {
 pub struct Planner<'a> {
     pub nodes: &'a BTreeMap<NodeId, Node>,
     pub shards: &'a mut Vec<Seats>,
+    /// Who is in each group now, as far as the map tells.
+    pub moves: &'a BTreeMap<ShardId, Membership>,
     /// Of the servers that have told of theirs.
     pub disks: &'a BTreeMap<NodeId, Space>,
     pub replicas: ReplicaCount,
@@ -100,6 +102,12 @@ impl Planner<'_> {
 
     /// Changes at most one member of each of the first `born` shards, then evens out the leaders.
     pub fn mend(&mut self, born: usize) {
+        // These come first, or a server that has returned would seem to have room for other shards.
+        for shard in 0..born {
+            if let Some(members) = self.called_off(shard) {
+                self.shards[shard].reseat(members, self.epoch);
+            }
+        }
         for shard in 0..born {
             let seats = &self.shards[shard];
             let has_lost_member = seats.members.iter().any(|member| self.nodes[member].gone);
@@ -111,6 +119,21 @@ impl Planner<'_> {
             }
         }
         while self.pass_on_a_lead() {}
+    }
+
+    /// The shard's members without its move, if the server that was being replaced has come back. That
+    /// one catches up from the log, where the newcomer needs the whole table.
+    fn called_off(&self, shard: usize) -> Option<Vec<NodeId>> {
+        let Seats { members, moving } = &self.shards[shard];
+        let voters = &self.moves.get(&ShardId(shard as u16))?.voters;
+        let is_back = |id: &&NodeId| voters.contains(id) && self.nodes[id].up;
+        let &returned = moving.as_ref()?.leaving.iter().find(is_back)?;
+        let seat = members.iter().position(|member| !voters.contains(member))?;
+        let mut others = members.clone();
+        let newcomer = others.remove(seat);
+        let [ours, theirs] = [returned, newcomer].map(|server| self.cost(shard, server, &others));
+        others.insert(seat, returned);
+        (!ours.is_leaving && ours < theirs).then_some(others)
     }
 
     /// The shard's members with one more or one less, or with one exchanged for a cheaper, if that can be.

@@ -84,7 +84,7 @@ impl Consensus {
             let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else {
                 return self.ask_for_piece(from, position, Bytes::new());
             };
-            incoming.accept(piece, table);
+            incoming.accept(from, piece, table);
             if let Some(wanted) = incoming.wanted.clone() {
                 return self.ask_for_piece(from, position, wanted);
             }

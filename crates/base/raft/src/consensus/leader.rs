@@ -8,10 +8,11 @@ use raft::eraftpb::{EntryType, MessageType};
 use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::LeaseBounds;
 
+use super::catch_up::{Pacer, TAKE_SNAPSHOT};
 use super::leases::or_full;
 use super::reshape::{self, Change, Step, View};
-use super::snapshot::Outgoing;
-use super::{Consensus, raft_id, timing};
+use super::snapshot::{Outgoing, Source};
+use super::{APPENDS_IN_FLIGHT, Consensus, raft_id, timing};
 use crate::disk::{Entry, Membership, Position};
 use crate::group::quorum;
 use crate::message::{Body, Echo, Heartbeat, Resignation};
@@ -39,6 +40,9 @@ pub struct Leadership {
     commit_time: Duration,
     /// Of its own proposals.
     pub unapplied_bytes: usize,
+    pacer: Pacer,
+    /// When it last logged [`TAKE_SNAPSHOT`].
+    snapshot_logged: Option<Time>,
 }
 
 #[derive(Default)]
@@ -58,6 +62,8 @@ struct Follower {
     has_leader_stood_down: bool,
     caught_up_since: Option<Time>,
     behind_since: Option<Time>,
+    /// It has been away, or has restarted, and has not caught up since.
+    is_returning: bool,
     snapshot: Option<Outgoing>,
     /// Where its last snapshot left it, and until when the log is kept from there.
     pin: Option<(u64, Time)>,
@@ -66,6 +72,11 @@ struct Follower {
 impl Follower {
     fn is_answering(&self, now: Time) -> bool {
         self.confirmed.is_some_and(|sent| now < sent + timing::LEASE)
+    }
+
+    fn pin_log(&mut self, now: Time, table: Position) {
+        let span = if self.is_short_of_space { timing::STRAGGLING } else { timing::CATCH_UP };
+        self.pin = Some((table.index, now + span));
     }
 
     fn is_away(&self, now: Time) -> bool {
@@ -90,6 +101,8 @@ impl Leadership {
             timed: Some((last.index, now)),
             commit_time: Duration::ZERO,
             unapplied_bytes: 0,
+            pacer: Pacer::default(),
+            snapshot_logged: None,
         }
     }
 
@@ -152,6 +165,9 @@ impl Leadership {
             follower.caught_up_since =
                 follower.caught_up_since.or(Some(now)).filter(|_| is_caught_up);
             follower.behind_since = follower.behind_since.or(Some(now)).filter(|_| !is_caught_up);
+            let is_recovering = follower.is_answering(now) && follower.applied.is_none();
+            follower.is_returning =
+                !is_caught_up && (follower.is_returning || is_recovering || follower.is_away(now));
         }
     }
 }
@@ -255,7 +271,7 @@ impl Consensus {
     /// A borrower whose table this log no longer led on from would have to be sent another.
     pub(super) fn pin_log_for(&mut self, now: Time, node: NodeId, table: Position) {
         if let Some(follower) = self.follower(node, self.raft.term) {
-            follower.pin = Some((table.index, now + timing::CATCH_UP));
+            follower.pin_log(now, table);
         }
     }
 
@@ -283,7 +299,7 @@ impl Consensus {
         if let Some(follower) = self.follower(from, self.raft.term)
             && follower.snapshot.as_mut().is_some_and(|outgoing| outgoing.want(of, at))
         {
-            follower.pin = Some((of.index, now + timing::CATCH_UP));
+            follower.pin_log(now, of);
         }
     }
 
@@ -312,6 +328,7 @@ impl Consensus {
             let span = self.leases.next_span(now, now - confirmed.unwrap_or(leadership.elected));
             leadership.span_end = leadership.span_end.max(now + or_full(span));
             self.send_heartbeats(now, span);
+            self.pace_catching_up(now);
             self.steer(now);
         }
         self.send_snapshots(now);
@@ -342,29 +359,75 @@ impl Consensus {
         }
     }
 
+    /// Whether the group commits without the members that are behind.
+    fn has_quorum_caught_up(&self) -> bool {
+        let (voters, caught_up) = (&self.applied.membership.voters, self.caught_up());
+        caught_up.iter().filter(|node| voters.contains(node)).count() >= quorum(voters.len())
+    }
+
+    fn pace_catching_up(&mut self, now: Time) {
+        let can_wait = self.office().is_some() && self.has_quorum_caught_up();
+        let Some(Leadership { pacer, followers, .. }) = &mut self.leadership else { return };
+        let is_any_returning = followers.values().any(|it| it.is_returning && it.is_answering(now));
+        pacer.tick(now, can_wait && is_any_returning && self.disk.is_in_surge());
+        for (&node, follower) in followers.iter() {
+            let window =
+                if pacer.is_paused && follower.is_returning { 0 } else { APPENDS_IN_FLIGHT };
+            self.raft.adjust_max_inflight_msgs(raft_id(node), window);
+        }
+    }
+
     fn send_snapshots(&mut self, now: Time) {
         let Some(leadership) = &mut self.leadership else { return };
-        let base = self.raft.store().base().index;
+        let (base, mut unserved) = (self.raft.store().base().index, Vec::new());
         for (&node, follower) in &mut leadership.followers {
             let progress = self.raft.prs().get(raft_id(node));
             let is_behind = progress.is_some_and(|progress| progress.next_idx <= base);
             let is_away = follower.confirmed.is_none_or(|sent| now >= sent + timing::CATCH_UP);
-            follower.snapshot.take_if(|it| {
-                !is_behind || is_away || it.position().index < base || it.is_spurned(now)
-            });
-            if !is_behind || !follower.is_answering(now) {
+            if follower.snapshot.take_if(|it| it.is_spurned(now)).is_some() {
+                self.common_snapshot = None;
+            }
+            follower.snapshot.take_if(|it| !is_behind || is_away || it.position().index < base);
+            if !is_behind || !follower.is_answering(now) || leadership.pacer.is_paused {
                 continue;
             }
-            let outgoing = follower.snapshot.get_or_insert_with(|| {
-                tracing::info!(group = %self.group, to = %node, "sending a snapshot");
-                follower.pin = Some((self.applied.position.index, now + timing::CATCH_UP));
-                Outgoing::new(now, self.applied.clone(), self.table.whole_snapshot())
-            });
+            let Some(outgoing) = &mut follower.snapshot else {
+                unserved.push(node);
+                continue;
+            };
             if let Some(piece) = outgoing.poll_piece(now, leadership.term, self.limits.piece_bytes)
             {
                 self.outbox.send(node, Body::Piece(piece));
             }
         }
+        unserved.into_iter().for_each(|node| self.begin_snapshot(now, node));
+    }
+
+    /// Sends the snapshot that all members keep, and first has them take one if need be. A group that
+    /// cannot log that, or is sending its common snapshot to another, uses one of the leader's own.
+    fn begin_snapshot(&mut self, now: Time, node: NodeId) {
+        self.review_common_snapshot();
+        let can_log = self.office().is_some()
+            && self.has_quorum_caught_up()
+            && !self.disk.is_short_of_space();
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_sending = leadership.followers.values().any(|it| it.snapshot.is_some());
+        let common = self.common_snapshot.clone().filter(|it| it.applied.membership.contains(node));
+        let source = match (common, leadership.snapshot_logged) {
+            (Some(common), _) => common,
+            (None, None) if can_log && !is_sending => {
+                leadership.snapshot_logged = Some(now);
+                return self
+                    .append([Entry { context: TAKE_SNAPSHOT, ..Entry::default() }].into_iter());
+            }
+            (None, Some(logged)) if now < logged + timing::PIECE_RETRY => return,
+            (None, _) => Source::new(self.applied.clone(), self.table.whole_snapshot()),
+        };
+        let position = source.applied.position;
+        tracing::info!(group = %self.group, to = %node, ?position, "sending a snapshot");
+        leadership.snapshot_logged = None;
+        leadership.followers.entry(node).or_default().snapshot = Some(Outgoing::new(now, source));
+        self.pin_log_for(now, node, position);
     }
 
     /// Who should take over, if this leader is stood down by its node's word or by a quorum's.
@@ -431,7 +494,7 @@ impl Consensus {
             // A mistaken vouch has undone a move. A change that changes nothing outdates it.
             Some(Step::Change(Change::Promote(self.me)))
         } else {
-            // A successor would have to send the table again from its start.
+            // A successor may lack the snapshot, and have to send the table again from its start.
             let is_sending = (leadership.followers.values())
                 .any(|it| it.snapshot.is_some() && it.is_answering(now));
             let steady = leadership.followers_where(|follower| {

@@ -245,7 +245,7 @@ pub fn position(entry: &Entry) -> Position {
     Position { term: entry.term, index: entry.index }
 }
 
-fn weight(entry: &Entry) -> usize {
+pub fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }
 
@@ -290,34 +290,5 @@ impl raft::Storage for CachedLog {
     /// The leader notices who needs a snapshot, and streams it outside raft-rs.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
-    }
-}
-
-/// How far back the log is kept for a member that is away: a number of bytes, as an index.
-pub struct Horizon {
-    bytes_per_mark: usize,
-    bytes_since_mark: usize,
-    marks: VecDeque<u64>,
-}
-
-impl Horizon {
-    const MARKS: usize = 16;
-
-    pub fn new(bytes: usize) -> Self {
-        let marks = [0; Self::MARKS].into();
-        Self { bytes_per_mark: bytes / Self::MARKS, bytes_since_mark: 0, marks }
-    }
-
-    pub fn pass(&mut self, entry: &Entry) {
-        self.bytes_since_mark += weight(entry);
-        if self.bytes_since_mark >= self.bytes_per_mark {
-            self.bytes_since_mark = 0;
-            self.marks.pop_front();
-            self.marks.push_back(entry.index);
-        }
-    }
-
-    pub fn index(&self) -> u64 {
-        self.marks[0]
     }
 }

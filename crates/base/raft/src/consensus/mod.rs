@@ -3,6 +3,7 @@
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
 //! `election`, `leases`, `leader`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
 
+mod catch_up;
 mod consistency;
 mod election;
 mod expiry;
@@ -28,20 +29,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::StateRole;
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
+use raft::eraftpb::{
+    self, ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, EntryType, MessageType,
+};
 use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::{LEADER_TURN, Store};
 
+use self::catch_up::{Horizon, TAKE_SNAPSHOT};
 use self::consistency::Consistency;
 use self::lag::Lag;
 use self::leader::Leadership;
 use self::leases::Leases;
-use self::log::{CachedLog, Horizon};
+use self::log::CachedLog;
 use self::outbox::Outbox;
 use self::rejoin::Inquiry;
 use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
-use self::snapshot::Incoming;
+use self::snapshot::{Incoming, Source};
 use self::space::Intake;
 pub use self::witness::Witness;
 use self::yielding::{ChangeCounter, Yielding};
@@ -63,7 +67,8 @@ const UNAPPLIED_BYTES: usize = 16 << 20;
 pub struct Limits {
     /// The size of one piece of a snapshot, and of the slice that one consistency check reads.
     pub piece_bytes: usize,
-    /// How much of the log is kept for a member that is away, to spare it a snapshot.
+    /// How much of the log is kept for a member that is away, to spare it a snapshot. A disk with room
+    /// keeps up to 64 times as much.
     pub spare_log_bytes: usize,
     /// Where no hardware can fail, replicas that differ show a bug, which rebuilding one would hide.
     pub is_divergence_fatal: bool,
@@ -99,6 +104,8 @@ pub struct Consensus {
     has_fresh_term: bool,
     leadership: Option<Leadership>,
     incoming: Option<Incoming>,
+    /// What every member keeps while one of them needs a copy of the table.
+    common_snapshot: Option<Source>,
 
     /// Present until the replica has made up for whatever its restart may have cost it.
     inquiry: Option<Inquiry>,
@@ -172,6 +179,7 @@ impl Consensus {
             has_fresh_term: false,
             leadership: None,
             incoming: None,
+            common_snapshot: None,
             inquiry: Some(Inquiry::new(now, setup.node)),
             next_question: now,
             questions: BTreeMap::new(),
@@ -320,10 +328,11 @@ impl Consensus {
         // A full disk keeps no log for others: its table may have no other room to grow in.
         let may_keep = self.witness == Witness::Silent && !self.disk.is_short_of_space();
         let everyone_has = if may_keep { 0 } else { self.everyone_has };
-        let unneeded =
-            if self.disk.is_full() { durable } else { everyone_has.max(self.horizon.index()) };
+        let horizon = self.horizon.index(self.disk.spare_log_bytes());
+        let unneeded = if self.disk.is_full() { durable } else { everyone_has.max(horizon) };
         let index = durable.min(unneeded).min(self.pinned(now).unwrap_or(u64::MAX));
         self.raft.mut_store().compact(index);
+        self.review_common_snapshot();
         let committed = self.raft.raft_log.committed;
         let is_overtaken = |it: &mut Incoming| it.snapshot.position.index <= committed;
         if self.raft.snap().is_none() && self.incoming.take_if(is_overtaken).is_some() {
@@ -339,11 +348,11 @@ impl Consensus {
         if self.raft.snap().is_none() || self.is_retired {
             return false;
         }
-        self.applied = self.incoming.take().expect("it was offered when complete").snapshot;
+        let incoming = self.incoming.take().expect("it was offered when complete");
+        self.raft.mut_store().copied_from = incoming.source(self.me);
+        (self.applied, self.common_snapshot) = (incoming.snapshot, None);
         self.table.install(&self.applied);
         self.consistency.forget_table();
-        self.raft.mut_store().copied_from =
-            self.leader().filter(|_| self.applied.position > Position::FOUNDING);
         self.raft.mut_store().restart_at(self.applied.position);
         self.raft.raft_log.stable_snap(self.applied.position.index);
         true
@@ -443,7 +452,9 @@ impl Consensus {
             leadership.unapplied_bytes -= entry.data.len();
         }
         if entry.entry_type == EntryType::EntryNormal {
-            if let Ok(slice) = codec::decode(&entry.context) {
+            if entry.context == TAKE_SNAPSHOT {
+                self.take_common_snapshot();
+            } else if let Ok(slice) = codec::decode(&entry.context) {
                 self.start_scan(slice);
             }
             return (!entry.data.is_empty()).then_some(&entry.data);
@@ -466,6 +477,9 @@ impl Consensus {
                 voters: state.voters.into_iter().map(node_id).collect(),
                 learners: state.learners.into_iter().map(node_id).collect(),
             };
+            if change_type == ConfChangeType::AddLearnerNode {
+                self.take_common_snapshot();
+            }
         }
         // A member can be elected with its own removal still in its log. raft-rs would let it lead
         // on, and panic at its next sync.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shoal_proto::{NodeId, Time, mark};
 
 use super::log::Orphan;
-use super::snapshot::{Incoming, Outgoing};
+use super::snapshot::{Incoming, Outgoing, Source};
 use super::{Consensus, timing};
 use crate::Wait;
 use crate::disk::Position;
@@ -86,7 +86,10 @@ impl Consensus {
                 || leads_into(lent, base) && (lent == snapshot || lent.index >= own_base.index)
         });
         let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
-            table: Outgoing::new(now, self.applied.clone(), self.table.whole_snapshot()),
+            table: Outgoing::new(
+                now,
+                Source::new(self.applied.clone(), self.table.whole_snapshot()),
+            ),
             until: now + timing::LENDER_SILENCE,
         });
         // A loan keeps deleted rows on the disk, so one that is not taken up lapses.
@@ -117,7 +120,7 @@ impl Consensus {
         }
         let table = self.table.as_mut();
         let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else { return };
-        if !incoming.accept(piece, table) {
+        if !incoming.accept(lender, piece, table) {
             return;
         }
         if incoming.wanted.is_some() {
@@ -128,7 +131,7 @@ impl Consensus {
         tracing::info!(group = %self.group, %lender, "has borrowed a table for its log");
         mark!("a replica borrowed a table for its log");
         table.install(&incoming.snapshot);
-        self.raft.mut_store().copied_from = Some(lender);
+        self.raft.mut_store().copied_from = incoming.source(self.me);
         self.is_retired = true;
     }
 

@@ -1,33 +1,53 @@
-//! Sends a table to a follower a piece at a time, so that neither holds more than a piece.
+//! Sends a table to a follower a piece at a time, so that neither holds more than two pieces.
 //!
 //! The follower keeps the place: it asks for the piece that starts at a key. It stages the pieces
 //! beside its own rows, so until the last has come it has lost nothing that it acknowledged.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_proto::Time;
+use parking_lot::Mutex;
+use shoal_proto::{NodeId, Time};
 use shoal_state_machine::Read;
 
 use super::timing;
 use crate::disk::{Applied, END_OF_KEYS, Position, Table};
 use crate::message::Piece;
 
+/// A table as it was at one position of the log. Clones share the rows.
+#[derive(Clone)]
+pub struct Source {
+    pub applied: Applied,
+    rows: Arc<Mutex<Box<dyn Read + Send>>>,
+}
+
+impl Source {
+    pub fn new(applied: Applied, rows: Box<dyn Read + Send>) -> Self {
+        Self { applied, rows: Arc::new(rows.into()) }
+    }
+}
+
 pub struct Outgoing {
-    snapshot: Applied,
-    rows: Box<dyn Read + Send>,
+    source: Source,
     wanted: Bytes,
+    /// Where the piece after the wanted one begins, until it has been read.
+    unread: Option<Bytes>,
+    /// That piece, which is read while the follower stages the one before.
+    ahead: Option<Piece>,
     due: Time,
     taken: Time,
 }
 
 impl Outgoing {
-    pub fn new(now: Time, snapshot: Applied, rows: Box<dyn Read + Send>) -> Self {
-        Self { snapshot, rows, wanted: Bytes::new(), due: Time::default(), taken: now }
+    pub fn new(now: Time, source: Source) -> Self {
+        let (wanted, unread, ahead, due) = Default::default();
+        Self { source, wanted, unread, ahead, due, taken: now }
     }
 
     pub fn position(&self) -> Position {
-        self.snapshot.position
+        self.source.applied.position
     }
 
     /// It has not been taken up, and meanwhile keeps deleted rows on the disk.
@@ -46,24 +66,34 @@ impl Outgoing {
 
     pub fn poll_piece(&mut self, now: Time, term: u64, piece_bytes: usize) -> Option<Piece> {
         if now < self.due {
+            if let Some(from) = self.unread.take() {
+                self.ahead = Some(self.piece(from, term, piece_bytes));
+            }
             return None;
         }
         self.due = now + timing::PIECE_RETRY;
-        Some(self.piece(self.wanted.clone(), term, piece_bytes))
+        let ahead = self.ahead.take().filter(|piece| piece.from == self.wanted);
+        let piece = ahead.unwrap_or_else(|| self.piece(self.wanted.clone(), term, piece_bytes));
+        self.unread.clone_from(&piece.until);
+        Some(piece)
     }
 
     pub fn piece(&self, from: Bytes, term: u64, piece_bytes: usize) -> Piece {
-        let (mut rows, mut bytes, mut until) = (Vec::new(), 0, None);
-        self.rows.scan(&from, END_OF_KEYS, &mut |key, value| {
-            if bytes >= piece_bytes {
+        let (mut bytes, mut lengths, mut until) = (Vec::new(), Vec::new(), None);
+        self.source.rows.lock().scan(&from, END_OF_KEYS, &mut |key, value| {
+            if bytes.len() >= piece_bytes {
                 until = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
-            bytes += key.len() + value.len();
-            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(value);
+            lengths.push((key.len(), value.len()));
             ControlFlow::Continue(())
         });
-        Piece { term, snapshot: self.snapshot.clone(), from, until, rows }
+        let mut bytes = Bytes::from(bytes);
+        let rows =
+            lengths.into_iter().map(|(key, value)| (bytes.split_to(key), bytes.split_to(value)));
+        Piece { term, snapshot: self.source.applied.clone(), from, until, rows: rows.collect() }
     }
 }
 
@@ -73,12 +103,13 @@ pub struct Incoming {
     pub snapshot: Applied,
     /// Absent once all have come.
     pub wanted: Option<Bytes>,
+    senders: BTreeSet<NodeId>,
 }
 
 impl Incoming {
     pub fn begin(snapshot: Applied, table: &mut dyn Table) -> Self {
         table.unstage();
-        Self { snapshot, wanted: Some(Bytes::new()) }
+        Self { snapshot, wanted: Some(Bytes::new()), senders: BTreeSet::new() }
     }
 
     /// The snapshot that `piece` is part of: the one under way, or a new one if it is the first.
@@ -94,12 +125,19 @@ impl Incoming {
         slot.as_mut().filter(|it| it.snapshot == piece.snapshot)
     }
 
+    /// Whose table this is a copy of. One with the rows of several has the faults of each, so it counts
+    /// as a copy of `me`, and its digests are a vote to nobody.
+    pub fn source(&self, me: NodeId) -> Option<NodeId> {
+        if self.senders.len() > 1 { Some(me) } else { self.senders.first().copied() }
+    }
+
     /// Says whether it was the piece wanted.
-    pub fn accept(&mut self, piece: Piece, table: &mut dyn Table) -> bool {
+    pub fn accept(&mut self, sender: NodeId, piece: Piece, table: &mut dyn Table) -> bool {
         let is_wanted = self.wanted.as_ref() == Some(&piece.from);
         if is_wanted {
             table.stage(&piece.rows);
             self.wanted = piece.until;
+            self.senders.insert(sender);
         }
         is_wanted
     }

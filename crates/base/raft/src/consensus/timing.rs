@@ -79,6 +79,8 @@ pub const NO_ROOM: Duration = millis(15_000);
 pub const STRAGGLING: Duration = millis(30_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
+/// For so long at a stretch, a surge holds up the members that are catching up.
+pub const CATCH_UP_PAUSE: Duration = millis(3000);
 
 const _: () = assert!(EXPIRY.as_millis() * 105 <= EXPIRED.as_millis() * 95);
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);

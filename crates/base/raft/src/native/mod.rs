@@ -225,6 +225,10 @@ impl Disk for NativeDisk {
         self.folder.room.is_full()
     }
 
+    fn spare_log_bytes(&self) -> usize {
+        self.folder.room.spare_log_bytes()
+    }
+
     fn is_in_surge(&self) -> bool {
         !self.is_short_of_space() && self.surge.is_on(Instant::now())
     }

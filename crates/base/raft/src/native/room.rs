@@ -100,6 +100,12 @@ impl Room {
         Space { total_bytes: self.total_bytes, free_bytes }
     }
 
+    /// For one group. The ten of a server then keep well under half of its room, which leaves the
+    /// log enough to be purged in.
+    pub fn spare_log_bytes(&self) -> usize {
+        (self.available_bytes.load(Relaxed) / 32) as usize
+    }
+
     /// Nothing should be let in but what makes room.
     pub fn is_short(&self) -> bool {
         self.is_short.load(Relaxed)

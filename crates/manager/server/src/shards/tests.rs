@@ -6,6 +6,7 @@ struct Site {
     nodes: BTreeMap<NodeId, Node>,
     shards: Vec<Seats>,
     disks: BTreeMap<NodeId, Space>,
+    moves: BTreeMap<ShardId, Membership>,
     replicas: ReplicaCount,
 }
 
@@ -15,8 +16,8 @@ impl Site {
     }
 
     fn with(replicas: ReplicaCount, servers: u32, domains: u32) -> Self {
-        let (nodes, shards, disks) = Default::default();
-        let mut site = Self { nodes, shards, disks, replicas };
+        let (nodes, shards, disks, moves) = Default::default();
+        let mut site = Self { nodes, shards, disks, moves, replicas };
         (0..servers).for_each(|id| site.add(id, id % domains));
         assert_eq!(site.settle(), 0, "a new layout needs no mending");
         site
@@ -41,17 +42,22 @@ impl Site {
         (node.up, node.gone) = (up, gone);
     }
 
-    /// Plans, and lets each move finish, until there is none. Returns how many there were.
-    fn settle(&mut self) -> usize {
+    fn plan(&mut self) {
         let mut planner = Planner {
             nodes: &self.nodes,
             shards: &mut self.shards,
+            moves: &self.moves,
             disks: &self.disks,
             replicas: self.replicas,
             epoch: 1,
         };
         planner.grow(2);
         planner.mend(planner.shards.len());
+    }
+
+    /// Plans, and lets each move finish, until there is none. Returns how many there were.
+    fn settle(&mut self) -> usize {
+        self.plan();
         match self.shards.iter_mut().filter_map(|seats| seats.moving.take()).count() {
             0 => 0,
             moves => moves + self.settle(),
@@ -208,4 +214,21 @@ fn the_count_of_replicas_changes_both_ways_and_the_dead_go_first() {
     site.settle();
     assert!(site.spans_three_domains() && site.shards.iter().all(|it| it.members.len() == 3));
     assert!(site.shards.iter().flat_map(|it| &it.members).all(|id| site.nodes[id].up));
+}
+
+#[test]
+fn a_server_that_returns_while_it_is_being_replaced_keeps_its_replicas() {
+    let mut site = Site::new(8, 8);
+    let groups = |site: &Site| {
+        Vec::from_iter(site.shards.iter().map(|it| Membership::founded_by(&it.members)))
+    };
+    let before = groups(&site);
+    site.moves = (0..).map(ShardId).zip(before.clone()).collect();
+    site.set(5, false, true);
+    site.plan();
+    assert_ne!(groups(&site), before);
+
+    site.set(5, true, false);
+    site.plan();
+    assert_eq!((groups(&site), site.loads(1)), (before, [2].into()));
 }

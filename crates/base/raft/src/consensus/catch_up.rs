@@ -1,0 +1,85 @@
+//! What lets a member that was away catch up cheaply: the log that is kept for it, a snapshot that
+//! any leader can go on sending, and pauses that leave a surge to the clients.
+//!
+//! Nothing here is needed for safety.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use shoal_proto::Time;
+
+use super::log::weight;
+use super::snapshot::Source;
+use super::{Consensus, timing};
+use crate::disk::Entry;
+
+/// The context of an entry at which every member takes a snapshot. It does not decode as a
+/// consistency check, so release 0.3 passes it over.
+pub const TAKE_SNAPSHOT: Bytes = Bytes::from_static(&[0xff]);
+
+/// How far back the log is kept for a member that is away: a number of bytes, as an index.
+pub struct Horizon {
+    bytes_per_mark: usize,
+    bytes_since_mark: usize,
+    marks: VecDeque<u64>,
+}
+
+impl Horizon {
+    const LEAST_MARKS: usize = 16;
+    /// However much room there is. A restart reads all of the log.
+    const MOST_MARKS: usize = 1024;
+
+    pub fn new(least_bytes: usize) -> Self {
+        let bytes_per_mark = (least_bytes / Self::LEAST_MARKS).max(1);
+        Self { bytes_per_mark, bytes_since_mark: 0, marks: VecDeque::new() }
+    }
+
+    pub fn pass(&mut self, entry: &Entry) {
+        self.bytes_since_mark += weight(entry);
+        if self.bytes_since_mark >= self.bytes_per_mark {
+            self.bytes_since_mark = 0;
+            self.marks.push_back(entry.index);
+            self.marks.drain(..self.marks.len().saturating_sub(Self::MOST_MARKS));
+        }
+    }
+
+    /// The last entry that need not be kept, on a disk that can spare so many bytes.
+    pub fn index(&self, spare_bytes: usize) -> u64 {
+        let kept = (spare_bytes / self.bytes_per_mark).clamp(Self::LEAST_MARKS, Self::MOST_MARKS);
+        self.marks.len().checked_sub(kept).map_or(0, |at| self.marks[at])
+    }
+}
+
+/// When a leader sends nothing to members that are far behind. A short surge falls wholly within one
+/// pause, and a lasting one leaves them a quarter of the time.
+#[derive(Default)]
+pub struct Pacer {
+    paused_until: Time,
+    next_pause: Time,
+    pub is_paused: bool,
+}
+
+impl Pacer {
+    pub fn tick(&mut self, now: Time, wants_pause: bool) {
+        if wants_pause && now >= self.next_pause {
+            self.paused_until = now + timing::CATCH_UP_PAUSE;
+            self.next_pause = self.paused_until + timing::CATCH_UP_PAUSE / 3;
+        }
+        self.is_paused = wants_pause && now < self.paused_until;
+    }
+}
+
+impl Consensus {
+    /// For [`TAKE_SNAPSHOT`], or a new learner. Members have the same rows at one position, so whichever of them
+    /// leads can go on with a copy that another has begun.
+    pub(super) fn take_common_snapshot(&mut self) {
+        self.common_snapshot = Some(Source::new(self.applied.clone(), self.table.whole_snapshot()));
+        self.review_common_snapshot();
+    }
+
+    /// A snapshot keeps deleted rows on the disk, and is of no use once the log has left it behind.
+    pub(super) fn review_common_snapshot(&mut self) {
+        let (base, is_short) = (self.raft.store().base().index, self.disk.is_short_of_space());
+        self.common_snapshot.take_if(|it| is_short || it.applied.position.index < base);
+    }
+}

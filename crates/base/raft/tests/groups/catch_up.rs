@@ -1,0 +1,73 @@
+//! A member that was away, or is new, catches up with little work.
+
+use std::time::Duration;
+
+use shoal_raft::memory::MemoryDisk;
+
+use crate::cluster::Cluster;
+
+/// A group whose table takes hundreds of pieces, and that keeps its log for minutes.
+fn large_group() -> Cluster {
+    let mut cluster = Cluster::found_with(1, 4, &[0, 1, 2], 1 << 20);
+    cluster.run_until(|it| it.acknowledged > 1500);
+    cluster.latency = Duration::from_millis(100);
+    cluster
+}
+
+/// How long it takes until `node` has a table, with `meanwhile` done after `delay`.
+fn time_copy(
+    mut cluster: Cluster,
+    node: usize,
+    delay: u64,
+    meanwhile: fn(&mut Cluster),
+) -> Duration {
+    let began = cluster.now;
+    cluster.run(delay);
+    assert_eq!(cluster.saved_lines(node), 0);
+    meanwhile(&mut cluster);
+    cluster.run_until(|it| it.saved_lines(node) > 0);
+    cluster.now - began
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_copy_that_the_last_one_began() {
+    let moving = || {
+        let mut cluster = large_group();
+        cluster.run(5000);
+        cluster.place(&[0, 1, 3]);
+        cluster
+    };
+    let whole = time_copy(moving(), 3, 0, |_| ());
+    let late = whole.as_millis() as u64 * 4 / 5;
+    let interrupted = time_copy(moving(), 3, late, |cluster| cluster.isolate(0));
+    assert!(interrupted < whole * 3 / 2, "{interrupted:?}, and {whole:?} with one leader");
+}
+
+#[test]
+fn a_surge_holds_up_a_member_that_has_returned_but_not_for_good() {
+    let [held, free] = [|_| true, |_| false].map(|is_in_surge: fn(Duration) -> bool| {
+        let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
+        cluster.run(10_000);
+        (cluster.is_in_surge, cluster.latency) = (is_in_surge, Duration::from_millis(100));
+        cluster.restart_on(2, MemoryDisk::default());
+        time_copy(cluster, 2, 0, |_| ())
+    });
+    assert!(free * 2 < held && held < free * 5, "{held:?} in a surge, and {free:?} without");
+}
+
+#[test]
+fn the_log_is_kept_for_a_member_that_is_away_as_far_as_the_disk_has_room() {
+    for (spare_bytes, is_kept) in [(0, false), (1 << 20, true)] {
+        let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
+        cluster.nodes.iter().for_each(|node| node.disk.set_spare_log_bytes(spare_bytes));
+        cluster.crash(2);
+        cluster.run(30_000);
+        let (_, end) = cluster.logged(2);
+        assert_eq!([0, 1].map(|node| cluster.logged(node).0 <= end), [is_kept; 2]);
+
+        cluster.start(2);
+        cluster.settle();
+        cluster.run(5000);
+        assert!(cluster.logged(0).0 > end + 500, "the log is freed once it has caught up");
+    }
+}
