@@ -1,27 +1,23 @@
-//! The bytes of writes that the kernel has handed us, and that are not done.
+//! The bytes of writes that the kernel has handed over, and that are not done.
 //!
 //! They cannot be left with the kernel: to stop taking requests would stop everybody's, and those that
-//! the writes wait for. So what a user has no room for in our memory waits in a file.
+//! the writes wait for. So what a user has no memory for waits in a file.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 use shoal_client::Charge;
 use shoal_proto::Errno;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use shoal_vfs::{IO_BYTES, User, WriteMemory};
 use tokio::time::timeout;
 
-use crate::convert::IO_BYTES;
-use crate::users::User;
-
-/// As long as a call that no server answers. Otherwise, in an outage, each roomful of writes would
-/// add its own wait to that of the next.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(120);
+/// As long as a call that no server answers. Otherwise, in an outage, the writes that fill the memory
+/// would add their own wait to that of the next.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(120);
 /// No write is larger.
 const SLOT_BYTES: u64 = IO_BYTES as u64;
 
@@ -34,13 +30,14 @@ pub struct Overflow {
 
 /// The bytes of one write.
 pub enum Payload {
-    InMemory(Bytes, Room),
-    /// With the rooms that it waits for.
-    OnDisk(Vec<Arc<Semaphore>>, Spilled),
+    InMemory(Loaded),
+    OnDisk { spilled: Spilled, user: Arc<User>, is_sequel: bool },
 }
 
-/// Of a user's room, and of that of all users.
-pub type Room = Vec<OwnedSemaphorePermit>;
+pub struct Loaded {
+    bytes: Vec<u8>,
+    _memory: WriteMemory,
+}
 
 pub struct Spilled {
     overflow: Arc<Overflow>,
@@ -50,7 +47,6 @@ pub struct Spilled {
 }
 
 impl Overflow {
-    /// Call it before mounting, so that it cannot be on our own mount.
     pub fn new() -> std::io::Result<Self> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let open = |dir| rustix::fs::open(dir, flags, Mode::RUSR | Mode::WUSR);
@@ -68,6 +64,13 @@ impl Overflow {
     }
 }
 
+impl Spilled {
+    fn read(&self) -> std::io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len];
+        self.overflow.file.read_exact_at(&mut bytes, self.offset).and(Ok(bytes))
+    }
+}
+
 impl Drop for Spilled {
     fn drop(&mut self) {
         let Overflow { file, slots } = &*self.overflow;
@@ -81,38 +84,34 @@ impl Payload {
     /// Copies `bytes` to where there is room, and never waits for that. A request that `is_sequel` goes on
     /// with a long write.
     pub fn take(
-        user: &User,
+        user: Arc<User>,
         is_sequel: bool,
         overflow: Option<&Arc<Overflow>>,
         bytes: &[u8],
     ) -> Result<Self, Errno> {
-        let take = |rooms: &[Arc<Semaphore>]| -> Option<Room> {
-            let rooms = rooms.iter().cloned();
-            rooms.map(|room| room.try_acquire_many_owned(bytes.len() as u32).ok()).collect()
-        };
-        let reserved = is_sequel.then_some(&user.reserved);
-        if let Some(room) = take(&user.writing).or_else(|| take(reserved?)) {
-            return Ok(Self::InMemory(Bytes::copy_from_slice(bytes), room));
+        if let Some(_memory) = user.try_write_memory(bytes.len(), is_sequel) {
+            return Ok(Self::InMemory(Loaded { bytes: bytes.into(), _memory }));
         }
-        let charge = user.overflow.charge(bytes.len());
+        let charge = user.charge_overflow(bytes.len());
         let spilled = overflow.zip(charge).and_then(|(file, charge)| file.put(bytes, charge));
-        Ok(Self::OnDisk(reserved.unwrap_or(&user.writing).clone(), spilled.ok_or(Errno::NoMemory)?))
+        Ok(Self::OnDisk { spilled: spilled.ok_or(Errno::NoMemory)?, user, is_sequel })
     }
 
-    /// Keep the room until the write is done.
-    pub async fn load(self) -> Result<(Bytes, Room), Errno> {
-        let (rooms, spilled) = match self {
-            Self::InMemory(bytes, room) => return Ok((bytes, room)),
-            Self::OnDisk(rooms, spilled) => (rooms, spilled),
-        };
-        let mut room = Room::new();
-        for part in rooms {
-            let part = timeout(ROOM_TIMEOUT, part.acquire_many_owned(spilled.len as u32));
-            room.push(part.await.map_err(|_| Errno::TimedOut)?.expect("it is never closed"));
+    pub async fn load(self) -> Result<Loaded, Errno> {
+        match self {
+            Self::InMemory(loaded) => Ok(loaded),
+            Self::OnDisk { spilled, user, is_sequel } => {
+                let memory = timeout(MEMORY_TIMEOUT, user.write_memory(spilled.len, is_sequel));
+                let _memory = memory.await.map_err(|_| Errno::TimedOut)?;
+                Ok(Loaded { bytes: spilled.read().map_err(|_| Errno::Io)?, _memory })
+            }
         }
-        let mut bytes = vec![0; spilled.len];
-        spilled.overflow.file.read_exact_at(&mut bytes, spilled.offset).map_err(|_| Errno::Io)?;
-        Ok((bytes.into(), room))
+    }
+}
+
+impl AsRef<[u8]> for Loaded {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -123,11 +122,10 @@ mod tests {
     use shoal_client::Budget;
 
     use super::*;
-    use crate::users::Users;
 
-    #[tokio::test]
-    async fn a_backlog_that_never_empties_keeps_its_bytes_in_a_file_of_its_own_length() {
-        let (overflow, user) = (Arc::new(Overflow::new().unwrap()), Users::new(true, 0).get(0));
+    #[test]
+    fn a_backlog_that_never_empties_keeps_its_bytes_in_a_file_of_its_own_length() {
+        let overflow = Arc::new(Overflow::new().unwrap());
         let bytes = |number: u8| vec![number; IO_BYTES as usize >> (number % 3)];
         let mut waiting = VecDeque::new();
         for number in 0..30 {
@@ -135,9 +133,7 @@ mod tests {
             waiting.push_back((number, overflow.put(&bytes(number), charge).unwrap()));
             if waiting.len() == 3 {
                 let (number, oldest) = waiting.pop_front().unwrap();
-                let (loaded, _) =
-                    Payload::OnDisk(user.writing.clone(), oldest).load().await.unwrap();
-                assert!(loaded == bytes(number));
+                assert!(oldest.read().unwrap() == bytes(number));
             }
         }
         assert!(overflow.file.metadata().unwrap().len() <= 3 * u64::from(IO_BYTES));

@@ -1,22 +1,23 @@
-//! The kernel's words for things, and ours.
+//! The kernel's words for things, and Shoal's.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, RenameFlags, TimeOrNow};
-use shoal_client::OpenFlags;
+use fuser::{FileAttr, FileType, INodeNo, RenameFlags, Request, TimeOrNow};
 use shoal_proto::lock::LockMode;
 use shoal_proto::meta::{RenameMode, SetTime, XattrMode};
-use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights, Timestamp};
+use shoal_proto::{Caller, Errno, Kind, Name, Timestamp};
+use shoal_vfs::{Dentry, IO_BYTES, Ino, Stat, Thread};
 
-/// The size of read and write that programs are advised to use, and the largest that we take.
-pub const IO_BYTES: u32 = 1 << 20;
-/// Marks the open that `execve` makes. It is in no header of user space.
-const OPEN_TO_EXECUTE: i32 = 0o40;
+pub fn thread(request: &Request) -> Thread {
+    // The kernel may have no number for the user or the group.
+    let [uid, gid] = [request.uid(), request.gid()].map(|id| id.unwrap_or(Caller::NOBODY));
+    Thread { id: request.pid(), uid, gid }
+}
 
-pub fn name(name: &OsStr) -> Result<Name, Errno> {
-    Name::new(name.as_bytes())
+pub fn dentry(dir: INodeNo, name: &OsStr) -> Result<Dentry, Errno> {
+    Ok((Ino(dir.0), Name::new(name.as_bytes())?))
 }
 
 pub fn permissions(mode: u32) -> u16 {
@@ -34,18 +35,6 @@ pub fn kind(mode: u32) -> Result<Kind, Errno> {
     }
 }
 
-pub fn type_bits(kind: Kind) -> u32 {
-    match kind {
-        Kind::File => libc::S_IFREG,
-        Kind::Directory => libc::S_IFDIR,
-        Kind::Symlink => libc::S_IFLNK,
-        Kind::Fifo => libc::S_IFIFO,
-        Kind::Socket => libc::S_IFSOCK,
-        Kind::CharDevice => libc::S_IFCHR,
-        Kind::BlockDevice => libc::S_IFBLK,
-    }
-}
-
 pub fn file_type(kind: Kind) -> FileType {
     match kind {
         Kind::File => FileType::RegularFile,
@@ -56,16 +45,6 @@ pub fn file_type(kind: Kind) -> FileType {
         Kind::CharDevice => FileType::CharDevice,
         Kind::BlockDevice => FileType::BlockDevice,
     }
-}
-
-pub fn open_flags(flags: i32) -> OpenFlags {
-    let rights = match flags & libc::O_ACCMODE {
-        _ if flags & OPEN_TO_EXECUTE != 0 => Rights::EXECUTE,
-        libc::O_RDONLY => Rights::READ,
-        libc::O_WRONLY => Rights::WRITE,
-        _ => Rights::READ | Rights::WRITE,
-    };
-    OpenFlags { truncate: flags & libc::O_TRUNC != 0, ..OpenFlags::new(rights) }
 }
 
 pub fn rename_mode(flags: RenameFlags) -> Result<RenameMode, Errno> {
@@ -113,38 +92,21 @@ fn system_time(Timestamp { seconds, nanos }: Timestamp) -> SystemTime {
     second + Duration::from_nanos(nanos.min(999_999_999).into())
 }
 
-pub fn attributes(attr: &Attr) -> FileAttr {
+pub fn attributes(stat: Stat) -> FileAttr {
     FileAttr {
-        size: attr.size,
-        blocks: attr.stored.div_ceil(512),
-        atime: system_time(attr.accessed),
-        mtime: system_time(attr.modified),
-        ctime: system_time(attr.changed),
-        perm: attr.access.mode,
-        nlink: attr.links,
-        uid: attr.access.uid,
-        gid: attr.access.gid,
-        rdev: attr.device,
-        ..bare_attributes(attr.file, attr.kind)
-    }
-}
-
-/// Enough for the kernel to walk through. It must not be allowed to keep these for a `stat`.
-pub fn bare_attributes(file: FileId, kind: Kind) -> FileAttr {
-    FileAttr {
-        ino: INodeNo(file.0),
-        size: 0,
-        blocks: 0,
-        atime: UNIX_EPOCH,
-        mtime: UNIX_EPOCH,
-        ctime: UNIX_EPOCH,
+        ino: INodeNo(stat.ino.0),
+        size: stat.size,
+        blocks: stat.blocks,
+        atime: system_time(stat.accessed),
+        mtime: system_time(stat.modified),
+        ctime: system_time(stat.changed),
         crtime: UNIX_EPOCH,
-        kind: file_type(kind),
-        perm: 0o755,
-        nlink: 1,
-        uid: 0,
-        gid: 0,
-        rdev: 0,
+        kind: file_type(stat.kind),
+        perm: stat.mode,
+        nlink: stat.links,
+        uid: stat.uid,
+        gid: stat.gid,
+        rdev: stat.device,
         blksize: IO_BYTES,
         flags: 0,
     }

@@ -5,29 +5,27 @@
 //! `umount` waits for a daemon that is paused.
 
 use std::ffi::CString;
-use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::fs;
+use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use fuser::{Config, MountOption, Session, SessionACL};
-use rustix::event::{PollFd, PollFlags, poll};
+use fuser::{Config, MountOption, SessionACL};
 use rustix::fs::{CWD, Mode, OFlags, open};
-use rustix::io::retry_on_intr;
 use rustix::mount::{MountFlags, OpenTreeFlags, mount, open_tree};
 use rustix::process::{chroot, fchdir};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use shoal_process::Device;
+use shoal_process::mount_table::MountTable;
+use tokio::runtime::Handle;
 
-use super::connection;
 use super::loop_device::{self, LoopDevice};
 use super::tripwire::Tripwire;
-use crate::Runtimes;
-use crate::kernel::Kernel;
-use crate::volume::Volume;
+use crate::connection;
+use crate::dispatch::Slot;
 
 /// Every daemon of a node hears of every mount there, so each reads the table only this often.
 const TABLE_PERIOD: Duration = Duration::from_millis(250);
@@ -35,25 +33,25 @@ const TABLE_PERIOD: Duration = Duration::from_millis(250);
 /// Unmounts when it is dropped, unless it has been [left](Self::leave).
 pub struct BlockMount {
     mountpoint: Option<PathBuf>,
-    device: (u32, u32),
+    device: Device,
     tripwire: Option<Tripwire>,
 }
 
 impl BlockMount {
-    /// As [`Session::new`]. The table of mounts shows `source`, which must be an absolute path.
+    /// Also returns the channel to the kernel. The table of mounts shows `source`, which must be an absolute path.
     pub fn new(
-        volume: Arc<Volume>,
-        runtimes: Runtimes,
+        vfs: &Slot,
+        runtime: &Handle,
         source: &Path,
         mountpoint: &Path,
-        config: Config,
-    ) -> io::Result<(Self, Session<Kernel>)> {
+        config: &Config,
+    ) -> io::Result<(Self, OwnedFd)> {
         let (channel, mut options) = connection::open()?;
         options.extend((config.acl != SessionACL::Owner).then(|| "allow_other".into()));
         options.push(format!("blksize={}", rustix::param::page_size()));
         let flags = translate(&config.mount_options, &mut options)?;
         let options = CString::new(options.join(","))?;
-        let tripwire = || Tripwire::new(volume.clone(), runtimes.names.clone(), source.into());
+        let tripwire = || Tripwire::new(vfs.clone(), runtime.clone(), source.into());
         let (tripwire, backing) = Tripwire::is_needed().then(tripwire).transpose()?.unzip();
         let disk = with_own_directories(|| mount_as(source, backing, mountpoint, flags, &options))?;
         let device = disk.number();
@@ -61,15 +59,13 @@ impl BlockMount {
         mounted.tripwire.as_ref().map_or(Ok(()), |it| it.arm(disk.into_file()))?;
 
         let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-        let (clone, table) =
-            (open_tree(CWD, mountpoint, how)?, File::open("/proc/self/mountinfo")?);
+        let (clone, table) = (open_tree(CWD, mountpoint, how)?, MountTable::own()?);
         thread::Builder::new().name("clone".into()).spawn(move || {
             if let Err(error) = wait_for_unmount(table, device).and_then(|()| release(clone)) {
                 tracing::warn!(%error, "`umount` may wait for this daemon");
             }
         })?;
-        // The kernel sends no `FUSE_DESTROY` before this handshake.
-        Ok((mounted, Session::from_fd(Kernel::new(volume, runtimes), channel, config.acl, config)?))
+        Ok((mounted, channel))
     }
 
     /// From now on the mount stays when its connection ends, so that no program writes beneath it.
@@ -148,17 +144,13 @@ fn translate(wanted: &[MountOption], options: &mut Vec<String>) -> io::Result<Mo
     Ok((set | MountFlags::NOSUID | MountFlags::NODEV) - cleared)
 }
 
-/// Returns once `table`, an open `mountinfo`, has no mount of `device`.
-fn wait_for_unmount(mut table: File, device: (u32, u32)) -> io::Result<()> {
-    loop {
-        let mut text = Vec::new();
-        table.rewind().and_then(|()| table.read_to_end(&mut text))?;
-        if !shoal_mounts::mounts_in(&text).any(|mount| mount.device == device) {
-            return Ok(());
-        }
+/// Returns once `table` has no mount of `device`.
+fn wait_for_unmount(mut table: MountTable, device: Device) -> io::Result<()> {
+    while shoal_mounts::mounts_in(&table.read()?).any(|mount| mount.device == device) {
         thread::sleep(TABLE_PERIOD);
-        retry_on_intr(|| poll(&mut [PollFd::new(&table, PollFlags::PRI)], None))?;
+        table.await_change()?;
     }
+    Ok(())
 }
 
 /// Has another process drop the last reference. If the daemon were killed while a thread of its own waited

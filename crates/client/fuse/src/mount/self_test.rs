@@ -5,34 +5,32 @@
 //! missing, calls would get wrong answers without a word. So it makes such calls on a small private mount.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use fuser::{
-    BsdFileFlags, Config, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags,
-    KernelConfig, ReplyAttr, ReplyEmpty, ReplyEntry, Request, TimeOrNow,
+    BsdFileFlags, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags, KernelConfig,
+    ReplyAttr, ReplyEmpty, ReplyEntry, Request, TimeOrNow,
 };
 use parking_lot::Mutex;
 use rustix::fs::{Access, AtFlags, Mode, OFlags, accessat, chownat, openat, renameat, unlinkat};
 use rustix::process::fchdir;
 use rustix::thread::{CapabilitySet, capabilities};
-use shoal_proto::{Caller, FileId, Kind};
+use shoal_process::machine::{check_procfs, require};
+use shoal_process::{stack, syscall};
+use shoal_proto::Kind;
+use shoal_vfs::ports::{Activity, Purpose};
+use shoal_vfs::{Ino, Stat};
 
 use super::block::with_own_directories;
-use super::{connection, loop_device};
-use crate::descriptors::held;
-use crate::moved::by_number;
-use crate::threads::{Activity, Procfs, Purpose, Threads, blocked_call};
-use crate::{convert, notify, watchdog};
-
-/// fuser has no name for it.
-pub const FUSE_HAS_SYNCFS: InitFlags = InitFlags::from_bits_retain(1 << 44);
+use super::loop_device;
+use crate::connection::{self, FUSE_HAS_SYNCFS};
+use crate::notify::Channel;
+use crate::own_mount::{by_number, cached};
+use crate::{convert, watchdog};
 
 /// Mounting and kernel stacks take the first. The next three are for other users' threads and for inodes
 /// by number, two more for the loop device, and the last for this test.
@@ -45,7 +43,7 @@ const NEEDED: CapabilitySet = CapabilitySet::SYS_ADMIN
     .union(CapabilitySet::SETUID);
 
 /// Every name in the [`Specimen`] leads to this file.
-const FILE: INodeNo = INodeNo(2);
+const FILE: Ino = Ino(2);
 
 /// What a kernel that has passed may still differ in.
 pub struct Passed {
@@ -58,7 +56,7 @@ pub fn run() -> io::Result<Passed> {
     let lacking = NEEDED - capabilities(None)?.effective;
     let names = Vec::from_iter(lacking.iter_names().map(|(name, _)| format!("CAP_{name}")));
     require(lacking.is_empty(), &format!("this daemon lacks {}", names.join(", ")))?;
-    try_procfs()?;
+    check_procfs()?;
     let needs_block_device = !try_mount()?.contains(FUSE_HAS_SYNCFS);
     if needs_block_device {
         loop_device::Control::open()
@@ -67,38 +65,12 @@ pub fn run() -> io::Result<Passed> {
     Ok(Passed { needs_block_device })
 }
 
-fn require(holds: bool, or_else: &str) -> io::Result<()> {
-    holds.then_some(()).ok_or_else(|| io::Error::other(or_else))
-}
-
-fn try_procfs() -> io::Result<()> {
-    // It has one id for each namespace from that of `/proc` down to ours.
-    let ids = procfs::process::Process::myself().and_then(|it| it.status()).map(|it| it.nspid);
-    require(
-        ids.is_ok_and(|ids| ids.is_none_or(|ids| ids.len() == 1)),
-        "/proc is not of this daemon's namespace of process ids",
-    )?;
-    fs::read("/proc/self/stack").map_err(|error| {
-        io::Error::other(format!("this daemon cannot read kernel stacks in /proc: {error}"))
-    })?;
-
-    let mut shell = Command::new("/bin/sh");
-    shell.args(["-c", "read _"]).current_dir("/").uid(Caller::NOBODY).stdin(Stdio::piped());
-    let mut stranger = shell.env_clear().stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-    // Only our right to look counts. The shell may not have got to its call yet, or wait for a page of its code.
-    let is_seen = fs::read(format!("/proc/{}/syscall", stranger.id())).is_ok()
-        && File::open(format!("/proc/{}/mem", stranger.id())).is_ok();
-    stranger.wait()?;
-    require(is_seen, "this daemon cannot read the system calls of other users in /proc")
-}
-
 /// Returns all that the kernel has offered the mount.
 fn try_mount() -> io::Result<InitFlags> {
     let record = Arc::<Record>::default();
-    let (session, root) =
-        connection::private(Specimen(record.clone()), &["default_permissions"], Config::default())?;
-    let (channel, top) = (session.as_fd().try_clone_to_owned()?, held(&root)?);
-    let mut watchdog = watchdog::start((top.stx_dev_major, top.stx_dev_minor))?;
+    let (session, root, device) =
+        connection::private(Specimen(record.clone()), &["default_permissions"])?;
+    let (channel, mut watchdog) = (Channel::of(&session)?, watchdog::start(device)?);
     thread::Builder::new().name("self-test".into()).spawn(|| session.run())?;
     let tried = with_own_directories(|| {
         try_stacks(&root, &record).and_then(|()| try_inodes(&root, &channel))
@@ -131,12 +103,12 @@ fn try_stacks(root: &OwnedFd, record: &Record) -> io::Result<()> {
     })
 }
 
-fn try_inodes(root: &OwnedFd, channel: &OwnedFd) -> io::Result<()> {
+fn try_inodes(root: &OwnedFd, channel: &Channel) -> io::Result<()> {
     const SIZE: u64 = 5000;
     let file = openat(root, "a", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     require(by_number(root, FILE).is_some(), "this daemon cannot use `open_by_handle_at`")?;
-    notify::lengthen(channel, FILE, SIZE);
-    require(held(&file)?.stx_size == SIZE, "this kernel lengthens no file at `FUSE_NOTIFY_STORE`")
+    channel.extend_size(FILE, SIZE);
+    require(cached(&file)?.stx_size == SIZE, "this kernel lengthens no file at `FUSE_NOTIFY_STORE`")
 }
 
 /// What the daemon would conclude from a thread's stack.
@@ -156,12 +128,12 @@ struct Record {
 struct Specimen(Arc<Record>);
 
 impl Specimen {
-    fn examine(&self, request: &Request, inode: INodeNo) -> FileAttr {
-        let (threads, thread) = (Procfs::default(), request.pid());
-        let _asleep_by_now = blocked_call(thread);
-        let is_in = |it: &Activity| threads.is_in(thread, *it) == Some(true);
+    fn examine(&self, request: &Request, inode: Ino) -> FileAttr {
+        let thread = request.pid();
+        let _asleep_by_now = syscall::awaited(thread);
+        let is_in = |it: &Activity| stack::is_in(thread, *it) == Some(true);
         let mut signs = self.0.signs.lock();
-        signs.extend(threads.purpose(thread).map(Sign::For));
+        signs.extend(stack::purpose(thread).map(Sign::For));
         signs.extend(
             [Activity::Rename, Activity::Removal, Activity::Chown]
                 .into_iter()
@@ -169,7 +141,7 @@ impl Specimen {
                 .map(Sign::In),
         );
         let kind = if inode == FILE { Kind::File } else { Kind::Directory };
-        FileAttr { perm: 0o777, ..convert::bare_attributes(FileId(inode.0), kind) }
+        convert::attributes(Stat { mode: 0o777, ..Stat::bare(inode, kind) })
     }
 }
 
@@ -189,7 +161,7 @@ impl Filesystem for Specimen {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&Duration::ZERO, &self.examine(request, inode));
+        reply.attr(&Duration::ZERO, &self.examine(request, Ino(inode.0)));
     }
 
     fn setattr(

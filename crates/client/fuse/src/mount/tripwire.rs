@@ -15,21 +15,20 @@ use std::thread;
 use std::time::Duration;
 
 use fuser::{
-    Config, FileAttr, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, LockOwner,
-    OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request,
-    WriteFlags,
+    FileAttr, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, LockOwner, OpenFlags,
+    ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request, WriteFlags,
 };
 use parking_lot::Mutex;
-use procfs::KernelVersion;
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::param::page_size;
-use shoal_proto::{FileId, Kind};
+use shoal_process::machine::kernel_is_at_least;
+use shoal_proto::Kind;
+use shoal_vfs::{Ino, Stat};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::connection;
-use crate::volume::Volume;
-use crate::{convert, descriptors, watchdog};
+use crate::dispatch::Slot;
+use crate::{connection, convert};
 
 const FILE: INodeNo = INodeNo(2);
 
@@ -41,31 +40,23 @@ struct Wire {
     /// The loop device, while the wire is armed.
     device: Mutex<Option<File>>,
     disarmed: CancellationToken,
-    volume: Arc<Volume>,
+    vfs: Slot,
     runtime: Handle,
 }
 
 impl Tripwire {
     pub fn is_needed() -> bool {
-        !KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(6, 18, 0))
+        !kernel_is_at_least(6, 18)
     }
 
     /// Also returns the file that is to be behind the loop device.
-    pub fn new(
-        volume: Arc<Volume>,
-        runtime: Handle,
-        config: PathBuf,
-    ) -> io::Result<(Self, OwnedFd)> {
+    pub fn new(vfs: Slot, runtime: Handle, config: PathBuf) -> io::Result<(Self, OwnedFd)> {
         let (device, disarmed) = Default::default();
-        let wire = Arc::new(Wire { device, disarmed, volume, runtime });
-        let (session, root) = connection::private(Backing(wire.clone()), &[], Config::default())?;
-        let device = descriptors::held(&root).map(|it| (it.stx_dev_major, it.stx_dev_minor))?;
-        thread::Builder::new().name("tripwire".into()).spawn(move || {
-            let _watchdog = watchdog::start(device)?;
-            // The daemon waits for this thread too, in its remounts.
-            let _claim = shoal_mounts::claim_private(device, &config)?;
-            session.run()
-        })?;
+        let wire = Arc::new(Wire { device, disarmed, vfs, runtime });
+        let (session, root, device) = connection::private(Backing(wire.clone()), &[])?;
+        // The daemon waits for this thread too, in its remounts.
+        let serve = move || connection::serve_private(session, device, &config);
+        thread::Builder::new().name("tripwire".into()).spawn(serve)?;
         let file = openat(root, "shoal", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
         Ok((Self(wire), file))
     }
@@ -97,11 +88,10 @@ impl Wire {
     /// Returns whether all that was written before is saved.
     fn trip(&self) -> bool {
         let is_armed_again = self.dirty_the_page().is_ok();
-        if self.disarmed.is_cancelled() || self.volume.client.get().is_none() {
+        let Some(vfs) = self.vfs.get().filter(|_| !self.disarmed.is_cancelled()) else {
             return is_armed_again;
-        }
-        let saved =
-            self.runtime.block_on(self.disarmed.run_until_cancelled(self.volume.sync_all()));
+        };
+        let saved = self.runtime.block_on(self.disarmed.run_until_cancelled(vfs.files.sync_all()));
         is_armed_again && saved == Some(Ok(()))
     }
 }
@@ -111,7 +101,7 @@ struct Backing(Arc<Wire>);
 
 fn attributes(inode: INodeNo) -> FileAttr {
     let kind = if inode == FILE { Kind::File } else { Kind::Directory };
-    FileAttr { size: page_size() as u64, ..convert::bare_attributes(FileId(inode.0), kind) }
+    convert::attributes(Stat { size: page_size() as u64, ..Stat::bare(Ino(inode.0), kind) })
 }
 
 impl Filesystem for Backing {

@@ -1,11 +1,10 @@
 //! The system calls of [`super::Mount`], on a mount's own code under a model of the kernel.
 
 use bytes::Bytes;
-use fuser::FileAttr;
 use nix::errno::Errno;
 use nix::fcntl::OFlag;
-use shoal_fuse::{Descriptor, FileType, ModelMount};
-use shoal_proto::meta::SetAttr;
+use shoal_kernel_model::{Descriptor, ModelMount, Stat};
+use shoal_proto::meta::{RenameMode, SetAttr};
 
 use super::library::{change_errno, changed, errno};
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, Library, Opening, Status};
@@ -29,13 +28,13 @@ impl LikeMount {
     }
 }
 
-fn status(found: FileAttr) -> Status {
+fn status(found: Stat) -> Status {
     let kind = match found.kind {
-        FileType::RegularFile => Kind::File,
-        FileType::Directory => Kind::Dir,
+        shoal_proto::Kind::File => Kind::File,
+        shoal_proto::Kind::Directory => Kind::Dir,
         _ => Kind::Other,
     };
-    let (ino, mode, links) = (found.ino.0, found.perm, found.nlink.into());
+    let (ino, mode, links) = (found.ino.0, found.mode, found.links.into());
     Status { ino, kind, size: found.size, mode, links }
 }
 
@@ -55,7 +54,7 @@ impl Calls for LikeMount {
     }
 
     async fn rename(&self, path: &str, to: &str) -> Result<(), Errno> {
-        changed(Box::pin(self.mount.rename(path, to)).await)
+        changed(Box::pin(self.mount.rename(path, to, RenameMode::Replace)).await)
     }
 
     async fn link(&self, path: &str, to: &str) -> Result<(), Errno> {
@@ -91,14 +90,7 @@ impl Calls for LikeMount {
     }
 
     async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
-        let mut all = Vec::new();
-        while let left @ 1.. = len - all.len() as u32 {
-            match self.mount.read(file, offset + all.len() as u64, left).await.map_err(errno)? {
-                none if none.is_empty() => break,
-                bytes => all.extend_from_slice(&bytes),
-            }
-        }
-        Ok(all.into())
+        self.mount.read(file, offset, len).await.map_err(errno)
     }
 
     async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {

@@ -49,11 +49,11 @@ struct Usage {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let servers: Vec<Disk> = match (args.config, args.path) {
         (Some(config), _) => reach::with_client(&config, async |it, _| Ok(it.disks().await?))?,
-        (None, Some(path)) => reach::ask_mount(&path, shoal_fuse::DISKS_XATTR)?,
+        (None, Some(path)) => reach::ask_mount(&path, shoal_vfs::DISKS_XATTR)?,
         (None, None) => {
             let mounts = shoal_mounts::mounts()?;
             let mount = mounts.first().context("Shoal is not mounted here; use --config")?;
-            reach::ask_mount(&mount.mountpoint, shoal_fuse::DISKS_XATTR)?
+            reach::ask_mount(&mount.mountpoint, shoal_vfs::DISKS_XATTR)?
         }
     };
     let [total, metadata] = [Role::Object, Role::Meta].map(|role| {

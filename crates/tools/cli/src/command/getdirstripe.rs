@@ -37,7 +37,7 @@ pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
 impl Spread {
     pub fn of(Place { path, config }: &Place) -> anyhow::Result<Self> {
         let stripes = match config {
-            None => reach::ask_mount(path, shoal_fuse::STRIPES_XATTR)?,
+            None => reach::ask_mount(path, shoal_vfs::STRIPES_XATTR)?,
             Some(config) => reach::with_client(config, async |client, caller| {
                 let dir = reach::directory(client, caller, path).await?;
                 Ok(client.dir_stripes(caller, dir).await?)

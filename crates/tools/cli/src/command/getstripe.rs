@@ -64,7 +64,7 @@ struct Spread {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let path = args.path;
-    let text = reach::read_attribute(&path, shoal_fuse::LAYOUT_XATTR)?;
+    let text = reach::read_attribute(&path, shoal_vfs::LAYOUT_XATTR)?;
     let layout = Layout::parse(&text).context("the mount shows a layout that cannot be read")?;
     let mut stripe = Stripe::new(path, layout);
     if args.verbose && stripe.path.is_file() {

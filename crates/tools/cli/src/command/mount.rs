@@ -99,10 +99,10 @@ impl Args {
                 Setting::Flag(flag) => options.flags.push(flag),
                 Setting::AllowOther => options.allow_other = true,
                 Setting::Background | Setting::Subdirectory(_) => {}
-                Setting::SingleUser => options.single_user = true,
-                Setting::ListingMib(mib) => options.listing_bytes = (mib as usize) << 20,
+                Setting::SingleUser => options.vfs.single_user = true,
+                Setting::ListingMib(mib) => options.vfs.listing_bytes = (mib as usize) << 20,
                 Setting::Threads(count) => options.threads = count,
-                Setting::KernelCache(span) => options.kernel_cache = span,
+                Setting::KernelCache(span) => options.vfs.kernel_cache = span,
             }
         }
         options

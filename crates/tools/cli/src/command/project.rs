@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::StreamExt;
-use shoal_fuse::PROJECT_XATTR;
+use shoal_vfs::PROJECT_XATTR;
 
 use crate::output::{Output, printed};
 use crate::reach;

@@ -212,7 +212,7 @@ fn usage_of(path: &Path, account: Account) -> anyhow::Result<Usage> {
 }
 
 fn page_from(path: &Path, first: Account, count: usize) -> anyhow::Result<Vec<Usage>> {
-    reach::ask_mount(path, &shoal_fuse::usage_xattr(first, count as u16))
+    reach::ask_mount(path, &shoal_vfs::usage_xattr(first, count as u16))
 }
 
 /// Those that use anything or have a limit.

@@ -36,7 +36,7 @@ pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
     match &place.config {
         None => {
             reach::make_if_absent(path, || std::fs::create_dir(path))?;
-            xattr::set_deref(path, shoal_fuse::STRIPES_XATTR, count.to_string().as_bytes())
+            xattr::set_deref(path, shoal_vfs::STRIPES_XATTR, count.to_string().as_bytes())
                 .with_context(refusal)?;
         }
         Some(config) => reach::with_client(config, async |client, caller| {

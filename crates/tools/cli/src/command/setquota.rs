@@ -118,7 +118,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let policy = (is_for_all || policy != SetPolicy::default()).then_some(policy);
     let set = SetLimit { account, bytes: hard[0], inodes: hard[1], policy };
     reach::locate(path)?;
-    xattr::set_deref(path, shoal_fuse::LIMIT_XATTR, &codec::encode(&set)).map_err(|error| {
+    xattr::set_deref(path, shoal_vfs::LIMIT_XATTR, &codec::encode(&set)).map_err(|error| {
         let why = match error.kind() {
             io::ErrorKind::Unsupported | io::ErrorKind::InvalidInput => {
                 "soft limits, grace times and defaults need level 4, and a mount of release 0.4"

@@ -50,7 +50,7 @@ Examples:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (layout, Args { path, output, .. }) = (args.nearest_layout(), args);
     reach::make_if_absent(&path, || File::create_new(&path).map(drop))?;
-    xattr::set_deref(&path, shoal_fuse::LAYOUT_XATTR, layout.to_string().as_bytes()).with_context(
+    xattr::set_deref(&path, shoal_vfs::LAYOUT_XATTR, layout.to_string().as_bytes()).with_context(
         || format!("cannot set the layout of {}, which must be your own", path.display()),
     )?;
     if output.json { output.print(&Stripe::new(path, layout)) } else { Ok(()) }

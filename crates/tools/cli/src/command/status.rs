@@ -109,7 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn ask_mount(path: &Path, deadline: Instant) -> anyhow::Result<Verdict> {
     loop {
-        let problems = reach::ask_mount::<Vec<String>>(path, shoal_fuse::PROBLEMS_XATTR);
+        let problems = reach::ask_mount::<Vec<String>>(path, shoal_vfs::PROBLEMS_XATTR);
         if problems.as_ref().is_ok_and(Vec::is_empty) || deadline <= Instant::now() {
             let problems = problems?;
             return Ok(Verdict { healthy: problems.is_empty(), problems, ..Verdict::default() });

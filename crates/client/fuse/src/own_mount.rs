@@ -1,0 +1,111 @@
+//! The daemon's system calls on its own mounts. Any of them may block, and most make requests.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, openat, statx};
+use shoal_process::Device;
+use shoal_proto::{Errno, Name};
+use shoal_vfs::Ino;
+use shoal_vfs::ports::Move;
+
+/// The kind of file handle that has a FUSE inode's number, and its generation.
+const FILEID_INO64_GEN: u32 = 0x81;
+const STEP: OFlags =
+    OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+/// The attributes that the kernel holds. It makes no request.
+pub fn cached(descriptor: &impl AsFd) -> io::Result<Statx> {
+    stat(descriptor, AtFlags::STATX_DONT_SYNC)
+}
+
+/// Has the kernel ask for the attributes, and returns once it is done with the reply.
+pub fn refresh(descriptor: &impl AsFd) -> io::Result<Statx> {
+    stat(descriptor, AtFlags::STATX_FORCE_SYNC)
+}
+
+pub fn device_of(descriptor: &impl AsFd) -> io::Result<Device> {
+    cached(descriptor).map(|it| (it.stx_dev_major, it.stx_dev_minor))
+}
+
+/// The top of each mount of `device` that the daemon can reach, and its path from the file system's root.
+/// None is kept open: the mount would be busy.
+pub fn tops(device: Device) -> impl Iterator<Item = (OwnedFd, PathBuf)> {
+    let mounts = shoal_mounts::mounts().unwrap_or_default().into_iter();
+    mounts.filter(move |mount| mount.device == device).filter_map(move |mount| {
+        let top = open(&mount.mountpoint, STEP, Mode::empty()).ok()?;
+        is_on(device, &top).then_some((top, mount.root))
+    })
+}
+
+/// Any inode that the kernel holds of the mount of `top`, by `O_PATH`. It takes `CAP_DAC_READ_SEARCH`.
+pub fn by_number(top: &OwnedFd, ino: Ino) -> Option<OwnedFd> {
+    let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: `handle` is a `struct file_handle` with the 12 bytes that it says, and the descriptor is new.
+    unsafe { own(libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), &handle, flags)) }
+}
+
+/// Has the kernel look `path` up, which is from the file system's root.
+pub fn look_up(device: Device, path: &[Name], moved: &dyn Move) -> Result<(), Errno> {
+    let path = PathBuf::from_iter(path.iter().map(|it| OsStr::from_bytes(it.as_bytes())));
+    let (parent, name) = walk_to(device, &path)?;
+    moved.begin()?;
+    // No such name is cached, so this waits for the parent's lock.
+    let _too_long = step(&parent, OsStr::from_bytes(&[b'x'; Name::MAX_LEN + 1]));
+    let found = step(&parent, name);
+    moved.end(found.as_ref().map(drop).map_err(|errno| *errno))
+}
+
+/// Has the kernel look up all but the last name of `path`.
+fn walk_to(device: Device, path: &Path) -> Result<(OwnedFd, &OsStr), Errno> {
+    let from_root = |(top, _): (OwnedFd, _)| {
+        let flags = libc::OPEN_TREE_CLONE | libc::OPEN_TREE_CLOEXEC | libc::AT_EMPTY_PATH as u32;
+        // A copy of the mount, which nothing covers, and whose root can be passed.
+        // SAFETY: the path is a C string, and the descriptor is new.
+        let copy = unsafe {
+            own(libc::syscall(libc::SYS_open_tree, top.as_raw_fd(), c"".as_ptr(), flags))
+        };
+        Some((by_number(&copy.unwrap_or(top), Ino::ROOT)?, path))
+    };
+    let from_top = |(top, root): (_, PathBuf)| {
+        Some((top, path.strip_prefix(root.strip_prefix("/").ok()?).ok()?))
+    };
+    let way = tops(device).find_map(from_root).or_else(|| tops(device).find_map(from_top));
+    let (mut dir, mut names) =
+        way.map(|(top, rest)| (top, rest.iter())).ok_or(Errno::Unsupported)?;
+    let last = names.next_back().ok_or(Errno::Unsupported)?;
+    for name in names {
+        // Something else may be mounted on the way.
+        dir = Some(step(&dir, name)?).filter(|it| is_on(device, it)).ok_or(Errno::Unsupported)?;
+    }
+    Ok((dir, last))
+}
+
+fn step(dir: &OwnedFd, name: &OsStr) -> Result<OwnedFd, Errno> {
+    openat(dir, name, STEP, Mode::empty()).map_err(|errno| match errno {
+        rustix::io::Errno::ACCESS => Errno::Denied,
+        rustix::io::Errno::STALE => Errno::Busy,
+        _ => Errno::Stale,
+    })
+}
+
+/// # Safety
+/// `returned` must be an error, or a descriptor that nobody else has.
+unsafe fn own(returned: libc::c_long) -> Option<OwnedFd> {
+    // SAFETY: promised by the caller.
+    (returned >= 0).then(|| unsafe { OwnedFd::from_raw_fd(returned as i32) })
+}
+
+fn is_on(device: Device, descriptor: &OwnedFd) -> bool {
+    device_of(descriptor).is_ok_and(|it| it == device)
+}
+
+fn stat(descriptor: &impl AsFd, sync: AtFlags) -> io::Result<Statx> {
+    let wanted = StatxFlags::INO | StatxFlags::SIZE | StatxFlags::CTIME | StatxFlags::MODE;
+    Ok(statx(descriptor, "", sync | AtFlags::EMPTY_PATH, wanted)?)
+}

@@ -1,0 +1,105 @@
+//! Gives fuser's reply types one way to be sent.
+
+use std::mem::ManuallyDrop;
+
+use bytes::Bytes;
+use fuser::{
+    FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+};
+use shoal_proto::lock::FileLock;
+use shoal_proto::quota::Statistics;
+use shoal_proto::{Errno, Name};
+use shoal_vfs::{InodeReply, LOCK_END, OpenReply};
+
+use crate::convert;
+
+/// File ids are never reused, so one generation is enough.
+const GENERATION: Generation = Generation(0);
+const BLOCK_BYTES: u32 = 4096;
+
+pub trait Reply: Send + 'static {
+    type Answer;
+
+    fn send(self, result: Result<Self::Answer, Errno>);
+}
+
+pub fn errno(errno: Errno) -> fuser::Errno {
+    fuser::Errno::from_i32(errno.code())
+}
+
+macro_rules! replies {
+    ($($type:ty: |$reply:ident, $answer:tt: $answer_type:ty| $send:expr;)*) => {$(
+        impl Reply for $type {
+            type Answer = $answer_type;
+
+            fn send(self, result: Result<Self::Answer, Errno>) {
+                match (self, result) {
+                    ($reply, Ok($answer)) => $send,
+                    (reply, Err(error)) => reply.error(errno(error)),
+                }
+            }
+        }
+    )*};
+}
+
+replies! {
+    ReplyEmpty: |reply, (): ()| reply.ok();
+    ReplyData: |reply, bytes: Bytes| reply.data(&bytes);
+    fuser::ReplyIoctl: |reply, bytes: Bytes| reply.ioctl(bytes.len() as i32, &bytes);
+    ReplyWrite: |reply, count: u32| reply.written(count);
+    ReplyLseek: |reply, found: Option<u64>| match found {
+        Some(offset) => reply.offset(offset as i64),
+        None => reply.error(fuser::Errno::ENXIO),
+    };
+    ReplyOpen: |reply, opened: OpenReply| {
+        let (handle, flags) = (FileHandle(opened.handle.0), open_flags(opened));
+        // SAFETY: the twin keeps its number registered with this mount until the handle's release.
+        match opened.twin.map(|id| ManuallyDrop::new(unsafe { reply.wrap_backing(id) })) {
+            Some(twin) => reply.opened_passthrough(handle, flags, &twin),
+            None => reply.opened(handle, flags),
+        }
+    };
+    ReplyAttr: |reply, inode: InodeReply| reply.attr(&inode.stat_for, &convert::attributes(inode.stat));
+    ReplyEntry: |reply, inode: InodeReply| {
+        let attr = convert::attributes(inode.stat);
+        reply.entry_with_ttls(&inode.stat_for, &inode.name_for, &attr, GENERATION)
+    };
+    ReplyCreate: |reply, (inode, opened): (InodeReply, OpenReply)| {
+        let (name_for, attr) = (inode.name_for, convert::attributes(inode.stat));
+        let (handle, flags) = (FileHandle(opened.handle.0), open_flags(opened));
+        // SAFETY: as for an open.
+        match opened.twin.map(|id| ManuallyDrop::new(unsafe { reply.wrap_backing(id) })) {
+            Some(twin) => reply.created_passthrough(&name_for, &attr, GENERATION, handle, flags, &twin),
+            None => reply.created(&name_for, &attr, GENERATION, handle, flags),
+        }
+    };
+    // A caller who gives no buffer is asking how large a one it needs.
+    ReplyXattr: |reply, (bytes, buffer): (Bytes, u32)| match bytes.len() as u32 {
+        size if buffer == 0 => reply.size(size),
+        size if size <= buffer => reply.data(&bytes),
+        _ => reply.error(fuser::Errno::ERANGE),
+    };
+    ReplyLock: |reply, lock: FileLock| {
+        reply.locked(lock.first, lock.last.min(LOCK_END), convert::lock_type(lock.mode), lock.pid)
+    };
+    ReplyStatfs: |reply, statistics: Statistics| {
+        let Statistics { data, available_bytes, inodes, free_inodes } = statistics;
+        let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);
+        let (total, free) = (blocks(data.total_bytes), blocks(data.free_bytes));
+        let available = blocks(available_bytes);
+        let name_bytes = Name::MAX_LEN as u32;
+        reply.statfs(total, free, available, inodes, free_inodes, BLOCK_BYTES, name_bytes, BLOCK_BYTES)
+    };
+}
+
+fn open_flags(opened: OpenReply) -> FopenFlags {
+    let mut flags = FopenFlags::empty();
+    // The kernel refuses it beside passthrough.
+    flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.twin.is_none());
+    flags.set(
+        FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
+        opened.is_direct,
+    );
+    flags
+}

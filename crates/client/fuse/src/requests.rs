@@ -1,0 +1,603 @@
+//! One method for each request of the kernel's, which takes its arguments and hands it on.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use fuser::{
+    BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig,
+    LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, TimeOrNow, WriteFlags,
+};
+use shoal_bypass::message::XATTR as BYPASS_XATTR;
+use shoal_bypass_server::Server;
+use shoal_client::Sought;
+use shoal_proto::lock::{FileLock, LockFamily};
+use shoal_proto::meta::{NewNode, SetAttr};
+use shoal_proto::{Entry, Errno, Kind, codec};
+use shoal_vfs::{Dentry, Handle, Ino, LOCK_END, Through, WriteRequest, Xattrs};
+
+use crate::backlog::{Overflow, Payload};
+use crate::connection::{FUSE_HAS_SYNCFS, agree};
+use crate::convert::{self, dentry, permissions, thread};
+use crate::dispatch::{Dispatcher, Runtimes, Slot};
+use crate::interrupts::Interrupts;
+use crate::linux::BARRIER_XATTR;
+use crate::replies::{Reply, errno};
+
+/// What is used if the kernel has it. Without any one of them the mount still works.
+///
+/// `FUSE_ATOMIC_O_TRUNC` is not wanted. The kernel would zero its own size and drop its pages some time
+/// after the daemon's truncation, over what other threads have written since. Nor is `FUSE_ASYNC_DIO`: the pieces
+/// of one long append would come side by side, and land in any order.
+const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
+    .union(InitFlags::FUSE_POSIX_LOCKS)
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    // Or a new size would drop every page.
+    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
+    // A symlink never changes, and its id is never another's.
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    // Only a shard knows whether a default ACL takes the umask's place.
+    .union(InitFlags::FUSE_DONT_MASK)
+    // Shards clear the setuid and setgid bits, in the same record as the write or the chown.
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
+    .union(FUSE_HAS_SYNCFS);
+
+/// Serves `reply` with `call`, in which `vfs` stands for the mount, and `thread` for the one behind `request`.
+macro_rules! serve {
+    ($dispatcher:expr, $reply:expr, |$vfs:ident| $call:expr) => {
+        $dispatcher.serve($reply, move |$vfs| async move { $call })
+    };
+    ($dispatcher:expr, $request:expr, $reply:expr, |$vfs:ident, $thread:ident| $call:expr) => {{
+        let $thread = thread($request);
+        serve!($dispatcher, $reply, |$vfs| $call)
+    }};
+}
+
+pub struct Requests {
+    names: Dispatcher,
+    bytes: Dispatcher,
+    /// Set with the mount's client, if the mount has a socket.
+    bypass: Arc<OnceLock<Arc<Server>>>,
+    /// Whether the kernel may keep what it has read.
+    is_cached: bool,
+    overflow: Option<Arc<Overflow>>,
+    interrupts: Interrupts,
+}
+
+impl Requests {
+    /// Call it before mounting, so that the file for waiting writes cannot be on this very mount.
+    pub fn new(
+        vfs: &Slot,
+        bypass: Arc<OnceLock<Arc<Server>>>,
+        runtimes: &Runtimes,
+        is_cached: bool,
+    ) -> Self {
+        let [names, bytes] =
+            [&runtimes.names, &runtimes.bytes].map(|it| Dispatcher::new(vfs.clone(), it.clone()));
+        let overflow = Overflow::new().inspect_err(|error| {
+            tracing::warn!(%error, "no file for writes to wait in: too many at once will fail");
+        });
+        let (overflow, interrupts) = (overflow.ok().map(Arc::new), Interrupts::default());
+        Self { names, bytes, bypass, is_cached, overflow, interrupts }
+    }
+
+    fn make(
+        &self,
+        request: &Request,
+        at: Result<Dentry, Errno>,
+        node: Result<NewNode, Errno>,
+        reply: ReplyEntry,
+    ) {
+        serve!(self.names, request, reply, |vfs, thread| vfs.names.make(thread, at?, node?).await);
+    }
+
+    fn change_xattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: Option<Bytes>,
+        flags: i32,
+        reply: ReplyEmpty,
+    ) {
+        let (ino, name) = (Ino(inode.0), Bytes::copy_from_slice(name.as_bytes()));
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.xattrs.set(thread, ino, name, value, convert::xattr_mode(flags)?).await
+        });
+    }
+
+    fn lock(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        lock: FileLock,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        let interrupted = blocks.then(|| self.interrupts.listen(request.request_id()));
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.locks.set(thread.id, Handle(handle.0), lock, interrupted).await
+        });
+    }
+}
+
+fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32) -> FileLock {
+    let mode = convert::lock_mode(lock_type);
+    FileLock { family: LockFamily::Fcntl, mode, owner: owner.0, pid, first, last }
+}
+
+impl Filesystem for Requests {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let mut agreed = WANTED & config.capabilities();
+        // This has a cached read ask, once the attributes have run out.
+        agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, self.is_cached);
+        // Only on a read-only mount may a shared mapping use the pages of the file's own inode.
+        agreed |= config.capabilities()
+            & if self.is_cached {
+                InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+            } else {
+                InitFlags::FUSE_PASSTHROUGH
+            };
+        // That leaves room for an overlay on top of this mount.
+        config.set_max_stack_depth(1).expect("the kernel allows two");
+        agree(config, agreed)
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
+        self.interrupts.interrupt(request);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let at = dentry(dir, name);
+        serve!(self.names, request, reply, |vfs, thread| vfs.names.lookup(thread, at?).await);
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, replies: u64) {
+        self.names.vfs().names.forget(Ino(inode.0), replies);
+    }
+
+    fn getattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        open: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        serve!(self.names, request, reply, |vfs, thread| match open {
+            Some(handle) => Box::pin(vfs.attributes.get_through(thread, Handle(handle.0))).await,
+            None => vfs.attributes.get(thread, Ino(inode.0)).await,
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        mode: Option<u32>,
+        uid: Option<u32>,
+        gid: Option<u32>,
+        size: Option<u64>,
+        accessed: Option<TimeOrNow>,
+        modified: Option<TimeOrNow>,
+        _changed: Option<SystemTime>,
+        handle: Option<FileHandle>,
+        _born: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<BsdFileFlags>,
+        kill_setuid: bool,
+        reply: ReplyAttr,
+    ) {
+        let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
+        let mode = mode.map(permissions);
+        let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
+        let through =
+            handle.map(|it| Through { handle: Handle(it.0), is_unprivileged: kill_setuid });
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.attributes.set(thread, Ino(inode.0), through, set).await
+        });
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.names.read_link(thread, Ino(inode.0)).await
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        umask: u32,
+        device: u32,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let umask = permissions(umask);
+        let node = |kind| NewNode { device, umask, ..NewNode::new(kind, permissions(mode)) };
+        self.make(request, dentry(dir, name), convert::kind(mode).map(node), reply);
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        umask: u32,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let (mode, umask) = (permissions(mode), permissions(umask));
+        let node = NewNode { umask, ..NewNode::new(Kind::Directory, mode) };
+        self.make(request, dentry(dir, name), Ok(node), reply);
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
+        let node = NewNode { target, ..NewNode::new(Kind::Symlink, 0o777) };
+        self.make(request, dentry(dir, name), Ok(node), reply);
+    }
+
+    fn link(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        dir: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        let at = dentry(dir, name);
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.names.link(thread, Ino(inode.0), at?).await
+        });
+    }
+
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let at = dentry(dir, name);
+        serve!(self.names, request, reply, |vfs, thread| vfs.names.unlink(thread, at?).await);
+    }
+
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let at = dentry(dir, name);
+        serve!(self.names, request, reply, |vfs, thread| vfs.names.remove_dir(thread, at?).await);
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        to_dir: INodeNo,
+        to_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (from, to) = (dentry(dir, name), dentry(to_dir, to_name));
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.names.rename(thread, from?, to?, convert::rename_mode(flags)?).await
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.files.open(thread, Ino(inode.0), flags.0).await
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        umask: u32,
+        flags: i32,
+        _kill_setuid: bool,
+        _: Owner,
+        reply: ReplyCreate,
+    ) {
+        let (at, modes) = (dentry(dir, name), (permissions(mode), permissions(umask)));
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.files.create(thread, at?, modes, flags).await
+        });
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        reader: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let (handle, len) = (Handle(handle.0), size as usize);
+        serve!(self.bytes, request, reply, |vfs, thread| match reader {
+            Some(_) => vfs.reads.read(thread, handle, offset, len).await,
+            // The page cache reads in nobody's name.
+            None => Box::pin(vfs.reads.fetch_pages(handle, offset, len)).await,
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        bytes: &[u8],
+        origin: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (vfs, thread, handle) = (self.bytes.vfs(), thread(request), Handle(handle.0));
+        let (flags, is_unprivileged) =
+            (flags.0, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let write =
+            vfs.writes.begin(WriteRequest { thread, handle, offset, flags, is_unprivileged });
+        let payload =
+            Payload::take(vfs.user(thread.uid), write.is_sequel(), self.overflow.as_ref(), bytes);
+        let len = bytes.len() as u32;
+        serve!(self.bytes, reply, |vfs| {
+            vfs.writes.write(write, payload?.load()).await.and(Ok(len))
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: i32,
+        reply: ReplyEmpty,
+    ) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.writes.allocate(thread, Handle(handle.0), offset..offset + length, mode).await
+        });
+    }
+
+    fn lseek(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        from: i64,
+        whence: i32,
+        reply: ReplyLseek,
+    ) {
+        // The kernel does the other kinds itself.
+        let sought = if whence == libc::SEEK_HOLE { Sought::Hole } else { Sought::Data };
+        serve!(self.names, reply, |vfs| match u64::try_from(from) {
+            Ok(from) => vfs.files.seek(Handle(handle.0), from, sought).await,
+            Err(_) => Ok(None),
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, it: FileHandle, _: bool, reply: ReplyEmpty) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.files.sync(thread.id, Handle(it.0)).await
+        });
+    }
+
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        serve!(self.names, reply, |vfs| vfs.files.sync_all().await);
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {
+        serve!(self.names, reply, |vfs| vfs.files.flush(Handle(handle.0), by.0).await);
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        serve!(self.names, reply, |vfs| vfs.files.release(Handle(handle.0)).await);
+    }
+
+    fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let (vfs, thread) = (self.names.vfs().clone(), thread(request));
+        self.names.run(async move {
+            match vfs.directories.open(thread, Ino(dir.0)).await {
+                Ok(handle) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
+                Err(error) => reply.error(errno(error)),
+            }
+        });
+    }
+
+    fn ioctl(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        argument: &[u8],
+        _buffer: u32,
+        reply: fuser::ReplyIoctl,
+    ) {
+        let handle = Handle(handle.0);
+        match (command, flags.contains(IoctlFlags::FUSE_IOCTL_DIR)) {
+            (shoal_scan::ioctl::BEGIN, true) => {
+                let options = codec::decode(argument).or(Err(Errno::Invalid));
+                serve!(self.names, request, reply, |vfs, thread| {
+                    vfs.directories.begin_scan(thread, handle, options?).await.and(Ok(Bytes::new()))
+                });
+            }
+            (shoal_scan::ioctl::READ, true) => {
+                serve!(self.names, reply, |vfs| vfs.directories.read_scan(handle).await)
+            }
+            _ => reply.error(fuser::Errno::ENOTTY),
+        }
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        handle: FileHandle,
+        position: u64,
+        mut page: ReplyDirectory,
+    ) {
+        let (vfs, bypass, thread) =
+            (self.names.vfs().clone(), self.bypass.get().cloned(), thread(request));
+        self.names.run(async move {
+            let add = |name: &[u8], Entry { file, kind }, next| {
+                bypass.iter().for_each(|it| it.note_listed(thread, Ino(dir.0), name));
+                page.add(INodeNo(file.0), next, convert::file_type(kind), OsStr::from_bytes(name))
+            };
+            match vfs.directories.read(Handle(handle.0), position, add).await {
+                Ok(()) => page.ok(),
+                Err(error) => page.error(errno(error)),
+            }
+        });
+    }
+
+    /// Every change to a directory was synced before it was acknowledged.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, it: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        reply.send(self.names.vfs().directories.release(Handle(it.0)));
+    }
+
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.statistics(thread, Ino(inode.0)).await
+        });
+    }
+
+    fn getxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        buffer: u32,
+        reply: ReplyXattr,
+    ) {
+        if name == BYPASS_XATTR {
+            let address = self.bypass.get().and_then(|it| it.address());
+            return reply.send(address.map(|it| (it, buffer)).ok_or(Errno::NoAttribute));
+        }
+        if let Err(unknown) = Xattrs::check_name(name.as_bytes()) {
+            return reply.send(Err(unknown));
+        }
+        let name = Vec::from(name.as_bytes());
+        serve!(self.names, request, reply, |vfs, thread| {
+            Ok((vfs.xattrs.get(thread, Ino(inode.0), &name).await?, buffer))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, buffer: u32, reply: ReplyXattr) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            Ok((vfs.xattrs.list(thread, Ino(inode.0)).await?, buffer))
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: i32,
+        _position: u32,
+        reply: ReplyEmpty,
+    ) {
+        let value = Bytes::copy_from_slice(value);
+        if name != BYPASS_XATTR {
+            return self.change_xattr(request, inode, name, Some(value), flags, reply);
+        }
+        let bypass = self.bypass.get().cloned().ok_or(Errno::NotPermitted);
+        serve!(self.names, request, reply, |_vfs, thread| {
+            bypass?.authenticate(thread, Ino(inode.0), &value).await
+        });
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if name == BARRIER_XATTR {
+            self.names.vfs().writes.barrier(Ino(inode.0));
+            return reply.send(Err(Errno::Unsupported));
+        }
+        self.change_xattr(request, inode, name, None, libc::XATTR_REPLACE, reply);
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: i32,
+        pid: u32,
+        reply: ReplyLock,
+    ) {
+        let lock = range_lock(owner, first, last, lock_type, pid);
+        serve!(self.names, reply, |vfs| vfs.locks.test(Handle(handle.0), lock).await);
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: i32,
+        pid: u32,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.lock(request, handle, range_lock(owner, first, last, lock_type, pid), blocks, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: i32,
+        pid: u32,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        let whole = range_lock(owner, 0, LOCK_END, lock_type, pid);
+        self.lock(request, handle, FileLock { family: LockFamily::Flock, ..whole }, blocks, reply);
+    }
+}

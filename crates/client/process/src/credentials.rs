@@ -1,0 +1,199 @@
+//! Who is asking. The kernel sends a thread's id, user and group; the rest is in `/proc`.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::iter::successors;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::thread::CapabilitySet;
+use shoal_bypass::message::user_namespace;
+use shoal_proto::{Caller, Errno, HashMap};
+use shoal_vfs::Thread;
+use shoal_vfs::ports::Capability;
+use tokio::time::timeout;
+
+use crate::fields::Fields;
+use crate::workers::Workers;
+
+/// How long what has been read of a thread is trusted. It bounds the harm of a reused thread id.
+const TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// How long a request waits to learn its job. A process's environment cannot be read while it is
+/// in `execve` or a page fault, either of which may be waiting for this very request.
+const JOB_TIMEOUT: Duration = Duration::from_millis(5);
+const MOST_REMEMBERED: usize = 4096;
+const MOST_JOB_BYTES: usize = 32;
+const MOST_ENVIRONMENT_BYTES: u64 = 2 << 20;
+
+/// Completes a [`Thread`] with its supplementary groups and its job.
+#[derive(Default)]
+pub struct Callers(Arc<Mutex<HashMap<Thread, Known>>>);
+
+#[derive(Clone)]
+struct Known {
+    caller: Caller,
+    since: Instant,
+    /// A thread that may call `setgroups` has its groups read for every request.
+    has_fixed_groups: bool,
+    /// Nothing is remembered of a thread that is gone, as its id may be anybody's next.
+    is_gone: bool,
+}
+
+/// A thread's `/proc/TID/status`, as it is now.
+pub struct Status {
+    thread: u32,
+    fields: Fields,
+}
+
+impl Callers {
+    pub async fn identify(&self, workers: &Arc<Workers>, thread: Thread) -> Result<Caller, Errno> {
+        let known = self.0.lock().get(&thread).filter(|known| known.is_fresh()).cloned();
+        match known {
+            Some(Known { caller, has_fixed_groups: true, .. }) => Ok(caller),
+            Some(Known { caller, .. }) => {
+                Ok(Caller { job: caller.job, ..Known::read(thread)?.caller })
+            }
+            None => Box::pin(self.learn(workers, thread)).await,
+        }
+    }
+
+    async fn learn(&self, workers: &Arc<Workers>, thread: Thread) -> Result<Caller, Errno> {
+        let (known, workers, all) = (Known::read(thread)?, workers.clone(), self.0.clone());
+        if !known.is_gone {
+            self.remember(thread, known.clone());
+        }
+        // A job that is learned late still counts for the thread's next requests. On a busy node the
+        // ranks of a checkpoint would otherwise be taken for another job.
+        let note_job = move || {
+            let job = batch_job(thread)?;
+            all.lock().get_mut(&thread)?.caller.job = job.clone();
+            Some(job)
+        };
+        let job =
+            tokio::spawn(async move { workers.within(TRUSTED_FOR, thread.uid, note_job).await });
+        Ok(match timeout(JOB_TIMEOUT, job).await {
+            Ok(Ok(Some(job))) => Caller { job, ..known.caller },
+            _ => known.caller,
+        })
+    }
+
+    fn remember(&self, thread: Thread, known: Known) {
+        let mut all = self.0.lock();
+        if all.len() >= MOST_REMEMBERED {
+            all.clear();
+        }
+        all.insert(thread, known);
+    }
+}
+
+impl Status {
+    pub fn of(thread: u32) -> io::Result<Self> {
+        Ok(Self { thread, fields: Fields::read(format!("/proc/{thread}/status"))? })
+    }
+
+    pub fn process(&self) -> Option<u32> {
+        self.fields.number("Tgid")
+    }
+
+    /// The user and the group for files.
+    fn ids(&self) -> Option<(u32, u32)> {
+        self.fields.number("Uid").zip(self.fields.number("Gid"))
+    }
+
+    fn groups<All: FromIterator<u32>>(&self) -> Option<All> {
+        self.fields.text("Groups")?.split_whitespace().map(|it| it.parse().ok()).collect()
+    }
+
+    fn capabilities(&self, label: &str) -> Option<CapabilitySet> {
+        Some(CapabilitySet::from_bits_retain(
+            u64::from_str_radix(self.fields.text(label)?, 16).ok()?,
+        ))
+    }
+
+    /// Anybody has every capability in a user namespace of their own, so those do not count.
+    fn is_capable(&self, wanted: CapabilitySet) -> bool {
+        self.capabilities("CapEff").is_some_and(|effective| effective.contains(wanted))
+            && is_in_our_user_namespace(self.thread)
+    }
+
+    pub(crate) fn is_capable_root(&self, wanted: Capability) -> bool {
+        self.ids().is_some_and(|(uid, _)| uid == 0)
+            && self.is_capable(match wanted {
+                Capability::ActAsOwner => CapabilitySet::FOWNER,
+                Capability::KeepSetuid => CapabilitySet::FSETID,
+                Capability::Administer => CapabilitySet::SYS_ADMIN,
+            })
+    }
+
+    /// Whether the kernel would allow this thread all that the daemon and the servers allow `caller`, who goes
+    /// by ids alone.
+    pub fn has_rights_of(&self, caller: &Caller) -> bool {
+        let over_modes =
+            CapabilitySet::DAC_OVERRIDE | CapabilitySet::FOWNER | CapabilitySet::FSETID;
+        self.ids() == Some((caller.uid, caller.gid))
+            && match caller.is_root() {
+                true => self.is_capable(over_modes),
+                false => self.groups().as_ref() == Some(&caller.groups),
+            }
+    }
+}
+
+pub fn is_in_our_user_namespace(thread: u32) -> bool {
+    fs::metadata(format!("/proc/{thread}/ns/user")).ok().map(|it| it.ino()) == user_namespace()
+}
+
+pub fn has_ended(thread: u32) -> bool {
+    matches!(fs::exists(format!("/proc/{thread}")), Ok(false))
+}
+
+/// A thread, its process, and that one's ancestors.
+pub fn lineage(thread: u32) -> Vec<u32> {
+    let field = |id, label| Status::of(id).ok()?.fields.number(label);
+    let processes = successors(field(thread, "Tgid"), |process| field(*process, "PPid"));
+    [thread].into_iter().chain(processes).filter(|id| *id != 0).collect()
+}
+
+impl Known {
+    /// Fails rather than leave out a group: a mode may give a group fewer rights than others.
+    fn read(thread: Thread) -> Result<Self, Errno> {
+        let caller = Caller::new(thread.uid, thread.gid);
+        match Status::of(thread.id) {
+            Ok(status) => Self::parse(caller, &status).ok_or(Errno::Io),
+            // Root's groups decide nothing, and those of a thread out of sight cannot be had.
+            Err(error) if caller.is_root() || error.kind() == io::ErrorKind::NotFound => Ok(Self {
+                caller,
+                since: Instant::now(),
+                has_fixed_groups: true,
+                is_gone: thread.id != 0,
+            }),
+            Err(_) => Err(Errno::Io),
+        }
+    }
+
+    /// Names the job after the program.
+    fn parse(mut caller: Caller, status: &Status) -> Option<Self> {
+        caller.job = String::from_utf8_lossy(status.fields.bytes("Name")?).into_owned().into();
+        let may_set_groups = status.capabilities("CapPrm")?.contains(CapabilitySet::SETGID);
+        if !caller.is_root() {
+            caller.groups = status.groups()?;
+        }
+        let has_fixed_groups = caller.is_root() || !may_set_groups;
+        Some(Self { caller, since: Instant::now(), has_fixed_groups, is_gone: false })
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.since.elapsed() < TRUSTED_FOR
+    }
+}
+
+fn batch_job(thread: Thread) -> Option<Bytes> {
+    let (file, mut environment) =
+        (File::open(format!("/proc/{}/environ", thread.id)).ok()?, vec![]);
+    file.take(MOST_ENVIRONMENT_BYTES).read_to_end(&mut environment).ok()?;
+    let mut variables = environment.split(|&byte| byte == 0);
+    let job = variables.find_map(|variable| variable.strip_prefix(b"SLURM_JOB_ID="))?;
+    Some(job.iter().copied().take(MOST_JOB_BYTES).collect())
+}

@@ -1,0 +1,57 @@
+//! The descriptors of other processes. All of these calls may block.
+
+use std::fs;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags, open};
+
+use crate::fields::{Device, Fields, inode_behind, numbered};
+use crate::syscall;
+
+/// The device and the number of each inode that `thread` has open.
+pub(crate) fn open_files(thread: u32) -> Vec<(Device, u64)> {
+    files_of(Path::new(&format!("/proc/{thread}"))).collect()
+}
+
+/// The same for all processes.
+pub(crate) fn all_open_files() -> impl Iterator<Item = (Device, u64)> {
+    numbered("/proc").flat_map(|process| files_of(&process))
+}
+
+fn files_of(process: &Path) -> impl Iterator<Item = (Device, u64)> + use<> {
+    numbered(process.join("fd")).filter_map(inode_behind)
+}
+
+/// What `thread` has open as `descriptor`, by `O_PATH`.
+pub fn borrow(thread: u32, descriptor: i32) -> Option<OwnedFd> {
+    by_path(format!("/proc/{thread}/fd/{descriptor}").into())
+}
+
+/// The same for each of its descriptors. If it `waits` for the daemon, the first argument of its call comes first.
+/// No other thread is asked for its call: one may be in `execve`, and that waiting for the daemon.
+pub fn borrow_each(thread: u32, waits: bool) -> impl Iterator<Item = OwnedFd> {
+    let call = waits.then(|| syscall::in_progress(thread).ok()?).flatten();
+    let likeliest = call.and_then(|(_, [first, ..])| borrow(thread, first as i32));
+    likeliest.into_iter().chain(numbered(format!("/proc/{thread}/fd")).filter_map(by_path))
+}
+
+/// A path for one of the daemon's own, with which a call by path works on an `O_PATH` descriptor.
+pub fn path_of(descriptor: BorrowedFd) -> String {
+    format!("/proc/self/fd/{}", descriptor.as_raw_fd())
+}
+
+/// The id of the mount through which a thread of user `uid` has `inode` open as `descriptor`, if it has.
+pub fn mount_of(thread: u32, uid: u32, descriptor: i32, inode: u64) -> Option<u64> {
+    let fields = Fields::of_descriptor(thread, descriptor.try_into().ok()?)?;
+    // Asked last: the thread may have run a privileged program, or left its id to another user's.
+    fs::metadata(format!("/proc/{thread}/fdinfo/{descriptor}"))
+        .ok()
+        .filter(|it| it.uid() == uid)?;
+    fields.number("mnt_id").filter(|_| fields.number("ino") == Some(inode))
+}
+
+fn by_path(link: PathBuf) -> Option<OwnedFd> {
+    open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
+}

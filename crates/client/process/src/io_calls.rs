@@ -1,0 +1,147 @@
+//! The length and the flags of a read or a write, by its thread's registers and memory. All of this may block.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use procfs::process::{LimitValue, Process};
+use shoal_vfs::ports::SeenWrite;
+
+use crate::fields::Fields;
+use crate::syscall::{Registers, memory};
+
+/// Linux cuts a longer call short.
+const MOST_CALL_BYTES: u64 = 0x7fff_f000;
+/// No longer batch of an `io_submit` is read for a call's length.
+const MOST_SUBMITTED: u64 = 128;
+/// The kinds of request in such a batch.
+const AIO_READ: u16 = 0;
+const AIO_WRITE: u16 = 1;
+const AIO_READ_VECTOR: u16 = 7;
+const AIO_WRITE_VECTOR: u16 = 8;
+
+/// One request of an `io_submit`.
+pub struct Submitted {
+    pub kind: u16,
+    /// As for `preadv2` or `pwritev2`.
+    pub arguments: [u64; 6],
+}
+
+/// If so, every request but the last is full, and nothing here blocks.
+pub fn has_one_buffer((number, _): Registers) -> bool {
+    matches!(number, libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64)
+}
+
+/// The bytes of `call`, if it is a read of which `request` is only a part.
+pub fn long_read(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
+    bytes_of(thread, call, request)
+        .filter(|call| call.start <= request.start && request.end <= call.end)
+}
+
+/// `call`, if it is a write whose `first` request has come through a descriptor with `flags`.
+pub fn write(thread: u32, call: Registers, first: Range<u64>, flags: i32) -> Option<SeenWrite> {
+    let (number, arguments @ [_, address, count, _, _, own_flags]) = call;
+    let (len, flags) = match number {
+        libc::SYS_write | libc::SYS_pwrite64 => (count, flags),
+        libc::SYS_writev | libc::SYS_pwritev => (vector_bytes(thread, address, count)?, flags),
+        libc::SYS_pwritev2 => (vector_bytes(thread, address, count)?, apply(own_flags, flags)),
+        libc::SYS_io_submit => submitted_write(thread, arguments, first.start, flags)?,
+        // These write what their pipe holds at a time, and have no flag to append.
+        libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range => (0, flags),
+        _ => return None,
+    };
+    let mut end = first.start + len.min(MOST_CALL_BYTES);
+    if end > first.end
+        && let Ok(limits) = Process::new(thread as i32).and_then(|it| it.limits())
+        && let LimitValue::Value(limit) = limits.max_file_size.soft_limit
+    {
+        end = end.min(limit);
+    }
+    Some(SeenWrite { end, flags, has_one_buffer: has_one_buffer(call) })
+}
+
+/// The bytes of `call`, if it is a read that is longer than `request`.
+fn bytes_of(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
+    let (number, arguments @ [descriptor, address, count, offset, ..]) = call;
+    let len = match number {
+        libc::SYS_read | libc::SYS_pread64 => count,
+        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+            vector_bytes(thread, address, count)?
+        }
+        libc::SYS_io_submit => return submitted_bytes(thread, arguments, request),
+        _ => return None,
+    };
+    if len <= request.end - request.start {
+        return None;
+    }
+    // A descriptor's position moves only as the call ends.
+    let start = match matches!(number, libc::SYS_read | libc::SYS_readv) || offset == u64::MAX {
+        true => Fields::of_descriptor(thread, descriptor as u32)?.number("pos")?,
+        false => offset,
+    };
+    Some(start..start.checked_add(len.min(MOST_CALL_BYTES))?)
+}
+
+/// The bytes of the read that has `request`, if all of a batch that may have it agree.
+fn submitted_bytes(thread: u32, arguments: [u64; 6], request: &Range<u64>) -> Option<Range<u64>> {
+    let bytes = |Submitted { kind, arguments }| match kind {
+        AIO_READ => bytes_of(thread, (libc::SYS_pread64, arguments), request),
+        AIO_READ_VECTOR => bytes_of(thread, (libc::SYS_preadv, arguments), request),
+        _ => None,
+    };
+    let reads = submitted(MOST_SUBMITTED, thread, arguments)?.into_iter().filter_map(bytes);
+    let mut reads = reads.filter(|it| it.contains(&request.start));
+    reads.next().filter(|first| reads.all(|it| it == *first))
+}
+
+/// A descriptor's `flags` under those that a call such as `pwritev2` has of its own.
+fn apply(own_flags: u64, flags: i32) -> i32 {
+    match own_flags as i32 {
+        own if own & libc::RWF_APPEND != 0 => flags | libc::O_APPEND,
+        own if own & libc::RWF_NOAPPEND != 0 => flags & !libc::O_APPEND,
+        _ => flags,
+    }
+}
+
+/// The length and flags of the write that begins at `start`, if all of a batch that may begin there agree.
+fn submitted_write(thread: u32, arguments: [u64; 6], start: u64, flags: i32) -> Option<(u64, i32)> {
+    let mut writes = Vec::new();
+    for Submitted { kind, arguments } in submitted(MOST_SUBMITTED, thread, arguments)? {
+        let [_, buffer, count, offset, _, own_flags] = arguments;
+        let flags = apply(own_flags, flags);
+        match kind {
+            _ if offset != start && flags & libc::O_APPEND == 0 => {}
+            AIO_WRITE => writes.push((count, flags)),
+            AIO_WRITE_VECTOR => writes.push((vector_bytes(thread, buffer, count)?, flags)),
+            _ => {}
+        }
+    }
+    writes.pop().filter(|last| writes.iter().all(|it| it == last))
+}
+
+/// The bytes in the vector of a call such as `writev`, whose arguments these are.
+fn vector_bytes(thread: u32, address: u64, count: u64) -> Option<u64> {
+    let words = words(&memory(thread)?, address, 2 * count.min(libc::UIO_MAXIOV as u64))?;
+    Some(words.into_iter().skip(1).step_by(2).fold(0, u64::saturating_add))
+}
+
+/// The batch of an `io_submit` with these arguments, if it has at `most` so many requests.
+pub fn submitted(
+    most: u64,
+    thread: u32,
+    [_, count, address, ..]: [u64; 6],
+) -> Option<Vec<Submitted>> {
+    let memory = memory(thread).filter(|_| count <= most)?;
+    let read = |block| {
+        let [_, flags, kind, buffer, len, offset] = words(&memory, block, 6)?.try_into().ok()?;
+        let arguments = [kind >> 32, buffer, len, offset, 0, flags >> 32];
+        Some(Submitted { kind: kind as u16, arguments })
+    };
+    words(&memory, address, count)?.into_iter().map(read).collect()
+}
+
+fn words(memory: &File, address: u64, count: u64) -> Option<Vec<u64>> {
+    let mut bytes = vec![0; count as usize * 8];
+    memory.read_exact_at(&mut bytes, address).ok()?;
+    Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+}

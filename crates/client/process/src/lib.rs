@@ -1,0 +1,230 @@
+//! What `/proc` tells a mount's daemon. No other crate of the client reads about another process there.
+//!
+//! [`Procfs`] is the port [`Processes`] for this machine. `credentials` tells who a thread is. `stack`, `syscall`,
+//! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `mount_table` and
+//! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
+
+mod credentials;
+pub mod descriptors;
+mod fields;
+mod io_calls;
+mod lock_records;
+pub mod machine;
+pub mod mount_table;
+mod rings;
+pub mod stack;
+pub mod syscall;
+mod workers;
+mod working_directories;
+mod writers;
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use shoal_proto::{Caller, Errno, FileId};
+use shoal_vfs::ports::{
+    Activity, Capability, OwnCall, PathCall, Placement, Processes, Purpose, Search, SeenWrite,
+    Writer,
+};
+use shoal_vfs::{Handle, Ino, Thread};
+use tokio::task::spawn_blocking;
+
+use crate::credentials::Callers;
+pub use crate::credentials::{Status, has_ended};
+pub use crate::fields::Device;
+pub use crate::lock_records::LockRecords;
+use crate::mount_table::{Confinement, OwnTable};
+pub use crate::workers::Workers;
+use crate::working_directories::WorkingDirectories;
+
+/// For a look that only saves time.
+const SHORT_LOOK: Duration = Duration::from_millis(100);
+/// For one on which a call's atomicity depends. A process's memory cannot be read while a page fault of its waits,
+/// perhaps for this very call.
+const LONG_LOOK: Duration = Duration::from_secs(10);
+
+/// The processes of this machine, as they bear on the mount of one device.
+pub struct Procfs {
+    device: Device,
+    workers: Arc<Workers>,
+    callers: Callers,
+    own_table: OwnTable,
+    working_directories: Arc<Mutex<WorkingDirectories>>,
+    lock_records: Arc<LockRecords>,
+}
+
+impl Procfs {
+    pub fn new(device: Device, workers: Arc<Workers>, lock_records: Arc<LockRecords>) -> Self {
+        let (callers, own_table, working_directories) = Default::default();
+        Self { device, workers, callers, own_table, working_directories, lock_records }
+    }
+}
+
+impl Processes for Procfs {
+    fn identify(&self, thread: Thread) -> BoxFuture<'_, Result<Caller, Errno>> {
+        Box::pin(self.callers.identify(&self.workers, thread))
+    }
+
+    fn is_capable_root(&self, thread: u32, wanted: Capability) -> bool {
+        Status::of(thread).is_ok_and(|status| status.is_capable_root(wanted))
+    }
+
+    fn own_call(&self, thread: u32) -> Option<OwnCall> {
+        self.workers.own_call(thread)
+    }
+
+    fn purpose(&self, thread: u32) -> BoxFuture<'_, Purpose> {
+        Box::pin(
+            async move { stack::soon(|| stack::purpose(thread)).await.unwrap_or(Purpose::Unknown) },
+        )
+    }
+
+    fn has_path(&self, thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(stack::once_asleep(move || stack::has_path(thread)))
+    }
+
+    fn is_in(&self, thread: u32, activity: Activity) -> BoxFuture<'_, bool> {
+        Box::pin(
+            async move { stack::soon(|| stack::is_in(thread, activity)).await.unwrap_or(false) },
+        )
+    }
+
+    fn waits_in(&self, thread: u32, activity: Activity) -> BoxFuture<'_, bool> {
+        // A stack is cut short if its thread gets a processor during the look.
+        let look = move || stack::is_in(thread, activity);
+        Box::pin(stack::once_asleep(move || {
+            look().zip(look()).map(|(first, second)| first || second)
+        }))
+    }
+
+    fn locks_open_file(&self, thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            spawn_blocking(move || syscall::locks_open_file(thread)).await.unwrap_or(false)
+        })
+    }
+
+    fn may_write(&self, thread: Thread) -> BoxFuture<'_, bool> {
+        let device = self.device;
+        if mount_table::shares_ours(thread.id) {
+            return Box::pin(ready(self.own_table.is_writable(device)));
+        }
+        // Its user may have made the table as slow as they like.
+        let look = move || mount_table::is_writable(thread.id, device);
+        Box::pin(
+            async move { self.workers.within(SHORT_LOOK, thread.uid, look).await == Some(true) },
+        )
+    }
+
+    fn has_nothing_covered(&self, thread: Thread, is_trusted: bool) -> BoxFuture<'_, bool> {
+        let device = self.device;
+        let look =
+            move || Some(Confinement::of(thread.id, is_trusted, device)?.covered().is_empty());
+        Box::pin(async move { self.workers.run(thread.uid, look).await == Some(true) })
+    }
+
+    fn path_calls(&self, uid: u32, threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {
+        // A process's memory cannot be read while it is in `execve`, which may be waiting for the daemon.
+        let look = move || Some(threads.into_iter().filter_map(syscall::path_call).collect());
+        Box::pin(
+            async move { self.workers.within(SHORT_LOOK, uid, look).await.unwrap_or_default() },
+        )
+    }
+
+    fn long_read(&self, thread: Thread, request: Range<u64>) -> BoxFuture<'_, Option<Range<u64>>> {
+        Box::pin(async move {
+            match syscall::in_progress(thread.id).ok()? {
+                Some(call) if io_calls::has_one_buffer(call) => {
+                    io_calls::long_read(thread.id, call, &request)
+                }
+                _ => {
+                    let look = move || {
+                        io_calls::long_read(thread.id, syscall::awaited(thread.id)?, &request)
+                    };
+                    self.workers.within(LONG_LOOK, thread.uid, look).await
+                }
+            }
+        })
+    }
+
+    fn writes_one_buffer(&self, thread: u32) -> bool {
+        matches!(syscall::number(thread), Some(libc::SYS_write | libc::SYS_pwrite64))
+    }
+
+    fn write_call(
+        &self,
+        thread: Thread,
+        first: Range<u64>,
+        flags: i32,
+    ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
+        let workers = self.workers.clone();
+        Box::pin(self.workers.within(LONG_LOOK, thread.uid, move || {
+            let registers = syscall::awaited(thread.id)?;
+            let call = io_calls::write(thread.id, registers, first, flags)?;
+            Some((call, writers::by_registers(workers, thread, registers)))
+        }))
+    }
+
+    fn find_writer(&self, thread: Thread) -> BoxFuture<'_, Option<Arc<dyn Writer>>> {
+        let workers = self.workers.clone();
+        Box::pin(
+            self.workers.within(LONG_LOOK, thread.uid, move || writers::by_stack(workers, thread)),
+        )
+    }
+
+    fn is_placed(
+        &self,
+        thread: Thread,
+        file: FileId,
+        request: Range<u64>,
+        how: Placement,
+    ) -> BoxFuture<'_, bool> {
+        let look = move || match how {
+            Placement::Positioned => Some(rings::is_positioned(thread.id, file, &request)),
+            Placement::Appended => Some(rings::is_ring_append(thread.id, file, &request)),
+        };
+        Box::pin(
+            async move { self.workers.within(LONG_LOOK, thread.uid, look).await == Some(true) },
+        )
+    }
+
+    fn working_directories(&self, search: Search) -> BoxFuture<'_, Option<Vec<Ino>>> {
+        let (known, device) = (self.working_directories.clone(), self.device);
+        Box::pin(
+            async move { spawn_blocking(move || known.lock().find(device, search)).await.ok() },
+        )
+    }
+
+    fn lineage(&self, thread: u32) -> Vec<u32> {
+        credentials::lineage(thread)
+    }
+
+    fn is_thread_of(&self, process: u32, thread: u32) -> bool {
+        std::path::Path::new(&format!("/proc/{process}/task/{thread}")).exists()
+    }
+
+    fn has_ended(&self, thread: u32) -> bool {
+        has_ended(thread)
+    }
+
+    fn open_files(&self, thread: u32) -> BoxFuture<'_, Option<BTreeSet<FileId>>> {
+        Box::pin(async move {
+            let all = spawn_blocking(move || descriptors::open_files(thread)).await.ok()?;
+            let ours =
+                all.iter().filter(|(device, _)| *device == self.device).map(|it| FileId(it.1));
+            (!all.is_empty()).then(|| ours.collect())
+        })
+    }
+
+    fn record_locks(&self, handle: Handle, locked: Option<FileId>) {
+        self.lock_records.update(handle, locked);
+    }
+
+    fn has_orphaned_lock(&self, thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(self.lock_records.has_lost_lock(thread))
+    }
+}

@@ -1,0 +1,59 @@
+//! The kernel's version and settings, and the daemon's own rights.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use procfs::{Current, KernelVersion, Meminfo};
+use shoal_proto::Caller;
+
+pub fn kernel_is_at_least(major: u8, minor: u8) -> bool {
+    KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(major, minor, 0))
+}
+
+pub fn memory_bytes() -> u64 {
+    Meminfo::current().map_or(1 << 34, |it| it.mem_total)
+}
+
+pub fn protects_hardlinks() -> bool {
+    fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n")
+}
+
+/// Where daemons keep what must not outlast a boot. `None` if their user has no such place.
+pub fn runtime_directory() -> io::Result<Option<PathBuf>> {
+    let dir = match rustix::process::geteuid().is_root() {
+        true => Some(PathBuf::from("/run/shoal")),
+        false => std::env::var_os("XDG_RUNTIME_DIR").map(Into::into),
+    };
+    dir.map(|dir| DirBuilder::new().recursive(true).mode(0o755).create(&dir).and(Ok(dir)))
+        .transpose()
+}
+
+/// Fails, and says why, unless this daemon can read all that it needs of other users' threads.
+pub fn check_procfs() -> io::Result<()> {
+    // It has one id for each namespace from that of `/proc` down to the daemon's.
+    let ids = procfs::process::Process::myself().and_then(|it| it.status()).map(|it| it.nspid);
+    require(
+        ids.is_ok_and(|ids| ids.is_none_or(|ids| ids.len() == 1)),
+        "/proc is not of this daemon's namespace of process ids",
+    )?;
+    fs::read("/proc/self/stack").map_err(|error| {
+        io::Error::other(format!("this daemon cannot read kernel stacks in /proc: {error}"))
+    })?;
+
+    let mut shell = Command::new("/bin/sh");
+    shell.args(["-c", "read _"]).current_dir("/").uid(Caller::NOBODY).stdin(Stdio::piped());
+    let mut stranger = shell.env_clear().stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    // Only the right to look counts. The shell may not have got to its call yet, or wait for a page of its code.
+    let is_seen = fs::read(format!("/proc/{}/syscall", stranger.id())).is_ok()
+        && File::open(format!("/proc/{}/mem", stranger.id())).is_ok();
+    stranger.wait()?;
+    require(is_seen, "this daemon cannot read the system calls of other users in /proc")
+}
+
+pub fn require(holds: bool, or_else: &str) -> io::Result<()> {
+    holds.then_some(()).ok_or_else(|| io::Error::other(or_else))
+}

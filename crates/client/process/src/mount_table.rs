@@ -1,0 +1,136 @@
+//! The mounts that a thread sees.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use shoal_proto::Name;
+
+use crate::credentials::is_in_our_user_namespace;
+use crate::fields::Device;
+
+/// A longer table of mounts costs more to read than the lookup that it could save.
+const MOST_TABLE_BYTES: u64 = 32 << 10;
+/// A table tells of every change, but for a remount of the whole file system in another namespace.
+const TABLE_KEPT_FOR: Duration = Duration::from_secs(1);
+
+/// An open `mountinfo`, which keeps its namespace alive.
+pub struct MountTable(File);
+
+impl MountTable {
+    pub fn own() -> io::Result<Self> {
+        File::open("/proc/self/mountinfo").map(Self)
+    }
+
+    fn of(thread: u32) -> Option<Self> {
+        File::open(format!("/proc/{thread}/mountinfo")).ok().map(Self)
+    }
+
+    pub fn read(&mut self) -> io::Result<Vec<u8>> {
+        let mut text = Vec::new();
+        self.0.rewind().and_then(|()| self.0.read_to_end(&mut text)).and(Ok(text))
+    }
+
+    pub fn await_change(&self) -> io::Result<()> {
+        Ok(retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::PRI)], None)).map(drop)?)
+    }
+
+    /// Whether anything has been mounted, unmounted or remounted since. It says so once.
+    fn has_changed(&self) -> bool {
+        poll(&mut [PollFd::new(&self.0, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0)
+    }
+}
+
+/// What the daemon's own table was last seen to say, and when. It may have thousands of lines.
+#[derive(Default)]
+pub(crate) struct OwnTable(Mutex<Option<(MountTable, Instant, bool)>>);
+
+impl OwnTable {
+    pub fn is_writable(&self, device: Device) -> bool {
+        let read = || {
+            let mut table = MountTable::own().ok()?;
+            let is_writable = shoal_mounts::is_writable(&table.read().ok()?, device);
+            Some((table, Instant::now(), is_writable))
+        };
+        let mut kept = self.0.lock();
+        kept.take_if(|(table, read_at, _)| {
+            read_at.elapsed() >= TABLE_KEPT_FOR || table.has_changed()
+        });
+        *kept = kept.take().or_else(read);
+        kept.as_ref().is_some_and(|it| it.2)
+    }
+}
+
+/// Whether `thread` is in the daemon's namespace of mounts.
+pub(crate) fn shares_ours(thread: u32) -> bool {
+    let namespace = |of: &str| fs::read_link(format!("/proc/{of}/ns/mnt")).ok();
+    namespace(&thread.to_string()).is_some_and(|it| Some(it) == namespace("self"))
+}
+
+/// For a thread in another namespace. To keep its table open would keep its mounts busy. This may block.
+pub(crate) fn is_writable(thread: u32, device: Device) -> Option<bool> {
+    let mut table = Vec::new();
+    let bytes = MountTable::of(thread)?.0.take(MOST_TABLE_BYTES).read_to_end(&mut table).ok()?;
+    Some((bytes as u64) < MOST_TABLE_BYTES && shoal_mounts::is_writable(&table, device))
+}
+
+/// The mounts by which a thread is confined whose paths the daemon walks without the kernel.
+///
+/// The daemon would pass under a mount that covers a name, such as a read-only bind mount. Mount points are told by
+/// their last name alone, which errs only towards the kernel, and which no rename of a directory above them changes.
+pub struct Confinement {
+    table: MountTable,
+    device: Device,
+    /// The table's lines for that device, one of which is the mount that the thread was admitted through.
+    /// Empty if that may be out of sight.
+    ours: BTreeSet<Vec<u8>>,
+    covered: Arc<[Name]>,
+}
+
+impl Confinement {
+    /// May block. `None` if the thread's table cannot be read or believed: in a user namespace one
+    /// may `chroot`, and keep a directory open whose mounts the table then leaves out.
+    pub fn of(thread: u32, is_trusted: bool, device: Device) -> Option<Self> {
+        if !is_in_our_user_namespace(thread) && !is_trusted {
+            return None;
+        }
+        Self::read(MountTable::of(thread)?, device)
+    }
+
+    fn read(mut table: MountTable, device: Device) -> Option<Self> {
+        let text = table.read().ok()?;
+        let covered = shoal_mounts::covered_names(&text).into_iter();
+        let covered = covered.filter_map(|name| Name::new(name).ok()).collect();
+        Some(Self { table, device, ours: shoal_mounts::lines_of(&text, device), covered })
+    }
+
+    /// Reads the table again, and so may block. `None` if the mount that the thread came through may
+    /// have been moved, removed or remounted.
+    pub fn refresh(self) -> Option<Self> {
+        let now = Self::read(self.table, self.device)?;
+        (!self.ours.is_empty() && self.ours.is_subset(&now.ours)).then_some(now)
+    }
+
+    /// The names that only the kernel may look up.
+    pub fn covered(&self) -> Arc<[Name]> {
+        self.covered.clone()
+    }
+
+    /// The ids of the mounts of this file system.
+    pub fn mounts(&self) -> Vec<u64> {
+        let id = |line: &Vec<u8>| {
+            str::from_utf8(line.split(|&byte| byte == b' ').next()?).ok()?.parse().ok()
+        };
+        self.ours.iter().filter_map(id).collect()
+    }
+
+    /// Whether anything has been mounted, unmounted or remounted since. It says so once.
+    pub fn has_changed(&self) -> bool {
+        self.table.has_changed()
+    }
+}

@@ -1,0 +1,114 @@
+//! What a thread is doing, by the names of the functions on its kernel stack.
+//!
+//! A thread has no stack to show until it has left its processor, and each look gives `None` until then. That takes
+//! it microseconds after it has sent its request, unless its processor is virtual and has been taken away. The kernel
+//! has no event for it.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::time::Duration;
+
+use shoal_vfs::ports::{Activity, Intent, Purpose};
+use tokio::time::sleep;
+
+use crate::syscall;
+
+const QUICK_LOOKS: usize = 4;
+const SLOW_LOOKS: usize = 50;
+const SLOW_PERIOD: Duration = Duration::from_millis(1);
+
+/// The kernel calls the first through a pointer, so no compiler can inline it. It may end by a jump to the second.
+const WRITE_FRAMES: [&str; 2] = [" fuse_file_write_iter", " fuse_direct_write_iter"];
+
+/// Repeats a look for a little while.
+pub(crate) async fn soon<T>(look: impl Fn() -> Option<T>) -> Option<T> {
+    for turn in 0..QUICK_LOOKS + SLOW_LOOKS {
+        match look() {
+            None if turn < QUICK_LOOKS => std::thread::yield_now(),
+            None => sleep(SLOW_PERIOD).await,
+            seen => return seen,
+        }
+    }
+    None
+}
+
+/// Repeats a look at a thread that waits for the daemon, and so goes to sleep as soon as it gets a processor.
+pub(crate) async fn once_asleep<T>(look: impl Fn() -> Option<T>) -> T {
+    loop {
+        match look() {
+            Some(seen) => return seen,
+            None => sleep(SLOW_PERIOD).await,
+        }
+    }
+}
+
+/// The kernel calls `fuse_permission` and `fuse_atomic_open` through pointers, so no compiler can
+/// inline them.
+pub fn purpose(thread: u32) -> Option<Purpose> {
+    let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Unknown) };
+    let shows = |function| stack.contains(function);
+    // The first may end by a jump to the second, which asks for the ACL.
+    match shows(" fuse_permission") || shows(" generic_permission") {
+        false if shows(" fuse_") && shows("_sys_open") => Some(match syscall::intent(thread) {
+            Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
+            Some(Intent::Change) if shows(" fuse_atomic_open") => Purpose::Create,
+            Some(Intent::Change) if shows(" fuse_dentry_revalidate") => Purpose::Recheck,
+            Some(Intent::Read) => Purpose::Read,
+            _ => Purpose::Stat,
+        }),
+        false => shows(" fuse_").then_some(Purpose::Stat),
+        true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Walk),
+        true if shows("faccessat") => Some(Purpose::Access),
+        true if shows("chdir") => Some(Purpose::Chdir),
+        true => Some(Purpose::Step),
+    }
+}
+
+pub(crate) fn has_path(thread: u32) -> Option<bool> {
+    let Ok(call) = syscall::in_progress(thread) else {
+        return Some(false);
+    };
+    Some(match call? {
+        (libc::SYS_newfstatat | libc::SYS_faccessat2, [_, _, _, flags, ..])
+        | (libc::SYS_statx | libc::SYS_open_tree, [_, _, flags, ..]) => {
+            flags as i32 & libc::AT_EMPTY_PATH == 0
+        }
+        (libc::SYS_io_uring_enter, _) => {
+            kernel_stack(thread).is_ok_and(|it| it.contains(" io_openat"))
+        }
+        (libc::SYS_openat | libc::SYS_openat2 | libc::SYS_chdir | libc::SYS_faccessat, _)
+        | (libc::SYS_getxattr | libc::SYS_lgetxattr, _)
+        | (libc::SYS_listxattr | libc::SYS_llistxattr, _) => true,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, _) => true,
+        _ => false,
+    })
+}
+
+pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
+    let Ok(stack) = kernel_stack(thread) else { return Some(false) };
+    let functions: &[_] = match activity {
+        Activity::Rename => &["_sys_rename", " io_renameat"],
+        Activity::Removal => &[" fuse_unlink", " fuse_rename"],
+        Activity::Chown => &["chown"],
+        Activity::Write => &WRITE_FRAMES,
+    };
+    (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
+}
+
+/// Not one that still waits for the inode's lock, which is the thread's next.
+pub(crate) fn shows_direct_write(frames: &str) -> bool {
+    frames.contains(" fuse_direct_io") && WRITE_FRAMES.iter().any(|it| frames.contains(it))
+}
+
+/// Under a page fault a write's own frames lie deep.
+pub(crate) fn whole(thread: u32) -> Option<String> {
+    fs::read_to_string(format!("/proc/{thread}/stack")).ok()
+}
+
+/// One line for each frame, innermost first. Nothing in it is of a program's choosing.
+fn kernel_stack(thread: u32) -> io::Result<String> {
+    let mut frames = [0; 2048];
+    let length = File::open(format!("/proc/{thread}/stack"))?.read(&mut frames)?;
+    Ok(String::from_utf8_lossy(&frames[..length]).into())
+}

@@ -1,0 +1,94 @@
+//! The system call that a thread is blocked in, by its registers.
+
+use std::ffi::CStr;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use procfs::ProcResult;
+use procfs::process::{Process, Syscall};
+use shoal_bypass::message::PATH_BYTES;
+use shoal_vfs::ports::{Intent, PathCall};
+
+/// How often, and how far apart, a thread is looked at until it has gone to sleep in its call.
+const SLEEP_POLLS: usize = 50_000;
+const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
+
+/// The number and the arguments of a system call.
+pub type Registers = (i64, [u64; 6]);
+
+/// `None` while `thread` is on a processor.
+pub(crate) fn in_progress(thread: u32) -> ProcResult<Option<Registers>> {
+    let Syscall::Blocked { syscall_number, argument_registers, program_counter, .. } =
+        Process::new(thread as i32)?.syscall()?
+    else {
+        return Ok(None);
+    };
+    // A worker of io_uring's runs no program, and has the registers of whatever call its maker was in.
+    let number = if program_counter == 0 { libc::SYS_io_uring_enter } else { syscall_number };
+    Ok(Some((number, argument_registers)))
+}
+
+/// Only the number, which costs less.
+pub(crate) fn number(thread: u32) -> Option<i64> {
+    let mut text = [0; 4];
+    File::open(format!("/proc/{thread}/syscall")).and_then(|mut it| it.read(&mut text)).ok()?;
+    str::from_utf8(&text).ok()?.split(' ').next()?.parse().ok()
+}
+
+/// The call in which `thread` waits for the daemon. This may block.
+pub fn awaited(thread: u32) -> Option<Registers> {
+    // The call shows only once the thread has gone to sleep, which it does straight after its request.
+    for _ in 0..SLEEP_POLLS {
+        match in_progress(thread).ok()? {
+            Some(call) => return Some(call),
+            None => std::thread::sleep(SLEEP_POLL_PERIOD),
+        }
+    }
+    None
+}
+
+/// This may block.
+pub(crate) fn locks_open_file(thread: u32) -> bool {
+    let Some((libc::SYS_fcntl, [_, command, ..])) = awaited(thread) else { return false };
+    matches!(command as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
+}
+
+/// It comes from registers, which no other thread can change.
+pub(crate) fn intent(thread: u32) -> Option<Intent> {
+    Some(path_argument(thread)?.1)
+}
+
+/// This may block.
+pub(crate) fn path_call(thread: u32) -> Option<PathCall> {
+    let ((address, intent), mut path) = (path_argument(thread)?, [0; PATH_BYTES]);
+    memory(thread)?.read_at(&mut path, address).ok()?;
+    Some(PathCall { path: CStr::from_bytes_until_nul(&path).ok()?.to_bytes().into(), intent })
+}
+
+/// This may block, and so may each read.
+pub(crate) fn memory(thread: u32) -> Option<File> {
+    File::open(format!("/proc/{thread}/mem")).ok()
+}
+
+/// Where the call has its path, and what that is for.
+fn path_argument(thread: u32) -> Option<(u64, Intent)> {
+    match in_progress(thread).ok()?? {
+        (libc::SYS_openat, [_, path, flags, ..]) => Some((path, Intent::of_open(flags as i32))),
+        (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, Intent::Change)),
+        (
+            libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_faccessat2,
+            [_, path, ..],
+        ) => Some((path, Intent::Look)),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => {
+            Some((path, Intent::Change))
+        }
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, [path, ..]) => {
+            Some((path, Intent::Look))
+        }
+        _ => None,
+    }
+}

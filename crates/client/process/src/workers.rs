@@ -1,0 +1,88 @@
+//! The daemon's threads for calls that may block, as a look into a process or a call on its own mount does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_proto::HashMap;
+use shoal_vfs::ports::OwnCall;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+const THREADS_PER_USER: usize = 16;
+
+#[derive(Default)]
+pub struct Workers {
+    by_user: Mutex<HashMap<u32, Arc<Semaphore>>>,
+    /// By thread.
+    own_calls: Mutex<HashMap<u32, OwnCall>>,
+}
+
+impl Workers {
+    /// Runs `work`, which user `uid` may be able to hold up for ever, on one of that user's threads. A process's
+    /// memory, say, may be mapped from a file system of its user's own.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        uid: u32,
+        work: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let new = || Arc::new(Semaphore::new(THREADS_PER_USER));
+        let threads = self.by_user.lock().entry(uid).or_insert_with(new).clone();
+        let thread = threads.acquire_owned().await.ok()?;
+        let work = move || {
+            let _until_done = thread;
+            work()
+        };
+        spawn_blocking(work).await.ok()?
+    }
+
+    /// The same, but waits no longer than `limit`.
+    pub async fn within<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        uid: u32,
+        work: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        timeout(limit, self.run(uid, work)).await.ok()?
+    }
+
+    /// Wraps `calls` on the daemon's own mount, so that their requests are known to be for `what`.
+    pub fn as_own<T, F: FnOnce() -> T>(
+        self: &Arc<Self>,
+        what: OwnCall,
+        calls: F,
+    ) -> impl FnOnce() -> T + use<T, F> {
+        let workers = self.clone();
+        move || {
+            let thread = rustix::thread::gettid().as_raw_pid() as u32;
+            workers.own_calls.lock().insert(thread, what);
+            let result = calls();
+            workers.own_calls.lock().remove(&thread);
+            result
+        }
+    }
+
+    pub(crate) fn own_call(&self, thread: u32) -> Option<OwnCall> {
+        self.own_calls.lock().get(&thread).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_a_user_holds_up_takes_only_that_users_threads() {
+        let (workers, gate) = (Workers::default(), Arc::new(tokio::sync::RwLock::new(0)));
+        let _shut = gate.write().await;
+        let stuck = (0..1000).map(|_| {
+            let gate = gate.clone();
+            workers.within(Duration::from_millis(5), 1000, move || Some(*gate.blocking_read()))
+        });
+        assert!(join_all(stuck).await.iter().all(Option::is_none));
+        assert_eq!(workers.within(Duration::from_secs(60), 1001, || Some(())).await, Some(()));
+    }
+}

@@ -1,0 +1,168 @@
+//! Keeps a process that has lost a lock from changing anything on the mount.
+//!
+//! A lock guards more than its own file: a journal, the names in a directory, whatever a script does
+//! under `flock`. So failing the one descriptor is not enough. SQLite would write a journal of stale
+//! pages before it met the error, and the next reader would play that back. A process is fenced for
+//! as long as it may believe that it has the lock, which is until it unlocks or closes the file.
+//!
+//! A store through a mapping comes in nobody's name, and perhaps long after. So while a descriptor is
+//! open through which a fenced process may have stored, no page of its file is written back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_proto::{Errno, FileId, SessionId};
+
+use crate::open::OpenInode;
+use crate::superblock::Superblock;
+use crate::types::Handle;
+
+const MOST_STRANGERS: usize = 4096;
+
+pub(crate) struct Fence {
+    sb: Arc<Superblock>,
+    lost: Mutex<LostLocks>,
+}
+
+/// The open files whose locks were found lost. Only an eviction adds to them.
+#[derive(Default)]
+struct LostLocks {
+    /// The mount's session when they were found, and whether that had ended.
+    as_of: (SessionId, bool),
+    /// By the thread that opened each, and by the process that locked it.
+    handles: BTreeSet<(u32, Handle)>,
+    /// Processes that have inherited none of them.
+    strangers: BTreeSet<u32>,
+}
+
+impl Fence {
+    pub fn new(sb: Arc<Superblock>) -> Self {
+        Self { sb, lost: Mutex::default() }
+    }
+
+    /// Makes a change on behalf of `thread`, unless the mount is read-only or its process is fenced.
+    pub fn change<T>(
+        &self,
+        thread: u32,
+        change: impl Future<Output = Result<T, Errno>>,
+    ) -> impl Future<Output = Result<T, Errno>> {
+        // Each wrapper would hold a copy of the future, and these are large.
+        let change = Box::pin(change);
+        async move {
+            self.sb.check_writable()?;
+            self.unless_fenced(thread, change).await
+        }
+    }
+
+    /// Makes `call`, or gives `EIO` if the process of `thread` is fenced.
+    pub fn unless_fenced<T>(
+        &self,
+        thread: u32,
+        call: impl Future<Output = Result<T, Errno>>,
+    ) -> impl Future<Output = Result<T, Errno>> {
+        let check = move || async move {
+            if self.is_fenced(thread).await { Err(Errno::Io) } else { Ok(()) }
+        };
+        self.sb.client.change_if(check, call)
+    }
+
+    pub async fn is_fenced(&self, thread: u32) -> bool {
+        self.sb.processes.has_orphaned_lock(thread).await
+            || self.has_lost_locks() && Box::pin(self.holds_lost_lock(thread)).await
+    }
+
+    /// Whether a fenced process may have stored into the inode's pages. This must also be asked as a page is
+    /// fetched, since by the time of its write-back that process may have let go of the lock.
+    pub async fn taints(&self, inode: &OpenInode) -> bool {
+        let session = self.sb.client.session();
+        let now = SessionId(session.id().0 + u64::from(session.is_ended()));
+        let mut is_tainted = false;
+        for open in inode.mappable_for_writing() {
+            if open.was_judged_before(now) {
+                let is_fenced = self.is_fenced(open.opener()).await
+                    || self.is_open_to_a_holder(open.file().id()).await;
+                open.judge(now, is_fenced);
+            }
+            is_tainted |= open.is_fenced();
+        }
+        is_tainted
+    }
+
+    /// Whether one who has lost a lock has `file` open too, whoever has opened it.
+    async fn is_open_to_a_holder(&self, file: FileId) -> bool {
+        let processes = &self.sb.processes;
+        let holders = BTreeSet::from_iter(self.lost.lock().handles.iter().map(|it| it.0));
+        for holder in holders {
+            if !processes.has_ended(holder)
+                && processes.open_files(holder).await.is_none_or(|it| it.contains(&file))
+                && self.is_fenced(holder).await
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// A child inherits a lock with its descriptor, and a shell leaves the locking to a child. So
+    /// whoever has the file open, and descends from its opener or its locker, counts as a holder.
+    async fn holds_lost_lock(&self, thread: u32) -> bool {
+        self.sb.kernel.await_twin_requests().await;
+        let lineage = self.sb.processes.lineage(thread);
+        let files = {
+            let lost = self.lost.lock();
+            let of = |&id| lost.handles.range((id, Handle(0))..=(id, Handle(u64::MAX)));
+            BTreeSet::from_iter(lineage.iter().flat_map(of).filter_map(|it| self.lost_file(it.1)))
+        };
+        let open_files = || self.sb.processes.open_files(thread);
+        !files.is_empty() && open_files().await.is_none_or(|it| !it.is_disjoint(&files))
+            || self.is_heir(&lineage).await
+    }
+
+    /// A daemon, or a job that has outlived its script, no longer descends from those who gave it its lock.
+    /// It has the file open, though neither it nor an ancestor has opened any handle that is sound.
+    async fn is_heir(&self, lineage: &[u32]) -> bool {
+        let &[thread, process, ..] = lineage else { return false };
+        let as_of = match &*self.lost.lock() {
+            lost if lost.strangers.contains(&process) => return false,
+            lost => lost.as_of,
+        };
+        let processes = &self.sb.processes;
+        let (lost, sound): (Vec<_>, Vec<_>) =
+            self.sb.files.all().into_iter().partition(|it| it.file().holds_lost_lock());
+        let mut files = BTreeSet::from_iter(lost.into_iter().map(|open| open.file().id()));
+        for open in sound {
+            let is_kin = || lineage.iter().any(|it| processes.is_thread_of(*it, open.opener()));
+            if files.contains(&open.file().id()) && is_kin() {
+                files.remove(&open.file().id());
+            }
+        }
+        let is_heir = processes.open_files(thread).await.is_some_and(|it| !it.is_disjoint(&files));
+        let lost = &mut *self.lost.lock();
+        if lost.strangers.len() >= MOST_STRANGERS {
+            lost.strangers.clear();
+        }
+        lost.strangers.extend((!is_heir && lost.as_of == as_of).then_some(process));
+        is_heir
+    }
+
+    fn has_lost_locks(&self) -> bool {
+        let (mut lost, session) = (self.lost.lock(), self.sb.client.session());
+        let as_of = (session.id(), session.is_ended());
+        if lost.as_of != as_of {
+            let files = self.sb.files.all().into_iter().filter(|it| it.file().holds_lost_lock());
+            let handles = files.flat_map(|it| it.lock_holders().map(|id| (id, it.handle())));
+            *lost = LostLocks { as_of, handles: handles.collect(), strangers: BTreeSet::new() };
+        }
+        while lost.handles.first().is_some_and(|(_, handle)| self.lost_file(*handle).is_none()) {
+            lost.handles.pop_first();
+        }
+        !lost.handles.is_empty()
+    }
+
+    /// The file of a handle that is still open, and still has a lost lock.
+    fn lost_file(&self, handle: Handle) -> Option<FileId> {
+        let open = self.sb.files.get(handle).ok()?;
+        open.file().holds_lost_lock().then(|| open.file().id())
+    }
+}

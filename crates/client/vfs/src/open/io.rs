@@ -1,0 +1,160 @@
+//! A handle's reads, changes and syncs, each made so that the kernel's pages agree with it.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_client::Manner;
+use shoal_proto::Errno;
+use tokio::time::{Instant, sleep};
+
+use super::OpenFile;
+use crate::cached::Freshness;
+
+/// How long `splice` may have its own copy of a page that a mapping can store into, of which the daemon hears nothing.
+/// Were it dropped before its reader has woken, that one would ask for it again.
+const COPY_LIFETIME: Duration = Duration::from_millis(2);
+
+impl OpenFile {
+    /// Makes a `read` of these bytes, which agrees with the file's mappings.
+    pub async fn around_read<T>(
+        &self,
+        range: Range<u64>,
+        read: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
+        match self.inode.twin() {
+            Some(twin) => twin.around_read(range, read).await,
+            None => read.await,
+        }
+    }
+
+    /// Reads into the inode's own pages. The kernel holds those meanwhile, so this never waits for them.
+    pub async fn fetch_pages(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let inode = &self.inode;
+        inode.hold_mapping(&self.file).await?;
+        let (range, version) = (offset..offset + len as u64, self.file.committed_version());
+        inode.has_own_pages.store(true, SeqCst);
+        inode.cached.with(|cached| cached.pages.fill(Freshness::Version(version)));
+        let mapped = inode.twin().filter(|twin| twin.may_be_dirty(&range));
+        if let Some(twin) = mapped {
+            inode.cached.with(|cached| cached.pages.void());
+            twin.flush(range.clone()).await?;
+        }
+        let bytes = self.file.read_beside_writers(offset, len).await?;
+        if bytes.len() < len {
+            inode.cached.with(|cached| cached.shorten(offset + bytes.len() as u64));
+        }
+        if mapped.is_some() {
+            let (kernel, ino) = (inode.kernel.clone(), inode.ino());
+            tokio::spawn(async move {
+                sleep(COPY_LIFETIME).await;
+                kernel.invalidate_pages(ino, range).await
+            });
+        }
+        Ok(bytes)
+    }
+
+    /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
+    pub async fn write(
+        &self,
+        manner: Manner<'_>,
+        offset: u64,
+        bytes: &[u8],
+        flags: i32,
+    ) -> Result<(), Errno> {
+        let write = async {
+            let place = (flags & libc::O_APPEND == 0).then_some(offset);
+            let start = self.file.write_as(manner, place, bytes).await?;
+            Ok(start..start + bytes.len() as u64)
+        };
+        let end = offset + bytes.len() as u64;
+        self.edit((offset..end, end), Some(bytes), write).await
+    }
+
+    /// Whether a call that writes with these flags must commit before it returns.
+    pub fn must_save(&self, flags: i32) -> bool {
+        self.must_announce(flags) || self.file.is_near_quota()
+    }
+
+    /// Ends a call that has written with these flags.
+    pub async fn end_write(&self, called: Instant, flags: i32) -> Result<(), Errno> {
+        let must_announce = self.must_announce(flags);
+        if must_announce || self.file.is_near_quota() {
+            self.file.save().await?;
+        }
+        if must_announce {
+            Box::pin(self.file.announce(called)).await?;
+        }
+        Ok(())
+    }
+
+    /// As `fallocate`.
+    pub async fn allocate(&self, range: Range<u64>, mode: i32) -> Result<(), Errno> {
+        const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let (Range { start, end }, called) = (range.clone(), Instant::now());
+        match mode {
+            0 => {
+                Box::pin(self.file.check_room(range)).await?;
+                let allocate = async { self.file.allocate(end).await.and(Ok(end..end)) };
+                self.edit((end..end, end), None, allocate).await
+            }
+            PUNCH => {
+                let punch = async { self.file.punch(start, end - start).await.and(Ok(start..end)) };
+                self.edit((range, 0), None, punch).await
+            }
+            _ => Err(Errno::Unsupported),
+        }?;
+        if !self.file.is_beside_pages() {
+            return Ok(());
+        }
+        self.file.save().await?;
+        self.inode.resizer.while_frozen(Box::pin(self.file.announce(called))).await
+    }
+
+    /// For each `close` of a descriptor.
+    pub async fn flush(&self) -> Result<(), Errno> {
+        let called = Instant::now();
+        // Also for a reader, whose `close` may end a lock under which another descriptor's mapping has stored.
+        let written_back = self.inode.write_back().await;
+        let flushed = written_back.and(self.file.flush().await).and(self.drop_lost_pages().await);
+        let announced = Box::pin(self.file.announce(called)).await;
+        self.state.lock().has_told |= flushed.is_err();
+        flushed.and(announced)
+    }
+
+    /// As `fsync`, but for dirty pages that have not been written back.
+    pub async fn sync(&self, thread: u32) -> Result<(), Errno> {
+        let called = Instant::now();
+        self.file.sync().await.and(self.drop_lost_pages().await)?;
+        Box::pin(self.file.announce(called)).await?;
+        self.inode.refresh(thread).await
+    }
+
+    pub async fn drop_lost_pages(&self) -> Result<(), Errno> {
+        self.inode.drop_lost_pages(self.file.losses()).await
+    }
+
+    fn must_announce(&self, flags: i32) -> bool {
+        flags & libc::O_DSYNC != 0 || self.file.is_beside_pages()
+    }
+
+    /// Makes a change of which the kernel's pages know nothing. The arguments are those of `Twin::around_edit`.
+    async fn edit(
+        &self,
+        (expected, end): (Range<u64>, u64),
+        bytes: Option<&[u8]>,
+        change: impl Future<Output = Result<Range<u64>, Errno>>,
+    ) -> Result<(), Errno> {
+        let change = pin!(async {
+            let _turn = self.inode.resizer.turn_to_write().await;
+            change.await
+        });
+        let changed = match self.inode.twin() {
+            Some(twin) => twin.around_edit(&*self.inode, (expected, end), bytes, change).await,
+            None => change.await,
+        };
+        self.inode.drop_written_pages(changed?, end).await
+    }
+}

@@ -1,0 +1,314 @@
+//! Open files, and what the opens of one inode share.
+//!
+//! Reads and writes come to the daemon as they are, and never go through the kernel's pages. The inode's own pages
+//! are only for `splice`, and for a read-only mount with `kernel_cache`. Mappings and running programs use the
+//! file's twin, where the kernel allows one.
+//!
+//! This file and `opens` know who has what open. `pages` keeps the kernel's size and pages right, with the help of `size`,
+//! and `io` makes a handle's changes.
+
+mod io;
+mod opens;
+mod pages;
+mod size;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use shoal_client::{Charge, Client, File, MappingHold, RunHold};
+use shoal_proto::{Errno, FileId, Rights, SessionId};
+use tokio::sync::OnceCell;
+
+use self::opens::Opens;
+use self::size::Resizer;
+use crate::cached::CachedCell;
+use crate::ports::Kernel;
+use crate::twin::{CopyCache, MappedFile, MappedFiles, Twin};
+use crate::types::{Handle, Ino, WHOLE_FILE, open_flags};
+
+/// How many of a file's oldest openers may lend the daemon their descriptor.
+const OPENERS_SEARCHED: usize = 4;
+
+/// One of the kernel's inodes, while it is open. It is never an alias, so a file has one twin.
+pub struct OpenInode {
+    client: Client,
+    kernel: Arc<dyn Kernel>,
+    file: FileId,
+    cached: Arc<CachedCell>,
+    /// The kernel wants the same one for every open of an inode, also for one that cannot be mapped.
+    twin: OnceCell<Arc<Twin>>,
+    resizer: Resizer,
+    /// Held for a drop of the inode's own stale pages.
+    dropping: tokio::sync::Mutex<()>,
+    /// Whether the inode itself, and not its twin, has been given a page.
+    has_own_pages: AtomicBool,
+    /// Set before the first fetch for a writable mapping. From then on other clients' syncs wait for this mount.
+    hold: OnceCell<MappingHold>,
+    /// With a hold, the version up to which this mount has caught up with others' changes.
+    caught_up: AtomicU64,
+    /// Set by the first open that can be mapped for writing.
+    has_had_mappable: Mutex<bool>,
+    /// How many losses of the file's writes the pages have been voided for.
+    voided_losses: Mutex<u64>,
+    opens: Opens<OpenFile>,
+}
+
+/// What an open has brought.
+pub struct Opening {
+    pub file: File,
+    pub thread: u32,
+    pub flags: i32,
+    pub is_fenced: bool,
+    pub charge: Charge,
+    /// For the open of an `execve`, which the kernel keeps until the program and its forks have exited.
+    pub run: Option<RunHold>,
+}
+
+/// One handle, from its open to its last release.
+pub struct OpenFile {
+    handle: Handle,
+    file: File,
+    inode: Arc<OpenInode>,
+    /// The thread that opened it.
+    opener: u32,
+    /// The `O_ACCMODE` of its flags.
+    access: i32,
+    /// The session of the open, if the descriptor can be mapped for writing.
+    mappable_since: Option<SessionId>,
+    state: Mutex<State>,
+    appends: Mutex<AppendHistory>,
+    _charge: Charge,
+}
+
+struct State {
+    stage: Stage,
+    run: Option<RunHold>,
+    /// The process that last locked through it, or zero.
+    locker: u32,
+    /// A `close` of it has reported that writes are lost.
+    has_told: bool,
+    /// A process that has lost a lock has had the descriptor, and may have stored through it.
+    is_fenced: bool,
+    /// That is known of the locks that were lost before this session.
+    judged_in: SessionId,
+}
+
+/// Which of the kernel's files have a handle: the program's, and the one on the twin that its mappings keep.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    AwaitsTwin,
+    Both,
+    /// One of the two has been released. They come by different connections, in any order.
+    HalfReleased,
+}
+
+/// What a descriptor's writes have shown of it, where their flags could not be seen.
+#[derive(Default)]
+pub struct AppendHistory {
+    /// The offset of its latest write that was taken for an append.
+    pub suspected_at: Option<u64>,
+    /// Whether it has made such a write to a file that other clients change.
+    pub has_shared: bool,
+    /// The kernel's size, if the latest write of a thread outside the daemon's namespace of process ids has failed.
+    pub size_at_failure: Option<u64>,
+}
+
+impl OpenInode {
+    pub fn new(
+        client: Client,
+        kernel: Arc<dyn Kernel>,
+        file: FileId,
+        cached: Arc<CachedCell>,
+    ) -> Self {
+        let (twin, resizer, dropping, has_own_pages, hold, caught_up) = Default::default();
+        let (has_had_mappable, voided_losses, opens) = Default::default();
+        Self {
+            client,
+            kernel,
+            file,
+            cached,
+            twin,
+            resizer,
+            dropping,
+            has_own_pages,
+            hold,
+            caught_up,
+            has_had_mappable,
+            voided_losses,
+            opens,
+        }
+    }
+
+    pub async fn borrow_twin(&self) -> Result<(), Errno> {
+        if self.twin.initialized() {
+            return Ok(());
+        }
+        let Some(lent) = self.kernel.lend_twin(self.file) else { return Ok(()) };
+        let new = async || lent.await.map(|pages| Twin::new(pages).into());
+        self.twin.get_or_try_init(new).await.map(drop)
+    }
+
+    pub fn twin(&self) -> Option<&Arc<Twin>> {
+        self.twin.get()
+    }
+
+    pub fn has_own_pages(&self) -> bool {
+        self.has_own_pages.load(SeqCst)
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.has_own_pages() || self.twin().is_some_and(|it| it.has_pages())
+    }
+
+    /// Whether a mapping may have stored into `range`, which the daemon hears of only at a write-back.
+    pub fn may_be_dirty(&self, range: &Range<u64>) -> bool {
+        self.twin().is_some_and(|twin| twin.may_be_dirty(range))
+    }
+
+    /// Has the kernel write back what has been stored through mappings. It drops no page.
+    pub async fn write_back(&self) -> Result<(), Errno> {
+        let Some(twin) = self.twin() else { return Ok(()) };
+        twin.flush(WHOLE_FILE).await
+    }
+
+    /// Before the catching up of an open that can be mapped for writing.
+    pub fn expect_writable_mappings(&self, copies: &CopyCache) {
+        let mut has_had_mappable = self.has_had_mappable.lock();
+        if !std::mem::replace(&mut *has_had_mappable, true) {
+            // Other clients do not know of the pages so far.
+            self.cached.with(|cached| cached.pages.void());
+            self.twin().inspect(|twin| twin.expect_stores(copies));
+        }
+    }
+
+    /// The handle of the open in whose midst `thread` opens the twin. `None` for an open of the daemon's own.
+    pub fn open_twin(&self, thread: u32, flags: i32) -> Option<Handle> {
+        let wanted = (thread, flags & libc::O_ACCMODE, Stage::AwaitsTwin);
+        let open =
+            self.opens.newest(|it| (it.opener, it.access, it.state.lock().stage) == wanted)?;
+        open.state.lock().stage = Stage::Both;
+        Some(open.handle)
+    }
+
+    /// The handles that only mappings keep, or whose second release is on its way.
+    pub fn half_released(&self) -> Vec<Arc<OpenFile>> {
+        self.opens.half_released()
+    }
+
+    /// Oldest first.
+    pub fn mappable_for_writing(&self) -> Vec<Arc<OpenFile>> {
+        self.opens.oldest(usize::MAX, |it| it.mappable_since.is_some())
+    }
+
+    pub fn newest_mappable(&self) -> Option<Arc<OpenFile>> {
+        self.opens.newest(|it| it.mappable_since.is_some())
+    }
+
+    pub fn oldest_openers(&self) -> Vec<u32> {
+        self.opens.oldest(OPENERS_SEARCHED, |_| true).iter().map(|it| it.opener).collect()
+    }
+
+    fn ino(&self) -> Ino {
+        self.file.into()
+    }
+}
+
+impl MappedFiles for OpenInode {
+    fn newest(&self) -> Option<Arc<dyn MappedFile>> {
+        Some(self.newest_mappable()?)
+    }
+}
+
+impl OpenFile {
+    pub fn new(handle: Handle, inode: Arc<OpenInode>, opening: Opening) -> Arc<Self> {
+        let Opening { file, thread, flags, is_fenced, charge, run } = opening;
+        let (stage, judged_in) = (Stage::AwaitsTwin, file.session());
+        let is_mappable = open_flags(flags).rights.contains(Rights::READ | Rights::WRITE);
+        let open = Arc::new(Self {
+            handle,
+            file,
+            inode,
+            opener: thread,
+            access: flags & libc::O_ACCMODE,
+            mappable_since: is_mappable.then_some(judged_in),
+            state: State { stage, run, locker: 0, has_told: false, is_fenced, judged_in }.into(),
+            appends: Mutex::default(),
+            _charge: charge,
+        });
+        open.inode.opens.insert(handle, &open);
+        open
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn inode(&self) -> &Arc<OpenInode> {
+        &self.inode
+    }
+
+    pub fn opener(&self) -> u32 {
+        self.opener
+    }
+
+    pub fn appends(&self) -> parking_lot::MutexGuard<'_, AppendHistory> {
+        self.appends.lock()
+    }
+
+    pub fn note_locker(&self, process: u32) {
+        self.state.lock().locker = process;
+    }
+
+    /// Those from whom a process may have inherited this handle's locks.
+    pub fn lock_holders(&self) -> [u32; 2] {
+        [self.opener, self.state.lock().locker]
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.state.lock().is_fenced
+    }
+
+    pub fn was_judged_before(&self, session: SessionId) -> bool {
+        self.state.lock().judged_in < session
+    }
+
+    pub fn judge(&self, session: SessionId, is_fenced: bool) {
+        let mut state = self.state.lock();
+        (state.is_fenced, state.judged_in) = (state.is_fenced || is_fenced, session);
+    }
+
+    pub fn has_untold_losses(&self) -> bool {
+        self.file.has_lost_writes() && !self.state.lock().has_told
+    }
+
+    /// Returns whether that was the handle's last release.
+    pub fn release(&self) -> bool {
+        let (stage, _run) = {
+            let mut state = self.state.lock();
+            // The twin's file outlives the program's, so either release shows that a program has ended.
+            (std::mem::replace(&mut state.stage, Stage::HalfReleased), state.run.take())
+        };
+        self.inode.opens.release(self.handle, stage != Stage::Both);
+        stage != Stage::Both
+    }
+}
+
+impl MappedFile for OpenFile {
+    fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// The kernel writes a page back through any descriptor, and does not say whose the stores are.
+    fn dirty_since(&self) -> SessionId {
+        let oldest =
+            self.inode.mappable_for_writing().iter().filter_map(|it| it.mappable_since).min();
+        oldest.max(self.inode.twin().and_then(|it| it.first_fetch())).unwrap_or_default()
+    }
+}

@@ -1,0 +1,107 @@
+//! Changes the size that the kernel holds of an open inode, by a `stat` of the daemon's own, whose end it sees.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_proto::Errno;
+use tokio::sync::{Mutex, MutexGuard, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
+use tokio::time::timeout;
+
+use crate::cached::CachedCell;
+use crate::ports::{InodeRef, Kernel};
+use crate::types::{Ino, WHOLE_FILE};
+
+/// How long writes pause at most for a try at a size. It doubles whenever it is too short.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Resizer {
+    /// Held while the kernel takes a new size. It comes before `writes`.
+    resizing: Arc<Mutex<()>>,
+    /// Each write shares this, so that a probe of the size can pause them.
+    writes: RwLock<()>,
+    is_frozen: watch::Sender<bool>,
+}
+
+/// An inode whose size is to be seen or changed.
+#[derive(Clone)]
+pub struct Probe {
+    pub kernel: Arc<dyn Kernel>,
+    pub ino: Ino,
+    pub inode: Arc<dyn InodeRef>,
+}
+
+impl Probe {
+    /// The record is locked meanwhile, so that no other size is sent between the look and its note.
+    pub fn observe(&self, cached: &CachedCell) -> Option<u64> {
+        cached.with(|cached| self.size().inspect(|size| cached.observe(*size)))?
+    }
+
+    pub fn size(&self) -> Option<u64> {
+        Some(self.inode.cached()?.size)
+    }
+
+    /// The kernel holds the size `held`, and is to ask for another.
+    async fn ask(self, held: u64, _resizing: OwnedMutexGuard<()>) -> Option<()> {
+        // The kernel has put zeros after each of the two ends, which would pass for the file's.
+        let tail = held.min(self.inode.probe_size().await?)..WHOLE_FILE.end;
+        self.kernel.invalidate_pages(self.ino, tail).await.ok()
+    }
+}
+
+impl Resizer {
+    /// Has the kernel hold `size`, or one between that and the `latest`. Returns what it holds.
+    pub async fn correct<F: Future<Output = Result<u64, Errno>>>(
+        &self,
+        probe: &Probe,
+        cached: &CachedCell,
+        size: u64,
+        latest: impl Fn() -> F,
+    ) -> Option<u64> {
+        let (mut newest, mut pause) = (size, FIRST_PAUSE);
+        let is_right = |held, newest| (size.min(newest)..=size.max(newest)).contains(&held);
+        loop {
+            let resizing = self.resizing.clone().lock_owned().await;
+            let held = probe.observe(cached)?;
+            if !is_right(held, newest) {
+                newest = latest().await.ok()?;
+            }
+            if is_right(held, newest) {
+                return Some(held);
+            }
+            // A write that ends meanwhile has the reply discarded, so writes pause. Not to the end: a kernel that
+            // takes the reply drops its last pages, and may wait for a write to do that, or for this call's
+            // caller. And a write under way may be waiting for a silent client.
+            let paused = timeout(pause, self.writes.write()).await;
+            match timeout(pause, tokio::spawn(probe.clone().ask(held, resizing))).await {
+                Ok(Ok(Some(()))) if paused.is_ok() => {}
+                Ok(Ok(Some(()))) | Err(_) => pause = (2 * pause).min(LONGEST_PAUSE),
+                Ok(_) => return None,
+            }
+        }
+    }
+
+    pub async fn turn_to_write(&self) -> RwLockReadGuard<'_, ()> {
+        self.writes.read().await
+    }
+
+    /// The kernel is taking no size from a probe while the result lives.
+    pub async fn hold_still(&self) -> MutexGuard<'_, ()> {
+        self.resizing.lock().await
+    }
+
+    /// Waits for other mounts within a truncation or an allocation, of which the kernel makes one at a time.
+    /// It takes no size from a `stat` meanwhile.
+    pub async fn while_frozen<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.is_frozen.send_replace(true);
+        let outcome = wait.await;
+        self.is_frozen.send_replace(false);
+        outcome
+    }
+
+    /// Returns during such a wait.
+    pub async fn frozen(&self) {
+        let _has_a_sender = self.is_frozen.subscribe().wait_for(|it| *it).await.is_ok();
+    }
+}

@@ -1,0 +1,305 @@
+//! Requests that get and set attributes.
+//!
+//! Some calls never reach the daemon: a watch, the opening of a FIFO or a socket, a step through `.` or `..`.
+//! Only the kernel can refuse those, and before each check it asks for the inode's attributes, by
+//! the very request that a `stat` makes. A `stat` costs a request for each stripe of a directory,
+//! and has a file's writers commit. A check needs only the owner and the mode, which are nearly
+//! always cached. The request does not say which it is for, but its [`Purpose`] does.
+
+use std::sync::Arc;
+
+use shoal_proto::meta::{SetAttr, SetTime};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind};
+use tokio::time::Instant;
+
+use super::writes::append::should_truncate;
+use crate::fence::Fence;
+use crate::moves::Moves;
+use crate::ports::{Activity, Capability, OwnCall, Purpose};
+use crate::request::Request;
+use crate::superblock::Superblock;
+use crate::types::{Handle, Ino, InodeReply, Stat, Thread, unless_gone};
+use crate::watches::Watches;
+use crate::{link_counts, owners, replies, tombstones};
+
+pub struct Attributes {
+    sb: Arc<Superblock>,
+    fence: Arc<Fence>,
+    moves: Arc<Moves>,
+    watches: Arc<Watches>,
+}
+
+/// The descriptor through which attributes are set.
+#[derive(Clone, Copy)]
+pub struct Through {
+    pub handle: Handle,
+    /// The thread lacks `CAP_FSETID`.
+    pub is_unprivileged: bool,
+}
+
+impl Attributes {
+    pub(crate) fn new(
+        sb: Arc<Superblock>,
+        fence: Arc<Fence>,
+        moves: Arc<Moves>,
+        watches: Arc<Watches>,
+    ) -> Self {
+        Self { sb, fence, moves, watches }
+    }
+
+    pub async fn get(&self, thread: Thread, ino: Ino) -> Result<InodeReply, Errno> {
+        let (sb, request) = (&*self.sb, Request::begin(&self.sb, thread).await?);
+        if let Some(OwnCall::SizeProbe) = request.own {
+            let attr = Box::pin(sb.client.committed(&Caller::root(), sb.file(ino))).await?;
+            replies::note_size(sb, thread.id, ino, attr.size).await;
+            return Ok(InodeReply::uncached(sb.reply(&attr).stat));
+        }
+        let reply = match self.purpose(&request, ino).await {
+            purpose @ (Purpose::Unknown
+            | Purpose::Walk
+            | Purpose::Step
+            | Purpose::Access
+            | Purpose::Chdir) => self.check(request, ino, purpose).await?,
+            _ => Box::pin(self.stat(&request, ino)).await?,
+        };
+        replies::attributes(sb, thread.id, ino, reply.stat.size).await;
+        Ok(reply)
+    }
+
+    /// The kernel asks through a descriptor for `SEEK_END`, and before a cached read.
+    pub async fn get_through(&self, thread: Thread, handle: Handle) -> Result<InodeReply, Errno> {
+        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        self.watches.note_use();
+        let open = sb.files.get(handle)?;
+        let attr = sb.client.stat(&caller, open.file().id()).await?;
+        open.inode().revalidate(thread.id, &attr).await?;
+        replies::note_size(sb, thread.id, attr.file.into(), attr.size).await;
+        Ok(sb.reply(&attr))
+    }
+
+    pub async fn set(
+        &self,
+        thread: Thread,
+        ino: Ino,
+        through: Option<Through>,
+        set: SetAttr,
+    ) -> Result<InodeReply, Errno> {
+        let (mut request, is_truncation) =
+            (Request::begin(&self.sb, thread).await?, set.size.is_some());
+        self.watches.note_use();
+        // Whoever has a file open to write may truncate it, whatever its mode has become.
+        let through = through.filter(|_| is_truncation);
+        // A root that lacks `CAP_FSETID` is as any other who has the descriptor.
+        if through.is_some_and(|it| it.is_unprivileged) {
+            request.caller = request.caller.squashed();
+        }
+        let change = async {
+            let mut reply = match set.size {
+                Some(size) => self.truncate(&request, ino, through, size, set).await?,
+                None => self.change(&request, ino, set).await?,
+            };
+            replies::change(&self.sb, thread.id, ino, &mut reply.stat, is_truncation).await;
+            Ok(reply)
+        };
+        self.fence.change(thread.id, change).await
+    }
+
+    async fn purpose(&self, request: &Request<'_>, ino: Ino) -> Purpose {
+        if request.own.is_some() {
+            return Purpose::Step;
+        }
+        self.watches.note_use();
+        // A kernel that may keep attributes is better off with all of them, if they come cheap. It
+        // will use those of a `stat` for steps too.
+        if self.sb.is_cached() && !self.sb.client.has_split(self.sb.file(ino)) {
+            return Purpose::Unknown;
+        }
+        match request.purpose().await {
+            Purpose::Stat if self.sb.is_cached() => Purpose::Unknown,
+            purpose => purpose,
+        }
+    }
+
+    /// Answers what may be a check of permissions.
+    async fn check(
+        &self,
+        mut request: Request<'_>,
+        ino: Ino,
+        purpose: Purpose,
+    ) -> Result<InodeReply, Errno> {
+        let (sb, is_whole_call) = (&*self.sb, matches!(purpose, Purpose::Access | Purpose::Chdir));
+        if purpose == Purpose::Walk {
+            request.lookups.walk_on();
+        }
+        if is_whole_call {
+            self.moves.enter_directory(&request, ino).await?;
+        } else if purpose != Purpose::Step {
+            self.moves.step_out(&request, ino, purpose).await?;
+        }
+        match purpose {
+            Purpose::Chdir => Box::pin(self.watches.chdir(&request.caller, ino)).await,
+            // A kernel that may keep attributes need not ask for a `chdir` at all.
+            Purpose::Unknown if !sb.is_cached() => {
+                Box::pin(self.watches.maybe_chdir(&request, ino)).await
+            }
+            _ => {}
+        }
+        // A file that is being handed over is checked as it was when it was opened.
+        let handed = || sb.handoffs.stat(request.thread.id, &request.caller, sb.file(ino));
+        let reply = match handed() {
+            Some(stat) => InodeReply::uncached(stat),
+            None if purpose == Purpose::Unknown => Box::pin(self.stat(&request, ino)).await?,
+            None => InodeReply::uncached(self.owner(&request.caller, ino).await?),
+        };
+        let is_outdated = sb.inodes().is_outdated(ino);
+        if is_outdated && request.own.is_none() && handed().is_none() {
+            Box::pin(owners::refresh(sb, request.caller.uid, ino)).await?;
+        }
+        if !is_whole_call {
+            request.pass_on();
+        }
+        Ok(reply)
+    }
+
+    /// What a check goes by, also if the inode has been removed.
+    async fn owner(&self, caller: &Caller, ino: Ino) -> Result<Stat, Errno> {
+        let (sb, file) = (&*self.sb, self.sb.file(ino));
+        let stat = match unless_gone(owners::fetch(sb, caller, ino).await)? {
+            Some(stat) => link_counts::as_kernel_counts(sb, ino, stat).await,
+            None => match tombstones::read(sb, file).await? {
+                Some(last) => Stat::from(&last),
+                None => owners::of_directory(file, None, caller),
+            },
+        };
+        // Or the kernel would refuse a `link` by itself, and not look for its source again.
+        Ok(Stat { links: stat.links.max(1), ..stat })
+    }
+
+    async fn stat(&self, request: &Request<'_>, ino: Ino) -> Result<InodeReply, Errno> {
+        let (sb, file) = (&*self.sb, self.sb.file(ino));
+        let stat = async {
+            sb.catch_up(request.thread.id, sb.client.stat(&request.caller, file).await?).await
+        };
+        let attr = match unless_gone(stat.await)? {
+            Some(attr) if attr.links > 0 => {
+                link_counts::keep_from_kernel(sb, ino, attr.links).await;
+                return Ok(sb.reply(&attr));
+            }
+            attr => attr,
+        };
+        // No path leads to an inode without links, so show it as it was just before.
+        let had_a_name = request.had_a_name(ino).await?;
+        let attr = match attr {
+            None if had_a_name => sb.inodes().last(file),
+            None => tombstones::read(sb, file).await?,
+            attr => attr,
+        };
+        let links = attr.as_ref().filter(|_| had_a_name).map_or(0, |attr| attr.links.max(1));
+        attr.iter().for_each(|attr| sb.inodes().remember(attr));
+        Ok(nameless(file, attr, links))
+    }
+
+    async fn truncate(
+        &self,
+        request: &Request<'_>,
+        ino: Ino,
+        through: Option<Through>,
+        size: u64,
+        set: SetAttr,
+    ) -> Result<InodeReply, Errno> {
+        // An alias would pass the file's pages by. This has the kernel walk the path again.
+        let (sb, file) = (&*self.sb, ino.own_file().ok_or(Errno::Stale)?);
+        let open = through.map(|it| sb.files.get(it.handle)).transpose()?;
+        if let Some(open) = &open
+            && !should_truncate(sb, request.thread.id, open, size).await?
+        {
+            return Ok(sb.reply(&open.file().stat().await?));
+        }
+        let (called, change) = (Instant::now(), set.clone());
+        let change = Box::pin(async {
+            match &open {
+                Some(open) => open.file().set_attr_as(&request.caller, change).await,
+                None => sb.client.set_attr(&request.caller, file, change).await,
+            }
+        });
+        // Also if the file is not open. It may be mapped before the truncation has landed.
+        let attr = sb.hold_open(file).await?.truncate(called, size, change).await?;
+        Ok(self.changed(ino, &attr, &set).await)
+    }
+
+    /// Sets anything but the size.
+    async fn change(
+        &self,
+        request: &Request<'_>,
+        ino: Ino,
+        mut set: SetAttr,
+    ) -> Result<InodeReply, Errno> {
+        let (sb, file) = (&*self.sb, self.sb.file(ino));
+        if set == SetAttr::default() {
+            set.uid = self.owner_for_empty_change(request, file).await?;
+        }
+        if let Some(open) = set.modified.and_then(|_| sb.open_inode(ino)) {
+            // Or the write-back of its mappings would move the time again.
+            open.write_back().await?;
+        }
+        match unless_gone(sb.client.set_attr(&request.caller, file, set.clone()).await)? {
+            Some(attr) => Ok(self.changed(ino, &attr, &set).await),
+            None => {
+                let now = sb.client.session().env().wall();
+                let time = |set| if let SetTime::To(time) = set { time } else { now };
+                let change = |last: &mut Attr, _: &mut _| {
+                    let access = &mut last.access;
+                    access.mode = set.mode.unwrap_or(access.mode);
+                    (access.uid, access.gid) =
+                        (set.uid.unwrap_or(access.uid), set.gid.unwrap_or(access.gid));
+                    last.accessed = set.accessed.map_or(last.accessed, time);
+                    (last.modified, last.changed) = (set.modified.map_or(last.modified, time), now);
+                    last.clone()
+                };
+                Ok(nameless(file, tombstones::update(sb, file, change).await?, 0))
+            }
+        }
+    }
+
+    /// An empty change is all that the daemon hears of `chown(-1, -1)`, which clears the setuid and setgid bits or is
+    /// refused. The kernel sends the same before a stranger's write, which must succeed.
+    async fn owner_for_empty_change(
+        &self,
+        request: &Request<'_>,
+        file: FileId,
+    ) -> Result<Option<u32>, Errno> {
+        let caller = &request.caller;
+        let Ok(Attr { access, kind, .. }) = self.sb.client.committed(caller, file).await else {
+            return Ok(None);
+        };
+        let is_member = caller.is_root() || caller.is_in(access.gid);
+        if kind == Kind::Directory || Access::after_write(access.mode, is_member) == access.mode {
+            return Ok(None);
+        }
+        let is_stranger = caller.uid != access.uid
+            && (!caller.is_root() || request.is_confined_root(Capability::ActAsOwner));
+        if is_stranger && request.is_in(Activity::Chown).await {
+            return Err(Errno::NotPermitted);
+        }
+        Ok(caller.owns(&access).then_some(access.uid))
+    }
+
+    /// The reply to `set`, which has left `attr`.
+    async fn changed(&self, ino: Ino, attr: &Attr, set: &SetAttr) -> InodeReply {
+        let reply = self.sb.reply(attr);
+        // The kernel never discards this reply.
+        if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+            self.sb.inodes().observe(ino, None);
+        }
+        if set.uid.is_some_and(|uid| uid != 0) {
+            self.sb.client.alert(attr.file).await;
+        }
+        reply
+    }
+}
+
+/// Only of a directory can the kernel have been told nothing.
+fn nameless(file: FileId, last: Option<Attr>, links: u32) -> InodeReply {
+    let stat = last.as_ref().map_or_else(|| Stat::bare(file.into(), Kind::Directory), Stat::from);
+    InodeReply::uncached(Stat { links, ..stat })
+}

@@ -1,0 +1,141 @@
+//! Open directories. Each is a snapshot of its names, which the kernel reads by position.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
+use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
+use shoal_scan::Scan;
+use tokio::sync::Mutex;
+
+use super::scans::Feed;
+use crate::handles::Handles;
+use crate::moves::Moves;
+use crate::request::Request;
+use crate::superblock::Superblock;
+use crate::types::{Handle, Ino, Thread, unless_gone};
+
+pub struct Directories {
+    sb: Arc<Superblock>,
+    moves: Arc<Moves>,
+    open: Handles<OpenDirectory>,
+}
+
+struct OpenDirectory {
+    dir: FileId,
+    opener: Caller,
+    memory: ListingMemory,
+    /// Absent until the first read, as many open a directory only to name files relative to it.
+    listing: Mutex<Option<Listing>>,
+    scan: Mutex<Option<Feed>>,
+    _charge: Charge,
+}
+
+impl Directories {
+    pub(crate) fn new(sb: Arc<Superblock>, moves: Arc<Moves>) -> Self {
+        Self { sb, moves, open: Handles::default() }
+    }
+
+    pub async fn open(&self, thread: Thread, ino: Ino) -> Result<Handle, Errno> {
+        let (request, dir) = (Request::begin(&self.sb, thread).await?, self.sb.file(ino));
+        self.moves.enter_directory(&request, ino).await?;
+        // The daemon reads nothing, and must get in though root is squashed.
+        let opener = if request.own.is_some() { Caller::root() } else { request.caller };
+        let user = self.sb.users.get(opener.uid);
+        let (memory, _charge) = (user.listing_memory().clone(), user.charge_handle()?);
+        // If it has been removed since its lookup it will read as empty, as it was just before.
+        unless_gone(self.sb.client.access(&opener, dir, Rights::READ).await)?;
+        let (listing, scan) = Default::default();
+        let directory = OpenDirectory { dir, opener, memory, listing, scan, _charge };
+        Ok(self.open.insert(|_| directory.into()))
+    }
+
+    /// Offers the names from `position` on, each with the position after it, until `add` says that it
+    /// is full. Going to the start, as `rewinddir` does, takes a new snapshot.
+    pub async fn read(
+        &self,
+        handle: Handle,
+        mut position: u64,
+        mut add: impl FnMut(&[u8], Entry, u64) -> bool,
+    ) -> Result<(), Errno> {
+        let directory = self.open.get(handle)?;
+        let mut listing = directory.listing.lock().await;
+        let kept = listing.take().filter(|_| position > 0);
+        let listing = listing.insert(match kept {
+            Some(listing) => listing,
+            None => directory.list(&self.sb.client).await?,
+        });
+        let dots = [(&b"."[..], directory.dir), (b"..", listing.parent())];
+        let dots = dots.map(|(name, file)| (name, Entry { file, kind: Kind::Directory }));
+        loop {
+            let names = match position.checked_sub(dots.len() as u64) {
+                Some(position) => listing.read(position).await?,
+                None => dots[position as usize..].into(),
+            };
+            let mut is_full_with = |&(name, entry): &(&[u8], Entry)| {
+                position += 1;
+                add(name, entry, position)
+            };
+            if names.is_empty() || names.iter().any(&mut is_full_with) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Begins a scan of the tree below the directory, with the rights of `thread`.
+    pub async fn begin_scan(
+        &self,
+        thread: Thread,
+        handle: Handle,
+        options: shoal_scan::Options,
+    ) -> Result<(), Errno> {
+        let (directory, caller) =
+            (self.open.get(handle)?, Request::begin(&self.sb, thread).await?.caller);
+        let user = self.sb.users.get(caller.uid);
+        // A scan would show what other mounts cover.
+        if !self.sb.processes.has_nothing_covered(thread, user.is_trusted()).await {
+            return Err(Errno::Unsupported);
+        }
+        let scan = Scan::new(&self.sb.client, &caller, directory.dir, options);
+        *directory.scan.lock().await = Some(Feed::start(scan, user.listing_memory().clone())?);
+        Ok(())
+    }
+
+    /// The scan's next bytes, and none at its end.
+    pub async fn read_scan(&self, handle: Handle) -> Result<Bytes, Errno> {
+        self.open.get(handle)?.scan.lock().await.as_mut().ok_or(Errno::Invalid)?.read().await
+    }
+
+    pub fn release(&self, handle: Handle) -> Result<(), Errno> {
+        self.open.remove(handle).map(drop)
+    }
+
+    /// Each open directory, with its opener.
+    pub(crate) fn openers(&self) -> Vec<(Caller, FileId)> {
+        self.open.all().iter().map(|it| (it.opener.clone(), it.dir)).collect()
+    }
+}
+
+impl OpenDirectory {
+    async fn list(&self, client: &Client) -> Result<Listing, Errno> {
+        let Self { dir, opener, memory, .. } = self;
+        // The attributes go into the client's cache, where they answer the `stat`s of `ls -l`.
+        match client.list_within(memory, opener, *dir, Attributes::Cached).await {
+            // The right to read was checked at the open, and a later `chmod` does not end it. Where root is
+            // squashed, only a user can have made that, and is the owner for good.
+            Err(Errno::Denied) if client.session().is_root_squashed() => {
+                let Access { uid, gid, .. } = client.directory_access(opener, *dir).await?;
+                let owner = Caller { uid, gid, ..opener.clone() };
+                client.list_within(memory, &owner, *dir, Attributes::Barred).await
+            }
+            Err(Errno::Denied) => {
+                client.list_within(memory, &Caller::root(), *dir, Attributes::Ignored).await
+            }
+            // The C library takes ENOENT for the end of a directory that was removed while open.
+            Err(Errno::Stale) if client.parent(opener, *dir).await == Err(Errno::Stale) => {
+                Err(Errno::NotFound)
+            }
+            listing => listing,
+        }
+    }
+}

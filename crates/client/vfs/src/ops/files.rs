@@ -1,0 +1,233 @@
+//! Opens, syncs and closes of regular files.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use shoal_client::{Charge, Create, File, OpenFlags, RunHold, Sought};
+use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
+use shoal_proto::{Caller, Errno, FileId, Rights};
+use tokio::time::timeout;
+
+use super::locks;
+use crate::fence::Fence;
+use crate::lookups::Retry;
+use crate::open::{OpenFile, Opening};
+use crate::request::Request;
+use crate::superblock::Superblock;
+use crate::types::{Dentry, Handle, Ino, InodeReply, OpenReply, Thread, WHOLE_FILE, open_flags};
+use crate::{prefetch, replies};
+
+/// Beyond so many unsaved files, only the log names them.
+const MOST_NAMED: usize = 100;
+
+pub struct Files {
+    sb: Arc<Superblock>,
+    fence: Arc<Fence>,
+    /// The files that have lost writes of which no `close` has told.
+    unsaved: Mutex<BTreeSet<FileId>>,
+}
+
+impl Files {
+    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>) -> Self {
+        Self { sb, fence, unsaved: Mutex::default() }
+    }
+
+    pub async fn open(&self, thread: Thread, ino: Ino, flags: i32) -> Result<OpenReply, Errno> {
+        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        // An alias would have pages of its own. This has the kernel walk the path again.
+        let (file, how) = (ino.own_file().ok_or(Errno::Stale)?, open_flags(flags));
+        if how.rights.contains(Rights::WRITE) {
+            sb.check_writable()?;
+        }
+        // The kernel refuses a running program's writers on this node, and the hold on all others. It comes first,
+        // so that the file cannot change after the open.
+        let run = match how.rights == Rights::EXECUTE {
+            true => Some(Box::pin(sb.client.hold_program(file)).await?),
+            false => None,
+        };
+        let (charge, file) = match sb.handoffs.take(thread.id, caller.uid, file, how.rights) {
+            Some(handoff) => (handoff.charge, handoff.file),
+            None => (
+                sb.users.get(caller.uid).charge_handle()?,
+                sb.client.open(&caller, file, how).await?,
+            ),
+        };
+        self.install((thread.id, caller.uid), file, flags, charge, run).await
+    }
+
+    /// The kernel has found the name absent, but another client may have made it since.
+    pub async fn create(
+        &self,
+        thread: Thread,
+        dentry: Dentry,
+        (mode, umask): (u16, u16),
+        flags: i32,
+    ) -> Result<(InodeReply, OpenReply), Errno> {
+        let (sb, request) = (&*self.sb, Request::begin(&self.sb, thread).await?);
+        let create = Some(Create { mode, umask, exclusive: flags & libc::O_EXCL != 0 });
+        let (how, uid) = (OpenFlags { create, ..open_flags(flags) }, request.caller.uid);
+        let charge = sb.users.get(uid).charge_handle()?;
+        let file = self.fence.change(thread.id, self.open_at(&request, &dentry, how)).await?;
+        let reply = replies::show(sb, file.attr(), dentry);
+        let opened = self.install((thread.id, uid), file, flags, charge, None).await;
+        let opened = opened.inspect_err(|_| sb.inodes().forget(reply.stat.ino, 1))?;
+        Ok((replies::entry(sb, thread.id, reply).await, opened))
+    }
+
+    /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
+    pub async fn flush(&self, handle: Handle, process: u64) -> Result<(), Errno> {
+        let open = self.sb.files.get(handle)?;
+        let flushed = open.flush().await;
+        flushed.and(locks::end_all_of(&self.sb, &open, process).await)
+    }
+
+    /// Comes after the last `close`, and from the twin after the last `munmap` too. Nobody waits for it.
+    pub async fn release(&self, handle: Handle) -> Result<(), Errno> {
+        if !self.sb.files.get(handle)?.release() {
+            return Ok(());
+        }
+        let open = self.sb.files.remove(handle)?;
+        self.sb.processes.record_locks(handle, None);
+        let flushed = open.file().flush().await;
+        self.check_saved(&open);
+        flushed.and(open.drop_lost_pages().await)
+    }
+
+    /// As `fsync`. It also brings other clients' writes.
+    pub async fn sync(&self, thread: u32, handle: Handle) -> Result<(), Errno> {
+        let open = self.sb.files.get(handle)?;
+        open.inode().write_back().await?;
+        open.sync(thread).await
+    }
+
+    pub async fn seek(
+        &self,
+        handle: Handle,
+        from: u64,
+        sought: Sought,
+    ) -> Result<Option<u64>, Errno> {
+        let open = self.sb.files.get(handle)?;
+        // What a mapping has stored is no hole, and the daemon hears of it only when it is written back.
+        open.inode().write_back().await?;
+        open.file().seek(from, sought).await
+    }
+
+    /// As `syncfs`. It also fails for writes that were lost earlier, until a `close` has told of them.
+    pub async fn sync_all(&self) -> Result<(), Errno> {
+        let is_written_back = self.write_back_all(CALL_TIMEOUT).await.is_empty();
+        let unsaved = self.sb.client.sync_all(CALL_TIMEOUT).await;
+        let has_losses = self.sb.files.all().iter().any(|open| open.has_untold_losses());
+        (is_written_back && unsaved.is_empty() && !has_losses).then_some(()).ok_or(Errno::Io)
+    }
+
+    /// For a mount that stops: commits what has been written or stored so far, and has every later write fail.
+    /// Returns the files whose writes are lost without a word to any program.
+    pub async fn save_all(&self) -> Vec<FileId> {
+        let (client, all) = (&self.sb.client, self.sb.files.all());
+        let mut failed = self.write_back_all(FAILOVER_LIMIT / 4).await;
+        client.refuse_writes();
+        failed.extend(client.sync_all(FAILOVER_LIMIT).await);
+        failed.into_iter().for_each(|file| self.note_unsaved(file));
+        all.iter().for_each(|open| self.check_saved(open));
+        self.unsaved.lock().iter().copied().collect()
+    }
+
+    async fn open_at(
+        &self,
+        request: &Request<'_>,
+        (dir, name): &Dentry,
+        how: OpenFlags,
+    ) -> Result<File, Errno> {
+        let (client, caller, dir) = (&self.sb.client, &request.caller, self.sb.file(*dir));
+        prefetch::for_waiters(&self.sb, caller, dir);
+        loop {
+            let met = match client.open_at(caller, dir, name, how).await {
+                // The kernel takes the file for new, and so would not apply `fs.protected_regular`.
+                Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
+                    Some(file.attr().clone())
+                }
+                // The name is a symlink or a special file by now, unless that has gone again.
+                Err(Errno::Loop | Errno::Unsupported) => {
+                    match client.walk(caller, dir, name, false).await {
+                        Err(Errno::NotFound) => None,
+                        found => found?.1,
+                    }
+                }
+                opened => return opened,
+            };
+            if let Some(met) = met {
+                return Err(request.retry(Retry::Create(dir, name.clone(), met.into())));
+            }
+        }
+    }
+
+    async fn is_sticky(&self, caller: &Caller, dir: FileId) -> bool {
+        let access = self.sb.client.directory_access(caller, dir).await;
+        access.is_ok_and(|access| u32::from(access.mode) & libc::S_ISVTX != 0)
+    }
+
+    /// Brings the kernel's size and pages up to the file that `thread` has opened, and gives it a handle.
+    async fn install(
+        &self,
+        (thread, uid): (u32, u32),
+        mut file: File,
+        flags: i32,
+        charge: Charge,
+        run: Option<RunHold>,
+    ) -> Result<OpenReply, Errno> {
+        let sb = &*self.sb;
+        file.limit_locks(sb.users.get(uid).lock_budget());
+        let is_first = sb.open_inode(file.id().into()).is_none();
+        let inode = sb.hold_open(file.id()).await?;
+        // `sendfile` and mappings go by the kernel's size without asking. If the file was not open,
+        // nothing of the daemon's has had the reply to this call's lookup discarded.
+        if !is_first || inode.kernel_size() != Some(file.attr().size) {
+            Box::pin(inode.correct_size(thread, file.attr().size)).await;
+        }
+        let is_mappable = open_flags(flags).rights.contains(Rights::READ | Rights::WRITE);
+        if is_mappable {
+            inode.expect_writable_mappings(&sb.copies);
+        }
+        inode.drop_older_pages(file.attr()).await?;
+        let is_fenced = is_mappable && self.fence.is_fenced(thread).await;
+        let twin = inode.twin().map(|it| it.id());
+        let opening = Opening { file, thread, flags, is_fenced, charge, run };
+        let handle = sb.files.insert(|handle| OpenFile::new(handle, inode, opening));
+        Ok(OpenReply { handle, is_direct: flags & libc::O_DIRECT != 0 || !sb.is_cached(), twin })
+    }
+
+    /// Has every mapping written back, and returns the files for which that fails.
+    /// Their twins outlast an abort of the mount.
+    async fn write_back_all(&self, limit: Duration) -> Vec<FileId> {
+        let mapped =
+            self.sb.files.all().into_iter().filter(|it| it.inode().may_be_dirty(&WHOLE_FILE));
+        let failures = mapped.map(|open| async move {
+            (timeout(limit, open.inode().write_back()).await != Ok(Ok(())))
+                .then(|| open.file().id())
+        });
+        join_all(failures).await.into_iter().flatten().collect()
+    }
+
+    /// For a handle that is not going to be closed again.
+    fn check_saved(&self, open: &OpenFile) {
+        if open.has_untold_losses() {
+            self.note_unsaved(open.file().id());
+        }
+    }
+
+    fn note_unsaved(&self, file: FileId) {
+        tracing::error!(inode = file.0, "writes are lost, and no program was told");
+        let mut files = self.unsaved.lock();
+        if files.len() < MOST_NAMED {
+            files.insert(file);
+        }
+    }
+}
+
+/// Whether an open that may create has found a file of another user's.
+pub(super) fn is_anothers(file: &File, caller: &Caller) -> bool {
+    !file.is_new() && file.attr().access.uid != caller.uid
+}

@@ -1,0 +1,128 @@
+//! `flock` and `fcntl` locks. The shards decide who has them. The kernel keeps no record, so
+//! ending them on `close`, and ending a wait on a signal, fall to the daemon.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_proto::Errno;
+use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
+use tokio::time::timeout;
+
+use crate::fence::Fence;
+use crate::open::OpenFile;
+use crate::superblock::Superblock;
+use crate::types::Handle;
+
+/// How long an open file's lock is waited for, before it is said to stand in the way. The kernel tells
+/// a daemon of a file's last `close` only after that call has returned, so the holder may already believe
+/// the lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
+const CLOSING_GRACE: Duration = Duration::from_millis(250);
+/// The last byte of a lock that has no end.
+pub const LOCK_END: u64 = i64::MAX as u64;
+
+pub struct Locks {
+    sb: Arc<Superblock>,
+    fence: Arc<Fence>,
+}
+
+impl Locks {
+    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>) -> Self {
+        Self { sb, fence }
+    }
+
+    /// The lock that stands in the way of `lock`, or else `lock` as unlocked.
+    pub async fn test(&self, handle: Handle, lock: FileLock) -> Result<FileLock, Errno> {
+        let open = self.sb.files.get(handle)?;
+        self.await_closed_locks(&open).await;
+        let conflict = conflict(&open, lock).await?;
+        Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
+    }
+
+    /// Takes, changes or ends a lock. With `interrupted` it waits for the lock until that is ready.
+    pub async fn set(
+        &self,
+        thread: u32,
+        handle: Handle,
+        lock: FileLock,
+        interrupted: Option<impl Future<Output = ()>>,
+    ) -> Result<(), Errno> {
+        let open = self.sb.files.get(handle)?;
+        if lock.mode != LockMode::Exclusive && open.file().has_locks() {
+            // Whoever this lets in must find what was stored under the lock.
+            open.inode().write_back().await?;
+        }
+        self.await_closed_locks(&open).await;
+        let is_unlock = lock.mode == LockMode::Unlocked;
+        let outcome = match is_unlock {
+            true => open.file().try_lock(lock).await,
+            false => {
+                self.fence.unless_fenced(thread, self.take(thread, &open, lock, interrupted)).await
+            }
+        };
+        record(&self.sb, &open);
+        if is_unlock || outcome.is_err() { outcome } else { open.inode().refresh(thread).await }
+    }
+
+    async fn take(
+        &self,
+        thread: u32,
+        open: &OpenFile,
+        mut lock: FileLock,
+        interrupted: Option<impl Future<Output = ()>>,
+    ) -> Result<(), Errno> {
+        open.note_locker(lock.pid);
+        if lock.family == LockFamily::Flock || self.sb.processes.locks_open_file(thread).await {
+            lock.pid = 0;
+        }
+        match interrupted {
+            Some(interrupted) => open.file().lock(lock, interrupted).await,
+            None => match open.file().try_lock(lock).await {
+                Err(Errno::WouldBlock) if conflict(open, lock).await?.is_none() => {
+                    open.file().try_lock(lock).await
+                }
+                result => result,
+            },
+        }
+    }
+
+    /// A lock ends with its handle, of whose end the twin may have yet to tell.
+    async fn await_closed_locks(&self, open: &OpenFile) {
+        if open.inode().half_released().iter().any(|it| it.file().holds_lock()) {
+            self.sb.kernel.await_twin_requests().await;
+        }
+    }
+}
+
+/// A process that closes any descriptor of a file loses all its `fcntl` locks on it. What is
+/// left at the release is the open file's own, `flock` and `F_OFD_SETLK`, and ends with the handle.
+pub(super) async fn end_all_of(
+    sb: &Superblock,
+    open: &OpenFile,
+    process: u64,
+) -> Result<(), Errno> {
+    let (family, mode) = (LockFamily::Fcntl, LockMode::Unlocked);
+    let all = FileLock { family, mode, owner: process, pid: 0, first: 0, last: LOCK_END };
+    let unlocked = open.file().try_lock(all).await;
+    record(sb, open);
+    unlocked
+}
+
+/// Before the reply to a call that may have taken or ended a handle's locks.
+fn record(sb: &Superblock, open: &OpenFile) {
+    sb.processes.record_locks(open.handle(), open.file().holds_lock().then(|| open.file().id()));
+}
+
+/// A lock that stands in the way of this one, and is not that of a file which has been closed.
+/// The grace begins at the first answer, so that a failover before that does not use it up.
+async fn conflict(open: &OpenFile, lock: FileLock) -> Result<Option<HeldLock>, Errno> {
+    let file = open.file();
+    match file.test_lock(lock).await? {
+        Some(held) if held.lock.pid == 0 => {
+            match timeout(CLOSING_GRACE, file.await_unlock(lock)).await {
+                Ok(unlocked) => unlocked.and(Ok(None)),
+                Err(_) => file.test_lock(lock).await,
+            }
+        }
+        conflict => Ok(conflict),
+    }
+}

@@ -1,0 +1,173 @@
+//! What the kernel is shown for a name, and under which number.
+
+use std::time::Duration;
+
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
+
+use crate::lookups::{Found, Retry};
+use crate::ports::{Activity, OwnCall, Purpose};
+use crate::request::Request;
+use crate::superblock::Superblock;
+use crate::types::{Dentry, InodeReply, Stat, unless_gone};
+use crate::{link_counts, owners, prefetch, replies};
+
+/// The source of a `link`, its target, and 40 symlinks on the way to each, all looked up twice.
+const MOST_NAMES: usize = 164;
+
+/// An entry, and its attributes unless it is a directory's.
+type Walked = (Entry, Option<Attr>);
+
+pub(super) async fn lookup(
+    sb: &Superblock,
+    mut request: Request<'_>,
+    dentry: Dentry,
+) -> Result<InodeReply, Errno> {
+    let (dir, name) = (sb.file(dentry.0), &dentry.1);
+    let handed = match request.own {
+        Some(_) => sb.handoffs.lookup_private(name),
+        None => sb.handoffs.lookup(request.thread.id, &request.caller, dir, name),
+    };
+    if let Some(attr) = handed {
+        return Ok(InodeReply::uncached(replies::show(sb, &attr, dentry).stat));
+    }
+    match &request.own {
+        Some(OwnCall::Move(moved)) => request.caller = moved.caller().clone(),
+        Some(_) => request.caller = Caller::root(),
+        None => {}
+    }
+    let shown = find_and_show(sb, &mut request, &dentry).await;
+    let found = shown.ok().map(|(entry, reply)| Found { entry, ino: reply.stat.ino });
+    if let (Some(Retry::Link(relink)), Some(Found { entry, .. })) =
+        (&mut request.lookups.retry, found)
+        && entry.kind != Kind::Directory
+    {
+        // If this is an `open` or a `stat`, the `link` has ended in a lookup.
+        match relink.names.len() < MOST_NAMES && !sb.processes.has_path(request.thread.id).await {
+            true => relink.names.push((dir, name.clone(), entry)),
+            false => relink.names.clear(),
+        }
+    }
+    request.lookups.extend(dir, name, found);
+    request.pass_on();
+    shown.map(|(_, reply)| reply)
+}
+
+async fn find_and_show(
+    sb: &Superblock,
+    request: &mut Request<'_>,
+    dentry: &Dentry,
+) -> Result<(Entry, InodeReply), Errno> {
+    loop {
+        let reports = sb.client.censuses();
+        let walked @ (entry, _) = find(sb, request, sb.file(dentry.0), &dentry.1).await?;
+        let reply = show(sb, request, walked, dentry.clone()).await?;
+        // A report of open files may have missed the file since it was found, and the kernel may go on to hold it.
+        let committed = || Box::pin(sb.client.committed(&request.caller, entry.file));
+        if entry.kind != Kind::File
+            || sb.client.censuses() == reports
+            || committed().await.is_ok_and(|attr| attr.links > 0)
+        {
+            return Ok((entry, reply));
+        }
+        sb.inodes().forget(reply.stat.ino, 1);
+    }
+}
+
+/// Every path is walked through here, so a directory's attributes are not fetched: they change
+/// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
+async fn find(
+    sb: &Superblock,
+    request: &mut Request<'_>,
+    dir: FileId,
+    name: &Name,
+) -> Result<Walked, Errno> {
+    let is_met = matches!(&request.lookups.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name));
+    let purpose = match sb.client.is_cached(dir, name) && !is_met {
+        true => Purpose::Stat,
+        false => request.purpose().await,
+    };
+    match purpose {
+        Purpose::ExclusiveCreate if may_add(sb, request, dir).await => return Err(Errno::NotFound),
+        // The kernel then asks once more, and that is known to be the last time.
+        Purpose::Recheck if is_met => return Err(Errno::NotFound),
+        _ => {}
+    }
+    let (met, caller) = (request.lookups.retry.take_if(|_| is_met), &request.caller);
+    match (sb.client.walk(caller, dir, name, purpose == Purpose::Read).await, met) {
+        (Err(Errno::NotFound), Some(Retry::Create(.., met))) if purpose == Purpose::Create => {
+            Ok((met.entry(), Some(*met)))
+        }
+        (Ok((_, None)), _) if request.lookups.is_second_try() => {
+            let attr = Box::pin(sb.client.stat_at(caller, dir, name)).await?;
+            Ok((attr.entry(), Some(attr)))
+        }
+        (found, _) => found,
+    }
+}
+
+/// The lookup before an exclusive create is answered "absent" without asking: the kernel shows
+/// that answer to nobody, and the create fails if the name exists. But the kernel sends no create
+/// for a caller who may not add names, or on a read-only mount, and still owes `EEXIST` for an old one.
+async fn may_add(sb: &Superblock, request: &Request<'_>, dir: FileId) -> bool {
+    let (caller, rights) = (&request.caller, Rights::WRITE | Rights::EXECUTE);
+    let access = sb.client.directory_access(caller, dir).await;
+    access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
+        && sb.processes.may_write(request.thread).await
+}
+
+/// Chooses the inode's number, and counts the reply.
+async fn show(
+    sb: &Superblock,
+    request: &Request<'_>,
+    (entry, attr): Walked,
+    dentry: Dentry,
+) -> Result<InodeReply, Errno> {
+    let (Request { caller, lookups, .. }, dir, name) = (request, sb.file(dentry.0), &dentry.1);
+    let needs_alias = is_renamed_onto_itself(sb, request, entry.file, dir, name).await
+        || entry.kind == Kind::Directory && lookups.is_displacing(name);
+    let mut access = None;
+    if entry.kind == Kind::Directory {
+        prefetch::next_step(sb, caller, request.thread.id, entry.file, name).await;
+        // The kernel asks again before it checks, but goes by this if another thread's lookup overtakes that.
+        access = unless_gone(sb.client.directory_access(caller, entry.file).await)?;
+    }
+    let moving = match &request.own {
+        Some(OwnCall::Move(moved)) => moved.offer(entry.file, &dentry),
+        _ => None,
+    };
+    // A name that is renamed to itself must be one inode both times.
+    let earlier = lookups.found_at(dir, name).map(|it| it.ino);
+    let ino = {
+        let mut inodes = sb.inodes();
+        let ino = moving.unwrap_or_else(|| match needs_alias {
+            true => inodes.alias_again(earlier, entry, dentry),
+            false => inodes.show(entry, dentry),
+        });
+        attr.iter().for_each(|attr| inodes.remember(attr));
+        access.iter().for_each(|access| inodes.remember_access(entry.file, access));
+        ino
+    };
+    let stat = match attr.filter(|attr| attr.kind != Kind::Directory) {
+        Some(attr) => link_counts::as_kernel_counts(sb, ino, Stat::from(&attr)).await,
+        None => owners::of_directory(entry.file, access.as_ref(), caller),
+    };
+    let name_for = if needs_alias { Duration::ZERO } else { sb.options.kernel_cache };
+    // Even a file's attributes are only as last committed, which is not good enough for a `stat`.
+    Ok(InodeReply { name_for, ..InodeReply::uncached(Stat { ino, ..stat }) })
+}
+
+/// `rename` looks up both names, and if they give one inode it succeeds without asking. Had another client made
+/// the same rename in between, both would be told that they had moved the file. So unless both names are there,
+/// the kernel is shown two inodes, and the shard decides.
+async fn is_renamed_onto_itself(
+    sb: &Superblock,
+    request: &Request<'_>,
+    file: FileId,
+    dir: FileId,
+    name: &Name,
+) -> bool {
+    let Some(source) = request.lookups.other_name(dir, name, file) else { return false };
+    // What any other call holds must be the file's own inode. Thread 0 has no stack to show.
+    !Box::pin(sb.client.are_links(&request.caller, file, [source, (dir, name)])).await
+        && (request.thread.id == 0 || request.is_in(Activity::Rename).await)
+}

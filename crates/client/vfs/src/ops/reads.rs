@@ -1,0 +1,123 @@
+//! Reads, which the kernel may cut into several requests.
+//!
+//! A write may come between two of them. So the first takes a snapshot of all of the call's bytes, and the
+//! others are answered from that. No writer waits. Only a hint tells how long the call is, so each request of a
+//! call for which there is none, such as one of io_uring, is a read of its own.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_client::{File, Snapshot};
+use shoal_proto::timeouts::READER_GRACE;
+use shoal_proto::{Errno, FileId, HashMap};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::open::OpenFile;
+use crate::request_limits::RequestLimits;
+use crate::superblock::Superblock;
+use crate::types::{Handle, Thread};
+
+pub struct Reads {
+    sb: Arc<Superblock>,
+    /// The calls that are between two of their requests, by thread.
+    unfinished: Arc<Mutex<HashMap<u32, LongRead>>>,
+}
+
+struct LongRead {
+    file: FileId,
+    /// What the kernel has yet to ask for.
+    rest: Range<u64>,
+    snapshot: Snapshot,
+    /// Frees the snapshot of a call that a fatal signal or a bad address has cut short.
+    _expiry: AbortOnDropHandle<()>,
+}
+
+impl Reads {
+    pub(crate) fn new(sb: Arc<Superblock>) -> Self {
+        Self { sb, unfinished: Arc::default() }
+    }
+
+    /// One request of the call that `thread` is in.
+    pub async fn read(
+        &self,
+        thread: Thread,
+        handle: Handle,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes, Errno> {
+        let open = self.sb.files.get(handle)?;
+        let read = pin!(self.read_piece(thread, &open, offset, len));
+        open.around_read(offset..offset + len as u64, read).await
+    }
+
+    /// For the inode's own pages, in nobody's name.
+    pub async fn fetch_pages(
+        &self,
+        handle: Handle,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes, Errno> {
+        self.sb.files.get(handle)?.fetch_pages(offset, len).await
+    }
+
+    async fn read_piece(
+        &self,
+        thread: Thread,
+        open: &OpenFile,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes, Errno> {
+        let (file, earlier) = (open.file(), self.unfinished.lock().remove(&thread.id));
+        if earlier.is_none() && !is_worth_a_look(file, offset, len) {
+            let bytes = file.read_whole(offset, len).await?;
+            // The read may have brought a later version.
+            if !is_worth_a_look(file, offset, len) {
+                return Ok(bytes);
+            }
+        }
+        let end = offset + len as u64;
+        let Some(call) = self.sb.processes.long_read(thread, offset..end).await else {
+            return Box::pin(file.read_whole(offset, len)).await;
+        };
+        let is_same_call = |it: &LongRead| {
+            call.start < offset && it.file == file.id() && it.rest == (offset..call.end)
+        };
+        let mut snapshot = match earlier.filter(is_same_call) {
+            Some(earlier) => earlier.snapshot,
+            None => {
+                let snapshot = Box::pin(file.snapshot(offset, (call.end - offset) as usize));
+                // Mappings may have stores anywhere in the call's bytes, and not only in this request's.
+                Box::pin(open.around_read(offset..call.end, snapshot)).await?
+            }
+        };
+        let bytes = Box::pin(file.read_snapshot(&mut snapshot, len)).await?;
+        // A short answer ends the call.
+        if bytes.len() == len && end < call.end {
+            let (file, rest, _expiry) = (file.id(), end..call.end, self.expiry(thread.id));
+            self.unfinished.lock().insert(thread.id, LongRead { file, rest, snapshot, _expiry });
+        }
+        Ok(bytes)
+    }
+
+    fn expiry(&self, thread: u32) -> AbortOnDropHandle<()> {
+        let calls = self.unfinished.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep(READER_GRACE).await;
+            calls.lock().remove(&thread);
+        }))
+    }
+}
+
+/// Whether more of a request's call may follow. Only a vector of many small pieces is cut into small
+/// requests, and a look would slow every small read. So those are looked for only in a file that is changing.
+fn is_worth_a_look(file: &File, offset: u64, len: usize) -> bool {
+    let limits = RequestLimits::of_this_machine();
+    let has_changed = || file.version() != Some(file.attr().version);
+    limits.may_cut_vector(len)
+        && offset + len as u64 <= file.size()
+        && (limits.may_cut_vector_of_pages(len) || has_changed())
+}

@@ -1,0 +1,59 @@
+//! Runs scans for `shoal du`, `find`, `rm` and `purge`, with their callers' rights.
+
+use bytes::Bytes;
+use shoal_client::ListingMemory;
+use shoal_proto::Errno;
+use shoal_scan::Scan;
+use shoal_scan::ioctl::READ_BYTES;
+use tokio::sync::mpsc;
+
+/// What a scan is charged for the pages on their way, beside the directories that it has yet to read.
+const ROUND_BYTES: usize = 16 << 20;
+/// How many runs of pages a scan may be ahead of its reader.
+const RUNS_AHEAD: usize = 8;
+
+/// A scan's framed pages. It ends when this is dropped.
+pub struct Feed {
+    runs: mpsc::Receiver<Result<Bytes, Errno>>,
+    unread: Bytes,
+}
+
+async fn feed(
+    mut scan: Scan,
+    memory: &ListingMemory,
+    reader: &mpsc::Sender<Result<Bytes, Errno>>,
+) -> Result<(), Errno> {
+    loop {
+        let (_charge, mut run) = (memory.charge(ROUND_BYTES + scan.unread_bytes())?, Vec::new());
+        while run.len() < READ_BYTES
+            && let Some(page) = scan.next().await
+        {
+            page.frame_into(&mut run);
+        }
+        if run.is_empty() || reader.send(Ok(run.into())).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+impl Feed {
+    /// A caller who has no memory for a scan can still go through the kernel.
+    pub fn start(scan: Scan, memory: ListingMemory) -> Result<Self, Errno> {
+        memory.charge(ROUND_BYTES)?;
+        let (sender, runs) = mpsc::channel(RUNS_AHEAD);
+        tokio::spawn(async move {
+            if let Err(errno) = feed(scan, &memory, &sender).await {
+                let _unless_closed = sender.send(Err(errno)).await;
+            }
+        });
+        Ok(Self { runs, unread: Bytes::new() })
+    }
+
+    /// Empty at the end.
+    pub async fn read(&mut self) -> Result<Bytes, Errno> {
+        if self.unread.is_empty() {
+            self.unread = self.runs.recv().await.transpose()?.unwrap_or_default();
+        }
+        Ok(self.unread.split_to(self.unread.len().min(READ_BYTES)))
+    }
+}

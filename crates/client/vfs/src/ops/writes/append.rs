@@ -1,0 +1,112 @@
+//! Keeps an append whose flag cannot be seen from overwriting another client's bytes.
+//!
+//! The kernel sends it as a plain write at the size that it holds, which others' writes may have outdated. So an
+//! unseen write at that size is refused if it meets data, unless a hint shows that it has named its offset.
+//! The kernel is given the true size, so a second try lands right, whichever of the two it is.
+//!
+//! When an asynchronous write past that size fails, for any reason, `fuse_direct_IO` goes on to truncate the file
+//! to that size. That would cut other clients' bytes off, so it is refused too.
+
+use std::mem;
+use std::ops::Range;
+
+use shoal_proto::Errno;
+
+use crate::open::OpenFile;
+use crate::ports::{Activity, Placement};
+use crate::superblock::Superblock;
+use crate::types::Thread;
+
+/// Whether to carry out `thread`'s truncation through `open`. If that may be the kernel's own, after a write
+/// that has failed, it succeeds only by changing nothing, and else gives `EAGAIN`.
+pub async fn should_truncate(
+    sb: &Superblock,
+    thread: u32,
+    open: &OpenFile,
+    size: u64,
+) -> Result<bool, Errno> {
+    let may_be_kernels = match thread {
+        0 => {
+            let held = open.appends().size_at_failure.take();
+            held.is_some_and(|held| held <= size || open.inode().kernel_size() == Some(size))
+        }
+        _ => sb.processes.waits_in(thread, Activity::Write).await,
+    };
+    if may_be_kernels && (thread != 0 || Box::pin(open.file().stat()).await?.size != size) {
+        return Err(Errno::WouldBlock);
+    }
+    Ok(!may_be_kernels)
+}
+
+/// One request of an unseen call.
+pub struct UnseenWrite<'a> {
+    pub sb: &'a Superblock,
+    pub open: &'a OpenFile,
+    pub thread: Thread,
+    pub range: Range<u64>,
+}
+
+impl UnseenWrite<'_> {
+    /// Whether this first request may have got its offset from `RWF_APPEND`.
+    pub async fn may_be_append(self) -> bool {
+        // A `stat` may give the kernel a new size while an append is on its way to the daemon.
+        let (is_appender, offset) = (self.has_moved_on(), self.range.start);
+        match self.open.file().own_end() {
+            Some(end) => end == offset,
+            None => {
+                is_appender
+                    || self.begins_to_append().await
+                    || self.open.inode().kernel_has_size(offset).await
+            }
+        }
+    }
+
+    /// Gives `EAGAIN` if the request may be an append that would replace data. Returns whether its call may still
+    /// be an append. The caller keeps the write lock on its bytes.
+    pub async fn check_append(self) -> Result<bool, Errno> {
+        let file = self.open.file();
+        if !file.has_data(self.range.clone()).await? {
+            return Ok(true);
+        }
+        let is_positioned = self.is(Placement::Positioned).await;
+        self.open.appends().suspected_at = (!is_positioned).then_some(self.range.start);
+        if is_positioned {
+            return Ok(false);
+        }
+        self.open.inode().show_size(file.size()).await.and(Err(Errno::WouldBlock))
+    }
+
+    /// Before the reply to each request of a thread outside the daemon's namespace of process ids.
+    pub async fn note_outcome(self, outcome: Result<(), Errno>) {
+        let held = match outcome {
+            Ok(()) => None,
+            Err(_) => Some(self.open.inode().observe_size().await.unwrap_or(0)),
+        };
+        self.open.appends().size_at_failure = held;
+    }
+
+    /// Whether the descriptor is known to append. The second try of a write that names its offset comes back to
+    /// that offset, and an append's moves on.
+    fn has_moved_on(&self) -> bool {
+        let suspected_at = &mut self.open.appends().suspected_at;
+        suspected_at.take_if(|it| *it >= self.range.start);
+        suspected_at.is_some()
+    }
+
+    /// Whether this is the descriptor's first such write, and its program is seen to append by flag.
+    async fn begins_to_append(&self) -> bool {
+        let has_shared = mem::replace(&mut self.open.appends().has_shared, true);
+        let begins = !has_shared && self.is(Placement::Appended).await;
+        if begins {
+            self.open.appends().suspected_at = Some(self.range.start);
+        }
+        begins
+    }
+
+    async fn is(&self, placement: Placement) -> bool {
+        self.sb
+            .processes
+            .is_placed(self.thread, self.open.file().id(), self.range.clone(), placement)
+            .await
+    }
+}

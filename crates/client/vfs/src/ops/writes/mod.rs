@@ -1,0 +1,128 @@
+//! Writes and `fallocate`.
+//!
+//! A write's request leaves out that more of its call is to come, and the call's own `RWF_APPEND` or
+//! `RWF_NOAPPEND`. A hint tells both. Most of that look is spared where neither can matter: for a request that is
+//! not full, in a file that no other client has changed. Some calls stay *unseen*, such as those of io_uring and of
+//! 32-bit programs. For those a barrier finds the end, and `append` guards other clients' bytes.
+
+pub(super) mod append;
+mod author;
+mod calls;
+mod piece;
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_client::{for_author, for_call};
+use shoal_proto::{Caller, Errno};
+use tokio::time::{Instant, timeout};
+
+use self::author::author;
+use self::calls::{Call, Calls, Sequel};
+use self::piece::Piece;
+use crate::fence::Fence;
+use crate::owners;
+use crate::ports::Capability;
+use crate::superblock::Superblock;
+use crate::types::{Handle, Ino, Thread};
+
+/// A kernel may take no attributes until the very write that waits for that has ended.
+const MODE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Writes {
+    sb: Arc<Superblock>,
+    fence: Arc<Fence>,
+    calls: Arc<Calls>,
+}
+
+/// One request, without its bytes.
+#[derive(Clone, Copy)]
+pub struct WriteRequest {
+    pub thread: Thread,
+    pub handle: Handle,
+    pub offset: u64,
+    /// The descriptor's.
+    pub flags: i32,
+    /// The thread lacks `CAP_FSETID`.
+    pub is_unprivileged: bool,
+}
+
+/// A request that has been matched with its call.
+pub struct PendingWrite {
+    request: WriteRequest,
+    earlier: Option<Call>,
+}
+
+impl PendingWrite {
+    /// Whether it goes on with a long write, for whose end others may be waiting.
+    pub fn is_sequel(&self) -> bool {
+        self.earlier.is_some()
+    }
+}
+
+impl Writes {
+    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>) -> Self {
+        Self { sb, fence, calls: Arc::default() }
+    }
+
+    pub fn begin(&self, request: WriteRequest) -> PendingWrite {
+        let WriteRequest { thread, handle, offset, flags, .. } = request;
+        PendingWrite {
+            request,
+            earlier: self.calls.resume(thread.id, Sequel { handle, offset, flags }),
+        }
+    }
+
+    /// The `bytes` may have to wait for memory.
+    pub async fn write(
+        &self,
+        PendingWrite { request, earlier }: PendingWrite,
+        bytes: impl Future<Output = Result<impl AsRef<[u8]>, Errno>>,
+    ) -> Result<(), Errno> {
+        let (sb, thread, open) = (&*self.sb, request.thread, self.sb.files.get(request.handle)?);
+        let called = earlier.as_ref().and_then(Call::called).unwrap_or_else(Instant::now);
+        let bytes = sb.client.data().unless_hopeless(called, bytes).await??;
+        let (author, clears_bits) =
+            author(sb, thread, request.is_unprivileged, open.file().id()).await?;
+        let (offset, flags, bytes) = (request.offset, request.flags, bytes.as_ref());
+        let piece =
+            Piece { sb, calls: &self.calls, open: &open, thread, called, offset, bytes, flags };
+        // An `async fn` holds a future that it is given twice over, so each wrapper would double this large one.
+        let write = pin!(piece.serve(earlier));
+        for_author(author, self.fence.unless_fenced(thread.id, for_call(called, write))).await?;
+        // A write leaves the kernel its old mode, which a `link` would go by.
+        if clears_bits {
+            let caller = Caller::new(thread.uid, thread.gid);
+            let update = Box::pin(owners::update(sb, &caller, open.file().id().into()));
+            let _any_stat_does_it_too = timeout(MODE_TIMEOUT, update).await;
+        }
+        Ok(())
+    }
+
+    pub async fn allocate(
+        &self,
+        thread: Thread,
+        handle: Handle,
+        range: Range<u64>,
+        mode: i32,
+    ) -> Result<(), Errno> {
+        let open = self.sb.files.get(handle)?;
+        // This request does not say whether its caller may keep the setuid and setgid bits.
+        let is_privileged =
+            thread.uid == 0 && self.sb.processes.is_capable_root(thread.id, Capability::KeepSetuid);
+        let (author, _) = author(&self.sb, thread, !is_privileged, open.file().id()).await?;
+        for_author(
+            author,
+            self.fence.unless_fenced(thread.id, Box::pin(open.allocate(range, mode))),
+        )
+        .await
+    }
+
+    /// The kernel has the inode locked alone. A call has it locked from its first request to its last, so no write
+    /// is under way in that file.
+    pub fn barrier(&self, ino: Ino) {
+        self.calls.end_all_in(self.sb.file(ino));
+    }
+}

@@ -1,0 +1,178 @@
+//! Writes one request so that its whole call is atomic to other clients.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shoal_client::{LongWrite, Manner};
+use shoal_proto::Errno;
+use tokio::time::Instant;
+
+use super::append::UnseenWrite;
+use super::calls::{Call, Calls, Sequel, Sight};
+use crate::open::OpenFile;
+use crate::ports::{SeenWrite, Writer};
+use crate::request_limits::RequestLimits;
+use crate::superblock::Superblock;
+use crate::types::Thread;
+
+/// One request of the call that `thread` is in.
+pub struct Piece<'a> {
+    pub sb: &'a Superblock,
+    pub calls: &'a Arc<Calls>,
+    pub open: &'a OpenFile,
+    pub thread: Thread,
+    /// When the call began.
+    pub called: Instant,
+    pub offset: u64,
+    pub bytes: &'a [u8],
+    /// The descriptor's.
+    pub flags: i32,
+}
+
+impl Piece<'_> {
+    /// `earlier` is the call, if this is not its first request.
+    pub async fn serve(&self, earlier: Option<Call>) -> Result<(), Errno> {
+        let outcome = self.write_in_call(earlier).await;
+        if self.thread.id == 0 {
+            Box::pin(self.unseen().note_outcome(outcome)).await;
+        }
+        outcome
+    }
+
+    async fn write_in_call(&self, earlier: Option<Call>) -> Result<(), Errno> {
+        let unfinished = match earlier {
+            Some(call) => Box::pin(self.go_on(call)).await?,
+            None if self.write_alone().await? => None,
+            None => match self.sb.processes.write_call(self.thread, self.range(), self.flags).await
+            {
+                Some((call, writer)) => Box::pin(self.begin_seen(call, writer)).await?,
+                None => Box::pin(self.begin_unseen()).await?,
+            },
+        };
+        let Some(call) = unfinished else {
+            return self.open.end_write(self.called, self.flags).await;
+        };
+        // Whatever then cuts the call short, the kernel tells its caller that these bytes are written.
+        if self.flags & libc::O_DSYNC != 0 {
+            self.open.file().save_pieces().await?;
+        }
+        self.calls.suspend(self.thread.id, call);
+        Ok(())
+    }
+
+    /// Writes a request that is all of its call and needs no look at its flags. Returns whether it is one.
+    async fn write_alone(&self) -> Result<bool, Errno> {
+        let (limits, len) = (RequestLimits::of_this_machine(), self.bytes.len());
+        let is_all = || {
+            !limits.may_cut_vector(len)
+                || !limits.may_cut_buffer(len)
+                    && self.sb.processes.writes_one_buffer(self.thread.id)
+        };
+        if !self.is_well_placed() || !is_all() {
+            return Ok(false);
+        }
+        match self.write(Manner::IfAlone, self.flags).await {
+            Err(Errno::WouldBlock) => Ok(false),
+            written => written.and(Ok(true)),
+        }
+    }
+
+    /// Whether the request goes to the same bytes whatever its call's flags are. The kernel gives an append
+    /// the offset at which it takes the file to end.
+    fn is_well_placed(&self) -> bool {
+        let may_append = || {
+            self.flags & libc::O_APPEND != 0 || self.open.inode().kernel_size() == Some(self.offset)
+        };
+        self.open.file().own_end().is_some_and(|end| end == self.offset || !may_append())
+    }
+
+    /// This and the next two return the call if more of it may come.
+    async fn begin_seen(
+        &self,
+        call: SeenWrite,
+        writer: Arc<dyn Writer>,
+    ) -> Result<Option<Call>, Errno> {
+        if call.end <= self.range().end {
+            return self.write(Manner::Plain, call.flags).await.and(Ok(None));
+        }
+        let whole = self
+            .open
+            .file()
+            .begin_long_write(self.place(call.flags), call.end - self.offset)
+            .await?;
+        self.go_on(self.begin(writer, Sight::Seen { call, called: self.called }, whole)).await
+    }
+
+    async fn begin_unseen(&self) -> Result<Option<Call>, Errno> {
+        let (file, len) = (self.open.file(), self.bytes.len() as u64);
+        let may_be_append = self.flags & libc::O_APPEND == 0 && self.unseen().may_be_append().await;
+        let mut unfinished = None;
+        if self.may_go_on_unseen()
+            && let Some(writer) = self.sb.processes.find_writer(self.thread).await
+        {
+            let whole = file.begin_open_ended_write(self.place(self.flags), len).await?;
+            let sight = Sight::Unseen { may_be_append: may_be_append && self.offset < file.size() };
+            unfinished = self.go_on(self.begin(writer, sight, whole)).await?;
+        } else if may_be_append {
+            let whole = file.begin_long_write(Some(self.offset), len).await?;
+            self.unseen().check_append().await?;
+            self.write(Manner::PieceOf(&whole), self.flags).await?;
+        } else {
+            self.write(Manner::Plain, self.flags).await?;
+        }
+        // Or the kernel would take this write's end for the file's, and the next write for an append.
+        if self.open.inode().kernel_size() < Some(file.size()) {
+            self.open.inode().show_size(file.size()).await?;
+        }
+        Ok(unfinished)
+    }
+
+    async fn go_on(&self, mut call: Call) -> Result<Option<Call>, Errno> {
+        let (piece, end) = (Manner::PieceOf(&call.whole), self.range().end);
+        let may_go_on = match &mut call.sight {
+            Sight::Seen { call, .. } => {
+                self.write(piece, call.flags).await?;
+                let is_full = RequestLimits::of_this_machine().may_cut_buffer(self.bytes.len());
+                end < call.end && (is_full || !call.has_one_buffer)
+            }
+            Sight::Unseen { may_be_append } => {
+                call.whole.extend_to(end).await;
+                if *may_be_append {
+                    *may_be_append = self.unseen().check_append().await?;
+                }
+                self.write(piece, self.flags).await?;
+                self.may_go_on_unseen()
+            }
+        };
+        call.next.offset = end;
+        Ok(may_go_on.then_some(call))
+    }
+
+    /// Any piece of an unseen call may be the last, so what must be saved before the call returns is saved at once.
+    fn may_go_on_unseen(&self) -> bool {
+        RequestLimits::of_this_machine().may_cut_vector_of_pages(self.bytes.len())
+            && !self.open.must_save(self.flags)
+    }
+
+    fn begin(&self, writer: Arc<dyn Writer>, sight: Sight, whole: LongWrite) -> Call {
+        let first = Sequel { handle: self.open.handle(), offset: self.offset, flags: self.flags };
+        self.calls.begin((self.thread.id, writer), self.open, first, sight, whole)
+    }
+
+    async fn write(&self, manner: Manner<'_>, flags: i32) -> Result<(), Errno> {
+        self.open.write(manner, self.offset, self.bytes, flags).await
+    }
+
+    fn unseen(&self) -> UnseenWrite<'_> {
+        UnseenWrite { sb: self.sb, open: self.open, thread: self.thread, range: self.range() }
+    }
+
+    /// `None` for an append.
+    fn place(&self, flags: i32) -> Option<u64> {
+        (flags & libc::O_APPEND == 0).then_some(self.offset)
+    }
+
+    fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.bytes.len() as u64
+    }
+}

@@ -1,0 +1,261 @@
+//! What a request leaves out about the thread behind it.
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use shoal_proto::{Caller, Errno, FileId, Name};
+
+use super::kernel::OwnCall;
+use crate::types::{Handle, Ino, Thread};
+
+/// The processes of a node.
+///
+/// The methods with a body are *hints*, and the body is the answer "unknown". Any hint may give that answer at any
+/// time, as all do for a thread outside the daemon's namespace of process ids. `docs/design/mount.md` tells what
+/// each is good for.
+pub trait Processes: Send + Sync {
+    /// Completes a thread's credentials with its groups and its job.
+    fn identify(&self, thread: Thread) -> BoxFuture<'_, Result<Caller, Errno>>;
+
+    /// Whether `thread` is root, and has `wanted` in the daemon's own user namespace.
+    fn is_capable_root(&self, thread: u32, wanted: Capability) -> bool;
+
+    /// What `thread` is doing, if it is one of the daemon's own.
+    fn own_call(&self, thread: u32) -> Option<OwnCall>;
+
+    /// `thread` must be waiting for the daemon.
+    fn purpose(&self, _thread: u32) -> BoxFuture<'_, Purpose> {
+        Box::pin(ready(Purpose::Unknown))
+    }
+
+    /// Whether the call that `thread` waits in surely names a path, which the kernel will walk again after `ESTALE`.
+    fn has_path(&self, _thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// For any thread. One that stays on its processor is taken to be in no such activity.
+    fn is_in(&self, _thread: u32, _: Activity) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// As [`Self::is_in`] for a thread that is waiting for the daemon, and sure on a busy machine too.
+    fn waits_in(&self, thread: u32, activity: Activity) -> BoxFuture<'_, bool> {
+        self.is_in(thread, activity)
+    }
+
+    /// Whether `thread` waits in `F_OFD_SETLK` or `F_OFD_SETLKW`, which the kernel passes on just as it does
+    /// `F_SETLK` and `F_SETLKW`.
+    fn locks_open_file(&self, _thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// Whether `thread` surely has no read-only mount of this file system.
+    fn may_write(&self, _: Thread) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// Whether `thread` surely has nothing mounted within this file system. Only of a user who `is_trusted` is the
+    /// table of mounts believed in another user namespace.
+    fn has_nothing_covered(&self, _: Thread, _is_trusted: bool) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// The calls that `threads` are blocked in, as far as can be told soon. User `uid` pays for the look.
+    fn path_calls(&self, _uid: u32, _threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {
+        Box::pin(ready(Vec::new()))
+    }
+
+    /// The bytes of the read that `request` is a part of, unless `request` is all of that call.
+    fn long_read(&self, _: Thread, _request: Range<u64>) -> BoxFuture<'_, Option<Range<u64>>> {
+        Box::pin(ready(None))
+    }
+
+    /// Whether `thread` is already seen to wait in a `write` or `pwrite`. This is asked at nearly every such call.
+    fn writes_one_buffer(&self, _thread: u32) -> bool {
+        false
+    }
+
+    /// The write whose `first` request has come through a descriptor with `flags`.
+    fn write_call(
+        &self,
+        _: Thread,
+        _first: Range<u64>,
+        _flags: i32,
+    ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
+        Box::pin(ready(None))
+    }
+
+    /// For a write of which [`Self::write_call`] can tell nothing.
+    fn find_writer(&self, _: Thread) -> BoxFuture<'_, Option<Arc<dyn Writer>>> {
+        Box::pin(ready(None))
+    }
+
+    /// Whether such a write is shown to be placed like this. It is costly, and good only to refuse a write or not.
+    fn is_placed(&self, _: Thread, _: FileId, _: Range<u64>, _: Placement) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    /// The mount's directories in which some thread works. `None` once the daemon is ending.
+    fn working_directories(&self, _: Search) -> BoxFuture<'_, Option<Vec<Ino>>> {
+        Box::pin(ready(Some(Vec::new())))
+    }
+
+    /// A thread, its process, and that process's ancestors.
+    fn lineage(&self, thread: u32) -> Vec<u32> {
+        Vec::from_iter((thread != 0).then_some(thread))
+    }
+
+    fn is_thread_of(&self, process: u32, thread: u32) -> bool {
+        process == thread
+    }
+
+    fn has_ended(&self, _thread: u32) -> bool {
+        false
+    }
+
+    /// The mount's files of which `thread` has a descriptor.
+    fn open_files(&self, _thread: u32) -> BoxFuture<'_, Option<BTreeSet<FileId>>> {
+        Box::pin(ready(None))
+    }
+
+    /// Notes for the node's next daemon whether a handle has locks, and on which file.
+    fn record_locks(&self, _: Handle, _locked: Option<FileId>) {}
+
+    /// Whether `thread` has a descriptor of a file whose lock has gone with an earlier daemon.
+    fn has_orphaned_lock(&self, _thread: u32) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+}
+
+/// Follows a thread that is in a write of several requests.
+pub trait Writer: Send + Sync {
+    /// Whether the thread has left that write, as after a fatal signal. The write has come as far as `offset`.
+    fn has_left(&self, offset: u64) -> BoxFuture<'_, bool>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Capability {
+    /// `CAP_FOWNER`
+    ActAsOwner,
+    /// `CAP_FSETID`
+    KeepSetuid,
+    /// `CAP_SYS_ADMIN`
+    Administer,
+}
+
+/// What a thread has made its request for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It may be any of these.
+    Unknown,
+    /// Or any lookup but those below.
+    Stat,
+    /// A check of permissions that is all of its call, as in `access`.
+    Access,
+    /// The same in `chdir` and `fchdir`.
+    Chdir,
+    /// A check of a directory that a path leads through. The thread holds no lock.
+    Walk,
+    /// Any other check of permissions on the way to other requests.
+    Step,
+    /// A lookup in an `open` that only reads.
+    Read,
+    /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
+    ExclusiveCreate,
+    /// The same without `O_EXCL`.
+    Create,
+    /// In such an `open`, a lookup of a name that the kernel has cached.
+    Recheck,
+}
+
+/// What a thread may be seen to do in the kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// Any part of a `rename`, from the walk of its paths on.
+    Rename,
+    /// The part of an `unlink` or a `rename` that asks the daemon, and then counts the file's links down.
+    Removal,
+    /// Any of the calls that set an owner.
+    Chown,
+    /// Any write to one of the mount's files.
+    Write,
+}
+
+/// How hard [`Processes::working_directories`] looks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// At one thread for each directory that was found last time, and at all threads if one of those has left.
+    Known,
+    Processes,
+    Threads,
+}
+
+/// What a thread's registers tell of its write.
+#[derive(Clone, Copy, Debug)]
+pub struct SeenWrite {
+    /// Where the call ends, in the offsets of the kernel's requests.
+    pub end: u64,
+    /// The descriptor's flags, as the call's own have changed them.
+    pub flags: i32,
+    /// If so, every request but the last is full.
+    pub has_one_buffer: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// At an offset that the program has named.
+    Positioned,
+    /// By `RWF_APPEND`.
+    Appended,
+}
+
+/// A system call that takes a path. Its program may say anything here.
+#[derive(Clone, Debug)]
+pub struct PathCall {
+    pub path: Vec<u8>,
+    pub intent: Intent,
+}
+
+/// What a [`PathCall`] will do with its last name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// Ask about it, or open it other than below.
+    Look,
+    /// Open it, only to read.
+    Read,
+    /// Make or remove it, after a lookup.
+    Change,
+    /// Create it, which needs no lookup.
+    CreateNew,
+}
+
+impl Intent {
+    pub fn of_open(flags: i32) -> Self {
+        const UNUSUAL: i32 = libc::O_PATH | libc::O_DIRECTORY | libc::O_TRUNC;
+        match (flags & libc::O_CREAT != 0, flags & libc::O_EXCL != 0) {
+            (true, true) => Self::CreateNew,
+            (true, false) => Self::Change,
+            _ if flags & (libc::O_ACCMODE | UNUSUAL) == libc::O_RDONLY => Self::Read,
+            _ => Self::Look,
+        }
+    }
+}
+
+impl PathCall {
+    pub(crate) fn last_name(&self) -> Option<Name> {
+        Name::new(self.components().next_back()?).ok()
+    }
+
+    /// If `name` occurs twice, the deeper directory is the less likely to be cached.
+    pub(crate) fn name_after(&self, name: &Name) -> Option<Name> {
+        let components = Vec::from_iter(self.components());
+        Name::new(components.windows(2).rfind(|pair| pair[0] == name.as_bytes())?[1]).ok()
+    }
+
+    fn components(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."))
+    }
+}

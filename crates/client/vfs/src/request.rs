@@ -1,0 +1,74 @@
+//! The context of a request: who asks, what for, and what the same thread has just looked up.
+
+use shoal_proto::{Caller, Errno};
+
+use crate::lookups::{RecentLookups, Retry};
+use crate::ports::{Activity, Capability, OwnCall, Purpose};
+use crate::superblock::Superblock;
+use crate::types::{Ino, Thread};
+
+pub(crate) struct Request<'a> {
+    sb: &'a Superblock,
+    pub thread: Thread,
+    pub caller: Caller,
+    /// Set if the daemon itself has made the call.
+    pub own: Option<OwnCall>,
+    /// The thread's next request knows nothing of them, unless this one [passes them on](Self::pass_on).
+    pub lookups: RecentLookups,
+}
+
+impl<'a> Request<'a> {
+    pub async fn begin(sb: &'a Superblock, thread: Thread) -> Result<Self, Errno> {
+        let caller = sb.processes.identify(thread).await;
+        let lookups = sb.lookups.take(thread.id);
+        let caller = Caller { leaves_atimes: sb.options.leaves_atimes, ..caller? };
+        let own = sb.processes.own_call(thread.id);
+        let caller = sb.as_servers_see(caller);
+        Ok(Self { sb, thread, caller, own, lookups })
+    }
+
+    /// For a request that comes in the midst of a call, and must not hide the others from each other.
+    pub fn pass_on(self) {
+        self.sb.lookups.record(self.thread.id, self.lookups);
+    }
+
+    /// Returns the error that has the kernel try the call again.
+    pub fn retry(&self, why: Retry) -> Errno {
+        self.sb.lookups.retry(self.thread.id, why)
+    }
+
+    /// This reads the thread's kernel stack, so ask only where the reply would differ.
+    pub async fn purpose(&self) -> Purpose {
+        match self.own {
+            Some(_) => Purpose::Stat,
+            None => self.sb.processes.purpose(self.thread.id).await,
+        }
+    }
+
+    pub async fn is_in(&self, activity: Activity) -> bool {
+        self.sb.processes.waits_in(self.thread.id, activity).await
+    }
+
+    pub async fn has_path(&self) -> bool {
+        self.sb.processes.has_path(self.thread.id).await
+    }
+
+    pub fn is_confined_root(&self, wanted: Capability) -> bool {
+        self.sb.is_confined_root(&self.caller, self.thread.id, wanted)
+    }
+
+    /// Whether this very call has found `ino` by a name. The lookups alone cannot tell, as they may be left from
+    /// the call that made a descriptor.
+    pub async fn is_by_name(&self, ino: Ino) -> bool {
+        self.lookups.found() == Some(self.sb.file(ino)) && self.has_path().await
+    }
+
+    /// The same for an inode that has no name any more. The first time that is `ESTALE`. On its second try, a
+    /// call's lookups note all that it may ask.
+    pub async fn had_a_name(&self, ino: Ino) -> Result<bool, Errno> {
+        match self.is_by_name(ino).await {
+            true if !self.lookups.is_second_try() => Err(self.retry(Retry::Plain)),
+            is_by_name => Ok(is_by_name),
+        }
+    }
+}
