@@ -14,6 +14,8 @@ mod crowd;
 #[cfg(test)]
 mod deadlines;
 #[cfg(test)]
+mod delegations;
+#[cfg(test)]
 mod eviction;
 mod faults;
 #[cfg(test)]

@@ -177,6 +177,14 @@ pub enum Recall {
     Program(FileId, Stamp),
     /// A client would run this file, which the session maps. It sends `Releases::Mapping`.
     Mapping(FileId, Stamp),
+    /// Another session wants a lock on the file. The session sends `Change::Undelegate` if it has locks under this
+    /// delegation, and else `Releases::Delegations`. Unless it `is_wanted`, the shard only asks whether a return
+    /// was lost.
+    Delegation {
+        file: FileId,
+        generation: Generation,
+        is_wanted: bool,
+    },
 }
 
 /// What a session gives back, asked or not. It has no reply.
@@ -199,6 +207,8 @@ pub enum Releases {
         stamp: Stamp,
         can_store: bool,
     },
+    /// Returns the delegations of these files, up to these generations. No lock is held under them.
+    Delegations(Vec<(FileId, Generation)>),
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.
@@ -228,6 +238,39 @@ pub enum LockMode {
     Shared,
     Exclusive,
     Unlocked,
+}
+
+/// From level 4 on, a session's right to decide its own locks on one file, of both families. The shard does not
+/// know those locks, so it recalls the delegation before it grants any that could conflict with them.
+///
+/// A delegation is logged. It ends only when its session returns it, or as that session's locks do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation {
+    /// The session chooses it, so a late return cannot end a newer delegation.
+    pub generation: Generation,
+    /// Otherwise it covers only shared locks, and other sessions may have one too.
+    pub is_exclusive: bool,
+}
+
+impl Delegation {
+    /// What a create grants.
+    pub const CREATOR: Self = Self { generation: Generation::CREATOR, is_exclusive: true };
+
+    pub fn covers(self, mode: LockMode) -> bool {
+        self.is_exclusive || mode != LockMode::Exclusive
+    }
+
+    /// The strongest lock that it covers.
+    pub fn mode(self) -> LockMode {
+        if self.is_exclusive { LockMode::Exclusive } else { LockMode::Shared }
+    }
+}
+
+impl LockMode {
+    /// Whether two owners cannot have one byte in these modes.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        ![self, other].contains(&Self::Unlocked) && [self, other].contains(&Self::Exclusive)
+    }
 }
 
 /// A file lock, and the session that it ends with.

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
-    Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait, Recall,
-    Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
+    Ahead, CensusId, Delegation, FencingToken, FileLock, Generation, Grant, HeldLock, LockWait,
+    Recall, Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
 use crate::quota::{Account, BytesLeft, Policy, SetLimit, Usage};
 use crate::scan::{ScanNames, StripePage};
@@ -339,6 +339,12 @@ pub enum Change {
     /// From level 4 on. Unlinks all of these names of one stripe, or none. They are in order, and at most
     /// [`MOST_UNLINKS`]. Answer: `Done`.
     UnlinkAll { dir: FileId, names: Vec<Name> },
+    /// From level 4 on, as is the next. Takes a delegation, or makes the session's own exclusive, if no other
+    /// session's locks or delegations stand in the way. Answer: `Delegated`. If some do, it is a `Lock` of
+    /// `or_else`, and without that it does nothing and answers `Barrier`.
+    Delegate { file: FileId, delegation: Delegation, or_else: Option<FileLock> },
+    /// Returns a delegation, and sets the locks that were held under it. Answer: `Done`.
+    Undelegate { file: FileId, generation: Generation, locks: Vec<FileLock> },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -357,6 +363,7 @@ pub enum Expiry {
 
 /// What a create is to make.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NewNode {
     pub kind: Kind,
     pub mode: u16,
@@ -365,11 +372,16 @@ pub struct NewNode {
     pub device: u32,
     /// What a symlink points to.
     pub target: Bytes,
+    /// From level 4 on. The session gets [`Delegation::CREATOR`] of a regular file.
+    #[serde(skip)]
+    pub is_delegated: bool,
 }
+
+crate::optional_fields!(NewNode { is_delegated });
 
 impl NewNode {
     pub fn new(kind: Kind, mode: u16) -> Self {
-        Self { kind, mode, umask: 0, device: 0, target: Bytes::new() }
+        Self { kind, mode, umask: 0, device: 0, target: Bytes::new(), is_delegated: false }
     }
 }
 
@@ -393,6 +405,7 @@ pub enum XattrMode {
 
 /// The attributes to set, together. The others stay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct SetAttr {
     pub mode: Option<u16>,
     pub uid: Option<u32>,
@@ -404,6 +417,20 @@ pub struct SetAttr {
     /// Sets a list, or with `None` removes it.
     pub acl: Option<(AclKind, Option<Acl>)>,
     pub project: Option<u32>,
+    /// From level 4 on, with a `size` of zero.
+    #[serde(skip)]
+    pub rewrite: Option<Rewrite>,
+}
+
+crate::optional_fields!(SetAttr { rewrite });
+
+/// What a session that empties a file wants along with that, so that it can go on as the creator of a new file would.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewrite {
+    /// To register as a writer with.
+    pub generation: Generation,
+    /// That of an exclusive delegation.
+    pub delegation: Option<Generation>,
 }
 
 /// `Now` is by the leader's clock, and takes less permission than naming a time.
@@ -432,9 +459,12 @@ pub struct Commit {
     /// From level 4 on. Without it the file is modified at the time of the commit's log entry.
     #[serde(skip)]
     pub last_write: Option<LastWrite>,
+    /// From level 4 on. Its success also returns this delegation.
+    #[serde(skip)]
+    pub returns: Option<Generation>,
 }
 
-crate::optional_fields!(Commit { last_write });
+crate::optional_fields!(Commit { last_write, returns });
 
 /// When the last of a commit's writes was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -556,6 +586,18 @@ pub enum Answer {
     Policies(Vec<Policy>),
     /// For each of the first cursors of a scan.
     Scanned(Vec<Result<StripePage, Errno>>),
+    /// As `Barrier`, for a delegation.
+    Delegated(u64),
+    /// To a truncation with a [`Rewrite`].
+    Emptied {
+        attr: Attr,
+        /// On all of the file, unless others want it too.
+        lock: Option<(FencingToken, WriteLock)>,
+        /// As in `Locked`.
+        has_mappers: bool,
+        /// The barrier of the delegation, if that is granted.
+        delegated: Option<u64>,
+    },
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -719,6 +761,20 @@ pub struct Report {
 }
 
 impl Change {
+    /// Whether it sets file locks, or asks for the right to.
+    pub fn is_about_locks(&self) -> bool {
+        matches!(self, Self::Lock { .. } | Self::Delegate { .. } | Self::Undelegate { .. })
+    }
+
+    pub fn needs_level_4(&self) -> bool {
+        match self {
+            Self::SetAttr { set, .. } => set.rewrite.is_some(),
+            Self::Commit { commit, .. } => commit.returns.is_some(),
+            Self::Create { node, .. } => node.is_delegated,
+            change => matches!(change, Self::Delegate { .. } | Self::Undelegate { .. }),
+        }
+    }
+
     /// The name whose stripe takes it, unless it goes to an inode's shard.
     pub fn name(&self) -> Option<(FileId, &Name)> {
         match self {
@@ -785,7 +841,7 @@ impl Body {
                 Change::SetAttr { .. } => "setattr",
                 Change::SetXattr { .. } => "setxattr",
                 Change::Commit { .. } => "commit",
-                Change::Lock { .. } => "lock",
+                Change::Lock { .. } | Change::Delegate { .. } | Change::Undelegate { .. } => "lock",
                 Change::Split { .. } => "split",
                 Change::Swept(_) | Change::BarCompactions { .. } => "collect",
                 Change::SetLimit(_) => "setquota",

@@ -13,7 +13,7 @@ use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
 use crate::Client;
 use crate::file::Permit;
-use crate::request::unpack;
+use crate::request::{errno, unpack};
 use crate::session_state::SessionState;
 
 impl Client {
@@ -173,14 +173,36 @@ impl Client {
         let session_state = self.session_state().await?;
         let open = session_state.files.get(file);
         if let Some(open) = &open
-            && open.commit_last().await.is_err()
+            && open.commit_last(None).await.is_err()
         {
             open.write_off().await;
         }
         let before = open.as_ref().map(|open| open.data.versions());
-        let change = Change::SetAttr { file, set, capability };
-        let send = || self.change(file.shard(), caller, change.clone());
-        let (attr, compaction) = match self.share_change(caller, &change, send).await? {
+        let send = |rewrite| {
+            let change =
+                Change::SetAttr { file, set: SetAttr { rewrite, ..set.clone() }, capability };
+            let session_state = &session_state;
+            async move {
+                match rewrite {
+                    // Its generations mean nothing in a later session.
+                    Some(_) => self
+                        .change_in(session_state, file.shard(), caller, &change)
+                        .await
+                        .map_err(errno),
+                    None => {
+                        let send = || self.change(file.shard(), caller, change.clone());
+                        self.share_change(caller, &change, send).await
+                    }
+                }
+            }
+        };
+        let answer = match &open {
+            Some(open) if set.size == Some(0) && self.map().has_level(Level::FOUR) => {
+                open.rewrite(send).await
+            }
+            _ => send(None).await,
+        };
+        let (attr, compaction) = match answer? {
             Answer::Truncated { attr, scattered, capability } => {
                 (attr, Some((scattered, capability)))
             }

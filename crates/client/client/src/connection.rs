@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{Challenge, Releases};
+use shoal_proto::lock::{Challenge, Generation, Releases};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::timeouts::{DOWN_AFTER, STUCK_CLIENT_LIMIT};
 use shoal_proto::{Caller, Errno, FileId, Name, ShardId, Time};
@@ -45,6 +45,7 @@ pub struct Connection {
     pub data: Data,
     /// How many changes have had their answer.
     pub changes_answered: AtomicU64,
+    last_generation: AtomicU64,
     guards: Mutex<Guards>,
     /// Taken after the locks of any open file.
     cache: Mutex<Cache>,
@@ -90,8 +91,8 @@ impl Drop for LockInUse {
 impl Connection {
     pub fn new(session: Session, runtime: Handle, data: Data) -> Arc<Self> {
         let cache = Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY));
-        let (changes_answered, guards) = Default::default();
-        Arc::new(Self { session, runtime, data, changes_answered, guards, cache })
+        let (changes_answered, last_generation, guards) = Default::default();
+        Arc::new(Self { session, runtime, data, changes_answered, last_generation, guards, cache })
     }
 
     pub fn now(&self) -> Time {
@@ -138,7 +139,7 @@ impl Connection {
         caller: &Caller,
         change: &Change,
     ) -> Result<Answer, Refusal> {
-        if matches!(change, Change::Lock { .. }) {
+        if change.is_about_locks() {
             if self.is_challenged() {
                 Box::pin(self.query(shard, caller, Query::KeepLocks)).await?;
             }
@@ -183,12 +184,23 @@ impl Connection {
         let grant = grant.map(|grant| (grant, sent));
         self.with_cache(|cache, now| {
             // A lock may guard files on a shard that has not heard of its last holder's eviction.
-            if matches!(result, Ok(Answer::Barrier(it)) if self.session.raise_barrier(it)) {
+            if let Ok(
+                Answer::Barrier(it)
+                | Answer::Delegated(it)
+                | Answer::Emptied { delegated: Some(it), .. },
+            ) = result
+                && self.session.raise_barrier(it)
+            {
                 cache.distrust(now);
             }
             cache.handle_reply(now, shard, &topic, &result, grant)
         });
         result
+    }
+
+    /// Later than every generation that any file has had, as a writer or as a delegate.
+    pub fn new_generation(&self) -> Generation {
+        Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
     }
 
     pub fn use_lock(self: &Arc<Self>, shard: ShardId) -> LockInUse {

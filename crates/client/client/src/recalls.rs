@@ -46,6 +46,9 @@ fn heed(state: &SessionState, owner: impl Fn() -> Option<Client>, notice: Notice
             }
         }
         Notice::Recall(shard, Recall::WriteLocks(locks)) => state.files.answer(shard, locks),
+        Notice::Recall(_, Recall::Delegation { file, generation, is_wanted }) => {
+            state.files.answer_delegation_recall(file, generation, is_wanted)
+        }
         Notice::Recall(_, Recall::Pages(file)) => {
             let _unless_busy = state.announced.send(file);
             owner().inspect(|client| client.disown_if_unused((file, UseMode::Map)));

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use crate::Client;
 pub(crate) use crate::connection::{errno, unpack};
 use crate::flight::{Pilot, Seat};
+use crate::session_state::SessionState;
 
 /// How long requests wait for a directory's home to say whether it has split.
 const HOME_TIMEOUT: Duration = Duration::from_millis(500);
@@ -57,7 +58,16 @@ impl Client {
         caller: &Caller,
         change: &Change,
     ) -> Result<Answer, Refusal> {
-        let session_state = self.session_state().await?;
+        self.change_in(&*self.session_state().await?, shard, caller, change).await
+    }
+
+    pub(crate) async fn change_in(
+        &self,
+        session_state: &SessionState,
+        shard: ShardId,
+        caller: &Caller,
+        change: &Change,
+    ) -> Result<Answer, Refusal> {
         *session_state.unsettled.lock().entry(shard).or_default() += 1;
         let result = session_state.change(shard, caller, change).await;
         if matches!(result, Err(Refusal::Evicted)) {

@@ -73,7 +73,8 @@ pub enum Expiry {
 impl Expiry {
     fn of(ask: &Ask) -> Self {
         match ask {
-            Ask::Query(Query::KeepLocks) | Ask::Change(Change::Lock { .. }) => Self::Persist,
+            Ask::Query(Query::KeepLocks) => Self::Persist,
+            Ask::Change(change) if change.is_about_locks() => Self::Persist,
             Ask::Query(_) | Ask::Change(Change::Swept(_)) => Self::GiveUp,
             Ask::Change(Change::Commit { commit, .. }) if !commit.writes() => Self::GiveUp,
             Ask::Change(_) => Self::Revoke,

@@ -209,6 +209,18 @@ impl WriteLocks {
         (WriteLock { file, bytes, stamp }, ahead)
     }
 
+    /// Locks all of a file for the registered writer that has its only barrier, unless anybody else wants some.
+    pub fn grant_if_alone(&mut self, file: FileId, session: SessionId) -> Option<WriteLock> {
+        let locks = self.files.get(&file)?;
+        let is_alone = locks.barriers == 1
+            && locks.demands.count() == 0
+            && locks.holders(&WHOLE_FILE).next().is_none()
+            && self.written.get(&session).is_some_and(|files| files.contains(&file));
+        let stamp = is_alone.then(|| self.new_stamp())?;
+        self.change(file, |locks| locks.grant(session, WHOLE_FILE, Ahead::default(), stamp.serial));
+        Some(WriteLock { file, bytes: WHOLE_FILE, stamp })
+    }
+
     /// Later than that of every grant so far.
     pub fn new_stamp(&mut self) -> Stamp {
         self.last_stamp.serial += 1;

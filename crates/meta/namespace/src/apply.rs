@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::data::{Extent, SEGMENT_BYTES};
-use shoal_proto::lock::{Generation, HeldLock};
+use shoal_proto::lock::{FileLock, Generation, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, Committed, Scattered, SetTime};
 use shoal_proto::{
@@ -25,8 +25,8 @@ use crate::replies::Replies;
 use crate::step::{Author, Obstacle};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
-    RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange, writers,
+    Applied, Change, Delegations, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record,
+    Registration, RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange, writers,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -116,6 +116,10 @@ impl Namespace {
     /// A file lock of another owner that stands in the way of `wanted`.
     pub fn lock_conflict(&self, file: FileId, wanted: HeldLock) -> Option<HeldLock> {
         self.locks.conflict(file, wanted)
+    }
+
+    pub fn delegations(&self) -> &Delegations {
+        self.locks.delegations()
     }
 
     /// False while one that is set on the file awaits a [`Record::FreeLocks`].
@@ -224,6 +228,7 @@ impl Writer<'_> {
             Record::EndUses(old) => {
                 self.discards.ended_uses.extend(self.shard.uses.end(self.store, old))
             }
+            Record::Undelegate(old) => old.into_iter().for_each(|it| self.undelegate(it, &[])),
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -421,6 +426,15 @@ impl Writer<'_> {
             Step::Lock(file, wanted) => {
                 self.shard.locks.set(self.store, file, wanted, &mut self.lock_budget)
             }
+            Step::Delegate(new, _) if self.shard.locks.may_delegate(new) => {
+                self.shard.locks.delegate(self.store, new)
+            }
+            Step::Delegate(new, or_else) => {
+                return self
+                    .take(Step::Lock(new.file, HeldLock { session: new.session, lock: or_else? }));
+            }
+            Step::Undelegate(old, locks) => self.undelegate(old, &locks),
+            Step::Register(writer) => self.register(writer),
             Step::Split { dir, stripes, .. } => self.split(dir, stripes),
             Step::AddStripe { mut attr, names } => {
                 (attr.size, attr.links) = (0, 2);
@@ -577,6 +591,13 @@ impl Writer<'_> {
         } else if ABANDONED.get(self.store, &key) < Some(below) {
             ABANDONED.put(self.store, &key, &below);
             inode.has_extras = true;
+        }
+    }
+
+    fn undelegate(&mut self, old: Registration, locks: &[FileLock]) {
+        let old = (old.file, old.session, old.generation);
+        if self.shard.locks.undelegate(self.store, old, locks, &mut self.lock_budget) {
+            self.discards.undelegated.push(old.0);
         }
     }
 

@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
 use iset::IntervalMap;
-use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
+use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockFamily, LockMode};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Errno, FileId, HashMap, SessionId};
 use shoal_state_machine::{Read, Store};
 
 use crate::content::Budget;
+use crate::delegations::{Delegate, Delegations};
 use crate::tables::{FILE_LOCKS, REPLACING};
 
 /// The most locks of one owner on one file. One unlock may end them all.
@@ -47,6 +48,7 @@ pub struct FileLocks {
     departed: BTreeSet<SessionId>,
     /// As in [`REPLACING`].
     replacing: BTreeMap<FileId, HeldLock>,
+    delegations: Delegations,
 }
 
 impl Owner {
@@ -63,7 +65,10 @@ impl Owner {
 impl FileLocks {
     pub fn load(store: &dyn Read, fences: &Fences) -> Self {
         let replacing = REPLACING.all(store, &()).into_iter().collect();
-        let mut locks = Self { replacing, ..Self::default() };
+        let delegations = Delegations::load(store);
+        let delegates = delegations.starting_at(Default::default()).map(|it| it.session);
+        let departed = delegates.filter(|it| fences.has_settled(*it)).collect();
+        let mut locks = Self { replacing, departed, delegations, ..Self::default() };
         FILE_LOCKS.scan(store, &(), &(), |_, (file, held)| {
             locks.index(Owner::of(file, held), held.lock);
             locks.departed.extend(fences.has_settled(held.session).then_some(held.session));
@@ -101,6 +106,73 @@ impl FileLocks {
         let is_full = self.counts.get(&owner).is_some_and(|count| count + added > OWNER_LOCKS)
             || self.by_owner.len() + added > SHARD_LOCKS;
         if is_full { Err(Errno::NoLocks) } else { Ok(()) }
+    }
+
+    pub fn delegations(&self) -> &Delegations {
+        &self.delegations
+    }
+
+    /// Whether `wanted` would be granted but for delegations that must come back first.
+    pub fn awaits_recall(&self, file: FileId, wanted: HeldLock) -> bool {
+        self.delegations.rivals(file, wanted.session, wanted.lock.mode).next().is_some()
+            && self.conflict(file, wanted).is_none()
+    }
+
+    /// Whether [`Self::delegate`] may follow. A request that comes late replaces no newer or stronger delegation.
+    pub fn may_delegate(&self, Delegate { file, session, delegation }: Delegate) -> bool {
+        let mode = delegation.mode();
+        let is_locked = |family| {
+            let has = |held: LockMode| self.by_range.contains_key(&(file, family, held));
+            has(LockMode::Exclusive) || delegation.is_exclusive && has(LockMode::Shared)
+        };
+        self.is_settled(file)
+            && !is_locked(LockFamily::Flock)
+            && !is_locked(LockFamily::Fcntl)
+            && self.delegations.rivals(file, session, mode).next().is_none()
+            && self.delegations.get(file, session).is_none_or(|own| {
+                own.generation < delegation.generation
+                    || own.generation == delegation.generation && delegation.is_exclusive
+            })
+            // A creator is not told whether it has got one, so it always does.
+            && (delegation == Delegation::CREATOR
+                || self.by_owner.len() + self.delegations.count() < SHARD_LOCKS)
+    }
+
+    pub fn delegate(&mut self, store: &mut dyn Store, new: Delegate) {
+        self.delegations.grant(store, new);
+    }
+
+    /// Whether [`Self::undelegate`] may follow with these locks.
+    pub fn check_handed_back(
+        &self,
+        (file, session, generation): (FileId, SessionId, Generation),
+        locks: &[FileLock],
+    ) -> Result<(), Errno> {
+        let delegation = self.delegations.ended_by(file, session, generation);
+        if delegation.is_some_and(|it| locks.iter().any(|lock| !it.covers(lock.mode))) {
+            return Err(Errno::Invalid);
+        }
+        let has_room = locks.is_empty() || self.by_owner.len() + locks.len() <= SHARD_LOCKS;
+        has_room.then_some(()).ok_or(Errno::NoLocks)
+    }
+
+    /// Ends a delegation, and returns whether there was one. Only then are its `locks` set: a late copy
+    /// must not bring back what has been unlocked since.
+    pub fn undelegate(
+        &mut self,
+        store: &mut dyn Store,
+        (file, session, generation): (FileId, SessionId, Generation),
+        locks: &[FileLock],
+        budget: &mut Budget,
+    ) -> bool {
+        let is_held = self.delegations.ended_by(file, session, generation).is_some();
+        if is_held {
+            self.delegations.remove(store, file, session);
+            locks
+                .iter()
+                .for_each(|&lock| self.set(store, file, HeldLock { session, lock }, budget));
+        }
+        is_held
     }
 
     /// Whether this file's locks may be looked at.
@@ -146,7 +218,7 @@ impl FileLocks {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.by_owner.is_empty()
+        self.by_owner.is_empty() && self.delegations.count() == 0
     }
 
     pub fn has_departed(&self) -> bool {
@@ -175,6 +247,10 @@ impl FileLocks {
             let first = self.by_owner.range(Owner::first_key(session)..).next();
             if let Some((&(owner, _), &lock)) = first.filter(|((it, _), _)| it.session == session) {
                 self.remove(store, owner, lock);
+            } else if let Some((_, file)) =
+                self.delegations.first_from(session).filter(|(it, _)| *it == session)
+            {
+                self.delegations.remove(store, file, session);
             }
             if self.next_holder(session) != Some(session) {
                 self.departed.remove(&session);
@@ -182,9 +258,11 @@ impl FileLocks {
         }
     }
 
-    /// The first session from this one on that has a lock.
+    /// The first session from this one on that has a lock or a delegation.
     fn next_holder(&self, from: SessionId) -> Option<SessionId> {
-        self.by_owner.range(Owner::first_key(from)..).next().map(|((owner, _), _)| owner.session)
+        let locker = self.by_owner.range(Owner::first_key(from)..).next();
+        let delegate = self.delegations.first_from(from).map(|(session, _)| session);
+        locker.map(|((owner, _), _)| owner.session).into_iter().chain(delegate).min()
     }
 
     /// The owner's locks that overlap `lock`, or adjoin it, from the last to the first.

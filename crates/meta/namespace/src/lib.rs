@@ -7,6 +7,7 @@
 
 mod apply;
 mod content;
+mod delegations;
 mod fact;
 mod fences;
 mod file_locks;
@@ -25,6 +26,7 @@ mod view;
 mod writers;
 
 pub use apply::Namespace;
+pub use delegations::{Delegate, Delegations};
 pub use fact::{Fact, Probe, Summary};
 pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
 pub use prefetch::Prefetch;

@@ -75,6 +75,8 @@ pub enum Record {
     Graces(Vec<(Account, [Grace; 2])>),
     /// From level 4 on. As `Fence`, and stores them in a row for each run.
     FenceInRuns(Arc<Fences>),
+    /// From level 4 on. Ends the delegations of these generations, or of earlier ones.
+    Undelegate(Vec<Registration>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
@@ -218,6 +220,8 @@ pub struct Discards {
     pub has_new_fences: bool,
     /// By a request or by a fence.
     pub ended_uses: Vec<FileUse>,
+    /// The files of the delegations that were returned.
+    pub undelegated: Vec<FileId>,
     pub unlinked: Vec<FileId>,
     /// What inodes without a name have come to count for, in order.
     pub recharged: Vec<(FileId, Charge)>,

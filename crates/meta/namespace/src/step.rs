@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
-use shoal_proto::lock::{FencingToken, HeldLock, LockKey, LockMode};
+use shoal_proto::lock::{FencingToken, FileLock, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::quota::SetLimit;
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Stripes, Timestamp};
@@ -14,7 +14,7 @@ use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Str
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
-use crate::{Fact, Probe, View, Writers, content};
+use crate::{Delegate, Fact, Probe, Registration, View, Writers, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
@@ -109,6 +109,11 @@ pub enum Step {
     Reclaim(FileId),
     SetLimit(SetLimit),
     BarCompactions(u64),
+    /// From level 4 on, as are the next two. If the delegation cannot be had, it sets the lock, if there is one.
+    Delegate(Delegate, Option<FileLock>),
+    /// Ends a delegation up to this generation, and sets the locks that were held under it.
+    Undelegate(Registration, Vec<FileLock>),
+    Register(Registration),
 }
 
 /// Attributes to set, already judged.
@@ -213,12 +218,17 @@ impl Step {
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
             }
-            Self::Lock(file, _) if !locks.is_settled(*file) => Err(Obstacle::Outdated),
-            Self::Lock(file, wanted) => {
-                if wanted.lock.mode != LockMode::Unlocked {
-                    existing(file)?;
-                }
-                Ok(locks.check(*file, *wanted)?)
+            Self::Lock(file, wanted) => check_lock(view, locks, *file, *wanted),
+            Self::Delegate(_, None) => Ok(()),
+            Self::Delegate(new, Some(_)) if locks.may_delegate(*new) => {
+                Ok(existing(&new.file).map(drop)?)
+            }
+            Self::Delegate(Delegate { file, session, .. }, Some(lock)) => {
+                check_lock(view, locks, *file, HeldLock { session: *session, lock: *lock })
+            }
+            Self::Undelegate(Registration { file, session, generation }, held) => {
+                holds(held.is_empty() || locks.is_settled(*file))?;
+                Ok(locks.check_handed_back((*file, *session, *generation), held)?)
             }
             Self::Idle { file, since } => {
                 let Attr { accessed, modified, changed, .. } = existing(file)?;
@@ -239,9 +249,25 @@ impl Step {
             | Self::Swept(_)
             | Self::BarCompactions(_)
             | Self::SetLimit(_)
+            | Self::Register(_)
             | Self::Reclaim(_) => Ok(()),
         }
     }
+}
+
+fn check_lock(
+    view: View<'_>,
+    locks: &FileLocks,
+    file: FileId,
+    wanted: HeldLock,
+) -> Result<(), Obstacle> {
+    if !locks.is_settled(file) || locks.awaits_recall(file, wanted) {
+        return Err(Obstacle::Outdated);
+    }
+    if wanted.lock.mode != LockMode::Unlocked {
+        view.attr(file).ok_or(Errno::Stale)?;
+    }
+    Ok(locks.check(file, wanted)?)
 }
 
 pub(crate) fn xattr_bytes(xattrs: &BTreeMap<Bytes, Bytes>) -> usize {

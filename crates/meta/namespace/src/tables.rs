@@ -19,7 +19,7 @@ use crate::file_locks::Owner;
 use crate::ledger::{Allowance, Standing};
 use crate::policies::StoredRule;
 use crate::segment::Root;
-use crate::{Decision, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
+use crate::{Decision, Delegate, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
 pub const FENCES: Table<(), Fences> = Table::new(b'f');
@@ -37,6 +37,8 @@ pub const XATTR_CHARGES: Table<FileId, u64> = Table::new(b'x');
 pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
 /// The lock that is set on a file, while the locks that it replaces are still being deleted.
 pub const REPLACING: Table<FileId, (FileId, HeldLock)> = Table::new(b'L');
+/// From level 4 on, who decides its own locks on each file. A row outlasts its file, as a lock does.
+pub const DELEGATIONS: Table<(FileId, SessionId), Delegate> = Table::new(b'D');
 /// Each file's registered writers, but for its creator.
 pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Table::new(b'W');
 /// From level 4 on, who maps or runs each file, and the generation of that use.
@@ -273,6 +275,7 @@ fn it_is_encoded_as_listed() {
     check(XATTR_CHARGES);
     check(FILE_LOCKS);
     check(REPLACING);
+    check(DELEGATIONS);
     check(WRITERS);
     check(USES);
     check(STRIKES);

@@ -150,6 +150,7 @@ impl View<'_> {
     /// The next page of what earlier leaders had yet to clear away.
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
+            undelegated: Vec::new(),
             ended_uses: Vec::new(),
             writers: Vec::new(),
             has_new_fences: false,

@@ -94,6 +94,7 @@ impl Footprint {
             Step::Idle { file, .. } => self.claims.push((Subject::Node(file), Exclusive)),
             // The count of stored bytes falls, on which no plan rests.
             Step::Reclaim(file) => self.spoil([Inode(file)]),
+            Step::Delegate(..) | Step::Undelegate(..) | Step::Register(_) => {}
             Step::Inherit(_) | Step::Swept(_) | Step::BarCompactions(_) | Step::SetLimit(_) => {}
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
+use shoal_proto::level::Level;
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
@@ -27,6 +28,7 @@ use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::deadlocks::WaitGraph;
+use crate::delegations;
 use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
@@ -93,6 +95,7 @@ pub struct Leader {
     pub listings: Listings,
 
     pub wait_graph: WaitGraph,
+    pub delegations: delegations::Recalls,
     pub heat: Heat,
     pub openers: Openers,
     pub mappers: Mappers,
@@ -153,6 +156,7 @@ impl Leader {
             listings: Listings::default(),
             openers: Openers::default(),
             wait_graph: WaitGraph::default(),
+            delegations: delegations::Recalls::default(),
             mappers: Mappers::default(),
             changed_ranges: ChangedRanges::default(),
             programs: Programs::default(),
@@ -251,6 +255,12 @@ impl Turn<'_, '_> {
         if barrier > self.namespace.fences().version {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
+        // A client may get the map that activates the level before this shard does.
+        if self.config.level < Level::FOUR
+            && matches!(&body, Body::Change(_, change) if change.needs_level_4())
+        {
+            return self.reply(asker, Err(Refusal::Overloaded), []);
+        }
         // A bar beyond every map would end compaction for good.
         if matches!(body, Body::Change(_, Change::BarCompactions { epoch }) if epoch > self.config.epoch)
         {
@@ -310,6 +320,7 @@ impl Turn<'_, '_> {
                 self.deregister(files.map(|(file, generation)| (file, session, generation)));
             }
             Releases::Pending => self.leader.cache_locks.hear_pending(self.cx.now, session),
+            Releases::Delegations(files) => self.on_delegations_returned(session, files),
             Releases::ChallengeMet(challenge) => self.on_challenge_met(session, challenge),
         }
     }
@@ -349,6 +360,7 @@ impl Turn<'_, '_> {
         if fences.version > self.leader.fences_proposed {
             self.leader.fences_proposed = fences.version;
             self.leader.unfenced.on_fences(&fences);
+            self.log_returns();
             let record = Record::fence(&fences, self.namespace.fences(), self.config.level);
             self.leader.log.note(record);
         } else {
@@ -361,6 +373,7 @@ impl Turn<'_, '_> {
         let has_new_fences = discards.has_new_fences;
         self.on_writers_changed(std::mem::take(&mut discards.writers), has_new_fences);
         self.on_uses_ended(std::mem::take(&mut discards.ended_uses));
+        discards.undelegated.drain(..).for_each(|it| self.leader.waits.signal(Event::Relocked(it)));
         for applied in applied {
             let Some(id) = self.leader.log.pop() else { continue };
             let mut op = self.leader.ops.remove(&id).expect("an operation outlives its record");
@@ -379,6 +392,7 @@ impl Turn<'_, '_> {
         self.cx.outputs.push(Output::Inodes(self.namespace.inodes()));
         if has_new_fences {
             self.forget_ended_readers();
+            self.leader.unfenced.on_fenced(self.namespace);
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }
     }
@@ -395,6 +409,7 @@ impl Turn<'_, '_> {
         if self.is_serving() {
             self.leader.waits.signal(Event::Confirmed);
             self.log_housekeeping();
+            self.sweep_delegations();
         }
         self.leader.heat.pass_time(now);
         self.leader.openers.pass_time(now);

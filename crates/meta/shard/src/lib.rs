@@ -27,6 +27,7 @@ mod change;
 mod claims;
 mod collector;
 mod deadlocks;
+mod delegations;
 mod footprint;
 mod handover;
 mod heat;

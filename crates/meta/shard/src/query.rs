@@ -624,8 +624,9 @@ impl Turn<'_, '_> {
         if !self.namespace.are_locks_settled(file) {
             return Err(self.block_on(id, Event::Applied).into());
         }
-        let conflict =
-            self.namespace.lock_conflict(file, HeldLock { session: reader.asker.session, lock });
+        let wanted = HeldLock { session: reader.asker.session, lock };
+        let silent = self.await_delegates(id, file, wanted)?;
+        let conflict = silent.or(self.namespace.lock_conflict(file, wanted));
         let until = reader.arrived + LOCK_WAIT;
         match conflict {
             Some(held) if wait && self.cx.now < until => {

@@ -107,6 +107,7 @@ fn request_bytes(request @ Request { caller, released, body, .. }: &Request) -> 
         Body::Query(Query::Judge(objects)) | Body::Change(_, Change::Swept(objects)) => {
             held(objects)
         }
+        Body::Change(_, Change::Undelegate { locks, .. }) => held(locks),
         Body::Change(_, Change::Commit { commit, .. }) => {
             held(&commit.holes) + held(&commit.extents)
         }
@@ -118,7 +119,7 @@ fn request_bytes(request @ Request { caller, released, body, .. }: &Request) -> 
 fn releases_bytes(releases: &Releases) -> usize {
     match releases {
         Releases::CacheLocks(locks) => held(locks),
-        Releases::Files(files) => held(files),
+        Releases::Files(files) | Releases::Delegations(files) => held(files),
         _ => 0,
     }
 }

@@ -39,6 +39,8 @@ struct Standing {
     waiting: BTreeSet<OpId>,
     changes_until: Time,
     locks_until: Time,
+    /// The same, but only if it has a delegation when it ends.
+    delegations_until: Time,
 }
 
 impl Unfenced {
@@ -55,6 +57,25 @@ impl Unfenced {
         self.sessions.entry(session).or_default().locks_until = now + DOWN_AFTER;
     }
 
+    /// The session asks for a delegation. Under that it grants locks for a [`FENCE_LEASE`] without asking whether
+    /// it has ended.
+    pub fn keep_delegations(&mut self, now: Time, session: SessionId) {
+        self.sessions.entry(session).or_default().delegations_until = now + DOWN_AFTER;
+    }
+
+    /// After new fences have applied.
+    pub fn on_fenced(&mut self, namespace: &Namespace) {
+        let is_owed =
+            |it| namespace.fences().has_ended(it) && namespace.delegations().has_any_of(it);
+        let owed = self.sessions.iter().filter(|(session, _)| is_owed(**session));
+        self.locks_from = owed.map(|(_, it)| it.delegations_until).fold(self.locks_from, Time::max);
+    }
+
+    /// Whether a session that has ended may still count on its locks.
+    pub fn owes_locks(&self, now: Time) -> bool {
+        now < self.locks_from
+    }
+
     /// Before these are logged.
     pub fn on_fences(&mut self, fences: &Fences) {
         let ended = self.sessions.iter().filter(|(session, _)| fences.has_ended(**session));
@@ -67,8 +88,8 @@ impl Unfenced {
         if self.sweep_at <= now {
             self.sweep_at = now + RESEND_PERIOD;
             self.sessions.retain(|_, it| {
-                let is_needed =
-                    !it.waiting.is_empty() || now < it.changes_until.max(it.locks_until);
+                let is_needed = !it.waiting.is_empty()
+                    || now < it.changes_until.max(it.locks_until).max(it.delegations_until);
                 take(&mut it.waiting).into_iter().for_each(|id| waits.wake(id));
                 is_needed
             });
@@ -93,7 +114,7 @@ impl Turn<'_, '_> {
     pub fn await_fencing(&mut self, id: OpId, task: &Task) -> Result<(), Blocked> {
         let Task::Request { asker, change, .. } = task else { return Ok(()) };
         let (now, locks_from) = (self.cx.now, self.leader.unfenced.locks_from);
-        if matches!(change, Change::Lock { .. }) {
+        if change.is_about_locks() {
             return if now < locks_from { Err(self.block_until(id, locks_from)) } else { Ok(()) };
         }
         if !self.is_unfenced() || is_unseen(change) {

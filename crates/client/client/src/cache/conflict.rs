@@ -42,6 +42,8 @@ impl Cache {
             }
             Change::Commit { capability, .. } => self.give_up_inode(capability.file, false),
             Change::Lock { .. }
+            | Change::Delegate { .. }
+            | Change::Undelegate { .. }
             | Change::Swept(_)
             | Change::BarCompactions { .. }
             | Change::SetLimit(_) => {}

@@ -138,6 +138,7 @@ impl Topic {
                 ));
                 facts.push(Fact::of_node(node));
             }
+            (_, Answer::Emptied { attr, .. }) => facts.push(Fact::of_attr(attr)),
             (_, Answer::Attrs(attrs)) => {
                 facts.extend(attrs.iter().map(Fact::of_attr));
             }

@@ -83,6 +83,12 @@ impl Cache {
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 
+    /// Whether the name stood for anything when a shard last told of it. That may be long ago, so this is a hint.
+    pub fn was_present(&self, dir: FileId, name: &Name) -> bool {
+        let (shard, key) = self.locate(dir, name);
+        matches!(self.held(shard, key), Some(Held { fact: Fact::Name(known, Some(_)), .. }) if known == name)
+    }
+
     /// The shards whose leases should be renewed now: all that are in use, once one of them nears its end.
     pub fn begin_renewal(&mut self, now: Time) -> Vec<ShardId> {
         if now < self.next_renewal {

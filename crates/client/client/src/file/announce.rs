@@ -17,6 +17,14 @@ impl Client {
         version: u64,
         called: Instant,
     ) -> Result<bool, Errno> {
+        if self
+            .current()
+            .files
+            .get(file)
+            .is_some_and(|it| !it.state.lock().needs_announcing(version))
+        {
+            return Ok(false);
+        }
         let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
         let query = Query::Announce { file, version, waited_ms };
         let outcome = self.query(file.shard(), &Caller::root(), query).await;

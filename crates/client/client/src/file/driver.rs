@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shoal_file_data::{FileData, Link, SegmentPage};
 use shoal_proto::lock::{Ahead, Generation, Releases, WHOLE_FILE, WriteLock};
-use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
+use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query, Rewrite};
 use shoal_proto::quota::BytesLeft;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Capability, Errno, FileId, level3};
@@ -22,8 +22,10 @@ use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::allowance::Tallies;
-use super::held::HeldLocks;
+use super::delegation::is_delegated_at_open;
+use super::held::HandleId;
 use super::latest::Latest;
+use super::locker::{Asking, Locker};
 use super::loss::{Loss, LossHistory};
 use super::permit::Permit;
 use super::state::{Activity, FileState, Grant};
@@ -42,18 +44,12 @@ pub struct Common {
     pub connection: Arc<Connection>,
     pub latest: Mutex<Latest>,
     tallies: Tallies,
-    last_generation: AtomicU64,
 }
 
 impl Common {
     pub fn new(connection: Arc<Connection>) -> Arc<Self> {
-        let (latest, tallies, last_generation) = Default::default();
-        Arc::new(Self { connection, latest, tallies, last_generation })
-    }
-
-    /// Later than every generation that any file has had.
-    pub fn new_generation(&self) -> Generation {
-        Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
+        let (latest, tallies) = Default::default();
+        Arc::new(Self { connection, latest, tallies })
     }
 }
 
@@ -61,7 +57,7 @@ pub struct OpenInode {
     pub file: FileId,
     pub data: FileData,
     pub state: Mutex<FileState>,
-    pub locks: HeldLocks,
+    pub locks: Arc<Locker>,
     pub losses: Arc<LossHistory>,
     /// The latest version that mappers are being told of, and whether they have been.
     pub announced: Mutex<(u64, Arc<OnceCell<()>>)>,
@@ -104,13 +100,19 @@ pub struct ShardLink<'a> {
     permit: &'a Permit,
     /// When the call began, if that was before it came to this client.
     pub began: Option<Instant>,
-    /// Its commit deregisters the session as well.
-    is_closing: bool,
+    closing: Option<&'a Closing>,
+}
+
+/// Has a commit deregister the session as well.
+struct Closing {
+    /// The delegation that it also returns.
+    returns: Option<Generation>,
+    has_landed: AtomicBool,
 }
 
 impl<'a> ShardLink<'a> {
     pub fn new(common: &'a Common, inode: Option<&'a OpenInode>, permit: &'a Permit) -> Self {
-        Self { common, inode, permit, began: None, is_closing: false }
+        Self { common, inode, permit, began: None, closing: None }
     }
 
     pub async fn query(self, query: Query) -> Result<Answer, Errno> {
@@ -150,7 +152,7 @@ impl Link for ShardLink<'_> {
         })
     }
 
-    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+    async fn commit(&self, mut commit: Commit) -> Result<Committed, Errno> {
         let (connection, capability) = (&self.common.connection, self.capability());
         let (token, settled, author) = self.inode.map_or_else(Default::default, |inode| {
             let state = inode.state.lock();
@@ -159,8 +161,9 @@ impl Link for ShardLink<'_> {
             (state.write_lock.token(), state.allowance.settled(), author.cloned())
         });
         // A compaction may come before the writes, to make room for them.
-        let (writes, is_last) = (commit.writes(), self.is_closing && commit.writes());
-        let change = Change::Commit { capability, commit, token, is_last };
+        let (writes, closing) = (commit.writes(), self.closing.filter(|_| commit.writes()));
+        commit.returns = closing.and_then(|it| it.returns);
+        let change = Change::Commit { capability, commit, token, is_last: closing.is_some() };
         let caller = &author.as_ref().unwrap_or(self.permit).caller;
         let answer = connection.change(capability.file.shard(), caller, &change).await;
         let (left, committed) = match answer.map_err(errno)? {
@@ -170,9 +173,10 @@ impl Link for ShardLink<'_> {
         };
         self.common.latest.lock().note(connection.now(), committed.attr.clone());
         if let Some(inode) = self.inode.filter(|_| writes) {
-            inode.state.lock().on_committed(left, settled);
+            inode.state.lock().on_committed(committed.attr.version, left, settled);
             // At once, since the close may be cancelled while it compacts.
-            if is_last {
+            if let Some(closing) = closing {
+                closing.has_landed.store(true, Relaxed);
                 inode.deregister();
             }
         }
@@ -192,7 +196,7 @@ impl OpenInode {
             file: attr.file,
             data: FileData::new(&common.connection.data, attr, None),
             state: Mutex::new(FileState::new(held, common.tallies.new_allowance(&attr.access))),
-            locks: HeldLocks::new(common.connection.clone(), attr.file),
+            locks: Locker::new(common.connection.clone(), attr.file),
             losses,
             announced: Mutex::new((attr.version, Arc::new(().into()))),
             common: common.clone(),
@@ -335,9 +339,44 @@ impl OpenInode {
                 return Err(Errno::Io);
             };
             self.data.follow(&attr).await;
-            self.state.lock().on_grant(generation, Grant { token, lock, ahead, has_mappers });
+            let grant = Grant { version: attr.version, token, lock, ahead, has_mappers };
+            self.state.lock().on_grant(generation, grant);
         }
         Ok(gate)
+    }
+
+    /// Has `send` empty the file, and ask for what the creator of a new one gets. Its answer is passed on as a
+    /// plain truncation's. Ranks that share the file on this node would share one of those, and so ask for nothing.
+    pub async fn rewrite<F: Future<Output = Result<Answer, Errno>>>(
+        &self,
+        send: impl FnOnce(Option<Rewrite>) -> F,
+    ) -> Result<Answer, Errno> {
+        let (generation, permit) = {
+            let mut state = self.state.lock();
+            let permit = state.permit().filter(|_| state.writers() == 1).cloned();
+            permit.iter().for_each(|_| state.write_lock.expect_registration());
+            (state.write_lock.generation(), permit)
+        };
+        let Some(permit) = permit else { return send(None).await };
+        let asking = is_delegated_at_open(permit.capability.rights)
+            .then(|| self.locks.begin_asking())
+            .flatten();
+        let delegation = asking.as_ref().map(|it| it.generation);
+        let answer = send(Some(Rewrite { generation, delegation })).await;
+        let Ok(Answer::Emptied { attr, lock, has_mappers, delegated }) = answer else {
+            // The answer to a repeat does not tell whether the first copy got the delegation.
+            delegation.inspect(|it| self.release(Releases::Delegations(vec![(self.file, *it)])));
+            return answer;
+        };
+        asking.filter(|_| delegated.is_some()).into_iter().for_each(Asking::grant);
+        if let Some((token, lock)) = lock {
+            let _gate = self.enter(ALONE).await;
+            self.data.follow(&attr).await;
+            let grant =
+                Grant { version: attr.version, token, lock, ahead: Ahead::default(), has_mappers };
+            self.state.lock().on_grant(generation, grant);
+        }
+        Ok(Answer::Node(Node::new(attr, Default::default())))
     }
 
     /// Answers a recall of the write lock in the background. Until then it acknowledges the recall and
@@ -375,7 +414,7 @@ impl OpenInode {
             None => self.commit_now(None).await.ok().map(|()| WHOLE_FILE),
         };
         let gaps = |rest: &Range<u64>| self.data.clean_within(rest, u8::MAX.into());
-        self.state.lock().give_way((file, stamp), free, gaps, self.common.new_generation())
+        self.state.lock().give_way((file, stamp), free, gaps, self.connection().new_generation())
     }
 
     /// Gives up the pieces of a shared file once they are committed, so that they do not pile up.
@@ -399,7 +438,7 @@ impl OpenInode {
 
     /// Gives up the write lock, and returns the generation that ends.
     fn deregister(&self) -> Generation {
-        self.state.lock().write_lock.deregister(self.common.new_generation())
+        self.state.lock().write_lock.deregister(self.connection().new_generation())
     }
 
     /// Returns the generation that the shard is to hear the end of, if that was the last handle open to write.
@@ -450,7 +489,7 @@ impl OpenInode {
 impl OpenInode {
     /// Makes the session's writes durable and visible, for a call that `began` then or now.
     pub async fn commit(&self, began: Option<Instant>) -> Result<(), Errno> {
-        match self.commit_with(began, false, || self.has_long_writes()).await {
+        match self.commit_with(began, None, || self.has_long_writes()).await {
             Err(Errno::WouldBlock) => {
                 let _lull = Box::pin(self.lull(&WHOLE_FILE)).await;
                 Box::pin(self.commit_now(began)).await
@@ -461,12 +500,12 @@ impl OpenInode {
 
     /// For one who has the gate or is in a long write, and so must not wait for one.
     pub async fn commit_now(&self, began: Option<Instant>) -> Result<(), Errno> {
-        self.commit_with(began, false, || false).await.map(drop)
+        self.commit_with(began, None, || false).await.map(drop)
     }
 
     /// Does nothing during a long write, which may be waiting for the caller.
     pub async fn commit_unless_midway(self: Arc<Self>) -> Result<(), Errno> {
-        self.commit_with(None, false, || self.has_long_writes()).await.map(drop)
+        self.commit_with(None, None, || self.has_long_writes()).await.map(drop)
     }
 
     /// Commits while that can still wait for long writes. Writes so scattered would soon force a commit.
@@ -474,15 +513,20 @@ impl OpenInode {
         if self.data.is_scattered() { Box::pin(self.commit(began)).await } else { Ok(()) }
     }
 
-    /// A commit that deregisters the session too, if it is likely the last.
-    pub async fn commit_last(&self) -> Result<(), Errno> {
+    /// A commit that deregisters the session too, if it is likely the last. That also returns the delegation, unless
+    /// a lock is held under it through another handle than the one that is `ending`.
+    pub async fn commit_last(&self, ending: Option<HandleId>) -> Result<(), Errno> {
         if !self.state.lock().begin_closing(self.data.is_dirty()) {
             return self.commit(None).await;
         }
         let _gate = self.enter_in_a_lull(ALONE).await;
-        if !self.commit_with(None, true, || false).await? {
+        let mut returned = self.locks.begin_return(ending);
+        let returns = returned.as_ref().map(|it| it.generation);
+        let closing = Closing { returns, has_landed: false.into() };
+        if !self.commit_with(None, Some(&closing), || false).await? {
             self.leave();
         }
+        returned.iter_mut().for_each(|it| it.is_carried = closing.has_landed.load(Relaxed));
         Ok(())
     }
 
@@ -501,7 +545,7 @@ impl OpenInode {
     async fn commit_with(
         &self,
         began: Option<Instant>,
-        is_closing: bool,
+        closing: Option<&Closing>,
         is_midway: impl FnOnce() -> bool,
     ) -> Result<bool, Errno> {
         let (permit, _commit) = {
@@ -510,7 +554,7 @@ impl OpenInode {
             let Some(permit) = permit.cloned() else { return Ok(false) };
             (permit, UnderWay(self, state.begin_commit()))
         };
-        let link = ShardLink { began, is_closing, ..self.link(&permit) };
+        let link = ShardLink { began, closing, ..self.link(&permit) };
         // Boxed, or every close would carry its 2 KiB.
         Box::pin(self.data.commit_unless(&link, is_midway)).await.map(|attr| attr.is_some())
     }

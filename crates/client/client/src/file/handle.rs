@@ -147,7 +147,7 @@ impl File {
 
     /// Whether the client holds a lock on the file, through any handle.
     pub fn has_locks(&self) -> bool {
-        !self.latest_inode().locks.is_empty()
+        !self.latest_inode().locks.held.is_empty()
     }
 
     /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
@@ -261,16 +261,18 @@ impl File {
 
     /// Ends the locks that were last taken through this handle.
     pub(super) async fn end_locks(&self) -> Result<(), Errno> {
-        self.bound().end_locks().await
+        let binding = self.bound();
+        binding.end_locks(true).await?;
+        binding.inode.locks.return_if_unlocked().await
     }
 
     /// The latest binding, whose session may have ended. If so, what went with it is on record.
-    fn bound(&self) -> Arc<Binding> {
+    pub(super) fn bound(&self) -> Arc<Binding> {
         let mut state = self.state.lock();
         let binding = state.binding.clone();
         if binding.inode.note_if_ended() {
             state.is_evicted |=
-                state.write_backs > 0 || binding.inode.locks.was_held(binding.handle);
+                state.write_backs > 0 || binding.inode.locks.held.was_held(binding.handle);
         }
         binding
     }
@@ -286,7 +288,7 @@ impl File {
         }
         let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
         let binding =
-            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, false);
+            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, None);
         if watch.has_seen_later_than(&attr) {
             self.ask_writers().await?;
         }
@@ -310,7 +312,7 @@ impl Drop for File {
             let binding = binding.clone();
             self.client.0.runtime.spawn(async move {
                 let _told_to_writers = binding.inode.commit(None).await;
-                binding.end_locks().await
+                binding.end_locks(false).await
             });
         }
     }

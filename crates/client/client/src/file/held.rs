@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
-use shoal_proto::lock::{LockFamily, LockMode};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::{Errno, FileId, HashMap};
 use tokio::sync::OwnedMutexGuard;
 
@@ -28,6 +28,7 @@ pub struct HandleId(pub u64);
 pub struct Hold {
     pub handle: HandleId,
     pub mode: LockMode,
+    pub pid: u32,
 }
 
 /// Every `close` unlocks, and this is how we know that nearly none of them has to ask. Thousands of
@@ -46,6 +47,8 @@ struct Table {
     owners: HashMap<HandleId, BTreeSet<Owner>>,
     /// The handles whose locks were unlocked only after the session had ended.
     forfeited: BTreeSet<HandleId>,
+    /// How many ranges all `holdings` have.
+    count: usize,
     /// While there are any `holdings`.
     in_use: Option<LockInUse>,
 }
@@ -88,6 +91,44 @@ impl HeldLocks {
         self.table.lock().holdings.get(&owner).is_some_and(|it| !it.bytes.is_empty())
     }
 
+    pub fn count(&self) -> usize {
+        self.table.lock().count
+    }
+
+    /// This and the next four look at every owner. They are for a delegation, under which locks are few.
+    pub fn all(&self) -> Vec<FileLock> {
+        self.table.lock().overlapping(0..=u64::MAX).collect()
+    }
+
+    /// Another owner's lock that stands in the way of `wanted`.
+    pub fn conflict(&self, wanted: FileLock) -> Option<FileLock> {
+        self.table.lock().overlapping(wanted.first..=wanted.last).find(|it| {
+            it.family == wanted.family
+                && it.owner != wanted.owner
+                && it.mode.conflicts_with(wanted.mode)
+        })
+    }
+
+    pub fn has_whole_file(&self, mode: LockMode) -> bool {
+        self.table.lock().overlapping(0..=0).any(|it| it.mode == mode && it.last >= i64::MAX as u64)
+    }
+
+    /// Whether nobody has or awaits a turn, and no lock is held through another handle than this.
+    pub fn is_only_through(&self, handle: Option<HandleId>) -> bool {
+        let is_own =
+            |it: &Holding| it.users == 0 && it.bytes.iter().all(|it| Some(it.1.handle) == handle);
+        self.table.lock().holdings.values().all(is_own)
+    }
+
+    /// Ends every lock.
+    pub fn clear(&self) {
+        let mut table = self.table.lock();
+        for owner in Vec::from_iter(table.holdings.keys().copied()) {
+            table.change(owner, RangeInclusiveMap::clear);
+            table.tidy(owner);
+        }
+    }
+
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
         let table = self.table.lock();
@@ -117,6 +158,44 @@ impl HeldLocks {
 }
 
 impl Table {
+    fn overlapping(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = FileLock> {
+        self.holdings.iter().flat_map(move |(&(family, owner), holding)| {
+            holding.bytes.overlapping(range.clone()).map(move |(bytes, &Hold { mode, pid, .. })| {
+                FileLock { family, mode, owner, pid, first: *bytes.start(), last: *bytes.end() }
+            })
+        })
+    }
+
+    fn change<T>(
+        &mut self,
+        owner: Owner,
+        act: impl FnOnce(&mut RangeInclusiveMap<u64, Hold>) -> T,
+    ) -> T {
+        let bytes = &mut self.holding(owner).bytes;
+        let (before, result, after) = (bytes.len(), act(bytes), bytes.len());
+        self.count = self.count + after - before;
+        result
+    }
+
+    /// Forgets an owner that has no lock and no turn.
+    fn tidy(&mut self, owner: Owner) {
+        let holding = self.holding(owner);
+        if holding.users == 0 && holding.bytes.is_empty() {
+            for handle in self.holdings.remove(&owner).into_iter().flat_map(|it| it.handles) {
+                let owners = self.owners.get_mut(&handle).expect("the two indexes agree");
+                owners.remove(&owner);
+                if owners.is_empty() {
+                    self.owners.remove(&handle);
+                }
+            }
+            if self.holdings.is_empty() {
+                self.in_use = None;
+            } else if self.owners.is_empty() {
+                self.in_use.iter_mut().for_each(|it| it.set_held(false));
+            }
+        }
+    }
+
     fn holding(&mut self, owner: Owner) -> &mut Holding {
         self.holdings.get_mut(&owner).expect("a turn keeps its holding")
     }
@@ -130,20 +209,7 @@ impl Drop for Turn<'_> {
         if self.guard.is_some() {
             holding.charges.truncate(holding.bytes.len());
         }
-        if holding.users == 0 && holding.bytes.is_empty() {
-            for handle in table.holdings.remove(&self.owner).into_iter().flat_map(|it| it.handles) {
-                let owners = table.owners.get_mut(&handle).expect("the two indexes agree");
-                owners.remove(&self.owner);
-                if owners.is_empty() {
-                    table.owners.remove(&handle);
-                }
-            }
-            if table.holdings.is_empty() {
-                table.in_use = None;
-            } else if table.owners.is_empty() {
-                table.in_use.iter_mut().for_each(|it| it.set_held(false));
-            }
-        }
+        table.tidy(self.owner);
     }
 }
 
@@ -175,9 +241,8 @@ impl Turn<'_> {
         let mut table = self.locks.table.lock();
         table.in_use.iter_mut().for_each(|it| it.set_held(true));
         table.owners.entry(hold.handle).or_default().insert(self.owner);
-        let holding = table.holding(self.owner);
-        holding.handles.insert(hold.handle);
-        holding.bytes.insert(range, hold);
+        table.holding(self.owner).handles.insert(hold.handle);
+        table.change(self.owner, |bytes| bytes.insert(range, hold));
     }
 
     /// Returns what was there.
@@ -208,6 +273,6 @@ impl Turn<'_> {
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut RangeInclusiveMap<u64, Hold>) -> T) -> T {
-        act(&mut self.locks.table.lock().holding(self.owner).bytes)
+        self.locks.table.lock().change(self.owner, act)
     }
 }

@@ -1,20 +1,19 @@
-//! `flock` and `fcntl` locks. The file's shard decides; here they are tied to the file's bytes.
+//! `flock` and `fcntl` locks. The file's `locker` sets them; here they are tied to the file's bytes.
 
 mod deadlock;
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
 
+use shoal_proto::Errno;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
-use shoal_proto::meta::{Change, Query};
-use shoal_proto::{Caller, Errno};
 
 use super::driver::OpenInode;
 use super::handle::File;
-use super::held::{Hold, Turn};
+use super::held::{HandleId, Turn};
+use super::locker::{Asker, Locker};
 use super::table::Binding;
 use crate::budget::Budget;
-use crate::connection::{errno, unpack};
 
 impl File {
     /// Charges each range that is locked through this handle to `budget`. Beyond it, `ENOLCK`.
@@ -85,19 +84,22 @@ impl File {
     /// The owner may have taken its locks through any handle, and so in any session.
     async fn unlock(&self, lock: FileLock) -> Result<(), Errno> {
         let mut result = Ok(());
+        let caller = &self.caller();
+        let asker = Asker { caller, handle: HandleId::default(), is_awaited: true };
         for files in self.client.open_files() {
             let inode = files.get(self.id());
-            let Some(inode) = inode.filter(|it| it.locks.knows((lock.family, lock.owner))) else {
+            let Some(inode) = inode.filter(|it| it.locks.held.knows((lock.family, lock.owner)))
+            else {
                 continue;
             };
             let (turn, range) = (self.turn(&inode, lock).await?, lock.first..=lock.last);
-            result = result.and(inode.unlock(&self.caller(), &turn, range).await);
+            result = result.and(inode.unlock(asker, &turn, range).await);
         }
         result
     }
 
     async fn turn<'a>(&self, inode: &'a OpenInode, lock: FileLock) -> Result<Turn<'a>, Errno> {
-        let turn = inode.locks.turn((lock.family, lock.owner)).await;
+        let turn = inode.locks.held.turn((lock.family, lock.owner)).await;
         if let Some(budget) = &self.lock_budget {
             turn.reserve(&(lock.first..=lock.last), lock.mode, budget)?;
         }
@@ -105,16 +107,22 @@ impl File {
     }
 
     async fn conflict(&self, lock: FileLock, wait: bool) -> Result<Option<HeldLock>, Errno> {
-        let file = self.id();
-        let query = Query::TestLock { file, lock, wait };
-        let answer = self.client.query(file.shard(), &self.caller(), query).await?;
-        unpack!(answer, Conflict(holder) => holder)
+        loop {
+            // An idle handle may lie in a session that has ended, and the locks be those of the next.
+            let (state, caller) = (self.client.session_state().await?, self.caller());
+            let open = state.files.get(self.id()).map(|it| it.locks.clone());
+            let locker = open.unwrap_or_else(|| Locker::new(state.connection.clone(), self.id()));
+            match locker.conflict(&caller, lock, wait).await {
+                Err(_) if state.session.is_ended() => {}
+                found => return found,
+            }
+        }
     }
 }
 
 impl Binding {
     pub(super) fn holds_locks(&self) -> bool {
-        !self.inode.locks.owners(self.handle).is_empty()
+        !self.inode.locks.held.owners(self.handle).is_empty()
     }
 
     async fn lock(&self, turn: Turn<'_>, lock: FileLock) -> Result<(), Errno> {
@@ -123,33 +131,27 @@ impl Binding {
         if lock.mode == LockMode::Shared && turn.overlaps(&range) {
             let _told_to_writers = self.inode.commit(None).await;
         }
-        let (file, caller) = (self.inode.file, &self.permit.caller);
-        let change = Change::Lock { file, lock };
-        let result =
-            self.inode.connection().change(file.shard(), caller, &change).await.map_err(errno);
-        match result {
-            Ok(_) => turn.insert(range, Hold { handle: self.handle, mode: lock.mode }),
-            // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
-            // want the file alone would wait for each other for ever.
-            Err(Errno::WouldBlock) if lock.family == LockFamily::Flock => {
-                self.unlock(&turn, range).await?;
-            }
-            Err(_) => {}
+        let result = self.inode.locks.set(self.asker(true), &turn, lock).await;
+        // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
+        // want the file alone would wait for each other for ever.
+        if result == Err(Errno::WouldBlock) && lock.family == LockFamily::Flock {
+            self.inode.unlock(self.asker(true), &turn, range).await?;
         }
-        result.map(drop)
+        result
     }
 
-    async fn unlock(&self, turn: &Turn<'_>, range: RangeInclusive<u64>) -> Result<(), Errno> {
-        self.inode.unlock(&self.permit.caller, turn, range).await
+    fn asker(&self, is_awaited: bool) -> Asker<'_> {
+        Asker { caller: &self.permit.caller, handle: self.handle, is_awaited }
     }
 
     /// Ends the locks that were last taken through this handle.
-    pub(super) async fn end_locks(&self) -> Result<(), Errno> {
+    pub(super) async fn end_locks(&self, is_awaited: bool) -> Result<(), Errno> {
         let mut result = Ok(());
-        for owner in self.inode.locks.owners(self.handle) {
-            let turn = self.inode.locks.turn(owner).await;
+        for owner in self.inode.locks.held.owners(self.handle) {
+            let turn = self.inode.locks.held.turn(owner).await;
             for range in turn.free_of_others(self.handle) {
-                result = result.and(Box::pin(self.unlock(&turn, range)).await);
+                result = result
+                    .and(Box::pin(self.inode.unlock(self.asker(is_awaited), &turn, range)).await);
             }
         }
         result
@@ -159,7 +161,7 @@ impl Binding {
 impl OpenInode {
     async fn unlock(
         &self,
-        caller: &Caller,
+        asker: Asker<'_>,
         turn: &Turn<'_>,
         range: RangeInclusive<u64>,
     ) -> Result<(), Errno> {
@@ -167,16 +169,8 @@ impl OpenInode {
             return Ok(());
         }
         let _told_to_writers = self.commit(None).await;
-        if self.connection().session.is_ended() {
-            turn.forfeit(&range);
-        }
-        let ((family, owner), (first, last)) = (turn.owner, range.clone().into_inner());
+        let ((family, owner), (first, last)) = (turn.owner, range.into_inner());
         let lock = FileLock { family, mode: LockMode::Unlocked, owner, pid: 0, first, last };
-        let (held, change) = (turn.remove(range), Change::Lock { file: self.file, lock });
-        let result = self.connection().change(self.file.shard(), caller, &change).await;
-        if result.is_err() && !self.connection().session.is_ended() {
-            held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
-        }
-        result.map(drop).map_err(errno)
+        self.locks.set(asker, turn, lock).await
     }
 }

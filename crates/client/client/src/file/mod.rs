@@ -1,7 +1,8 @@
 //! Open files, in four layers. Each uses only those before it.
 //!
 //! 1. `state` is the state machine of one open file, with `write_lock` and `allowance` as its parts.
-//! 2. `driver` sends what that asks for, and has calls wait. `held` does so for `flock` and `fcntl` locks.
+//! 2. `driver` sends what that asks for, and has calls wait. For `flock` and `fcntl` locks, `delegation`
+//!    and `held` are the state, and `locker` is the driver.
 //! 3. `table` has a session's open files, and its timer.
 //! 4. `handle` is one open, which outlives sessions. `open`, `read`, `write`, `long_write`, `lock` and
 //!    `announce` are its calls.
@@ -10,11 +11,13 @@ mod allowance;
 mod ambient;
 mod announce;
 mod closed;
+mod delegation;
 mod driver;
 mod handle;
 mod held;
 mod latest;
 mod lock;
+mod locker;
 mod long_write;
 mod loss;
 mod open;

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name};
 
+use super::delegation::is_delegated_at_open;
 use super::handle::{File, OpenFlags};
-use super::table::Binding;
+use super::table::{Binding, Creation};
 use crate::Client;
 use crate::lookup::RACES;
 use crate::session_state::SessionState;
@@ -65,7 +67,7 @@ impl Client {
     }
 
     /// Shards only create exclusively. Plain `O_CREAT` goes back and forth between that and an
-    /// open until one of them holds, starting with the create unless the name is known.
+    /// open until one of them holds, starting with the create unless the name was there when last seen.
     pub(crate) async fn open_name(
         &self,
         caller: &Caller,
@@ -73,11 +75,18 @@ impl Client {
         name: &Name,
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
-        let is_known = || self.peek(|cache, now| cache.lookup(now, dir, name)?.entry).is_some();
+        let mut is_known = self.peek(|cache, _| cache.was_present(dir, name));
         for _ in 0..RACES {
             let start = self.start_open().await?;
-            if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
-                let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
+            if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known) {
+                let is_delegated =
+                    is_delegated_at_open(flags.rights) && self.map().has_level(Level::FOUR);
+                let creation = Creation { sent: start.session_state.now(), is_delegated };
+                let new = NewNode {
+                    umask: create.umask,
+                    is_delegated,
+                    ..NewNode::new(Kind::File, create.mode)
+                };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) if start.session_state.session.is_ended() => {
                         let flags = OpenFlags { truncate: false, ..flags };
@@ -86,7 +95,7 @@ impl Client {
                         file.is_new = true;
                         return Ok(Opening::File(file));
                     }
-                    Ok(node) => match self.bind(start, caller, node, flags, true).await {
+                    Ok(node) => match self.bind(start, caller, node, flags, Some(creation)).await {
                         Err(Errno::Stale) => continue,
                         file => return file.map(Opening::File),
                     },
@@ -99,7 +108,7 @@ impl Client {
                 self.open_existing(start, caller, node, flags).await
             });
             match existing.await {
-                Err(Errno::NotFound) if flags.create.is_some() => {}
+                Err(Errno::NotFound) if flags.create.is_some() => is_known = false,
                 Err(Errno::Stale) => {}
                 result => return result,
             }
@@ -120,7 +129,7 @@ impl Client {
         let node = node.await?;
         let mut file = match node.attr.kind {
             Kind::File if session_state.session.is_ended() => return Err(Errno::Stale),
-            Kind::File => self.bind(start, caller, node, flags, false).await?,
+            Kind::File => self.bind(start, caller, node, flags, None).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.
@@ -146,16 +155,16 @@ impl Client {
         caller: &Caller,
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
-        is_new: bool,
+        creation: Option<Creation>,
     ) -> Result<File, Errno> {
         let (files, opened) = (&session_state.files, opened.ok_or(Errno::Io)?);
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
         }
-        let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
+        let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, creation);
         attr.size = binding.inode.data.size();
         let reopening = binding.permit.reopening();
-        let file = File::new(self.clone(), binding, attr, flags, is_new);
+        let file = File::new(self.clone(), binding, attr, flags, creation.is_some());
         // A census may have had it reaped since the shard answered, or since the answer was cached.
         if file.attr.links == 0 || self.censuses() != censuses {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;

@@ -40,8 +40,11 @@ pub struct FileState {
     is_near_quota: bool,
     /// The grants that have told of another client's mapping: from how many are outdated, to how many have come.
     mapped_grants: Range<u64>,
-    /// We have created the file, and have had its write lock ever since. So nobody else has read it.
+    /// No other client mapped the file when we got all of its write lock, and none has recalled that, as a new
+    /// mapper must.
     is_private: bool,
+    /// No version up to this needs to be announced.
+    unmapped_through: u64,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -60,6 +63,8 @@ pub enum Activity {
 
 /// A shard's answer to a request for the write lock.
 pub struct Grant {
+    /// That of the file.
+    pub version: u64,
     pub token: FencingToken,
     pub lock: WriteLock,
     pub ahead: Ahead,
@@ -83,6 +88,7 @@ impl FileState {
             coming: 0,
             is_near_quota: false,
             mapped_grants: 0..0,
+            unmapped_through: 0,
             is_recalled: false,
             has_closed: false,
         }
@@ -156,10 +162,19 @@ impl FileState {
     }
 
     pub fn on_grant(&mut self, generation: Generation, grant: Grant) {
-        let Grant { token, lock, ahead, has_mappers } = grant;
+        let Grant { version, token, lock, ahead, has_mappers } = grant;
         self.mapped_grants.end += u64::from(has_mappers);
-        for bytes in ahead.records(&lock.bytes).chain([lock.bytes.clone()]) {
+        for bytes in ahead.records(&lock.bytes) {
             self.write_lock.accept(generation, token, WriteLock { bytes, ..lock });
+        }
+        let is_whole = lock.bytes == WHOLE_FILE;
+        if self.write_lock.accept(generation, token, lock)
+            && is_whole
+            && !has_mappers
+            && !self.is_recalled
+        {
+            (self.is_private, self.unmapped_through) = (true, version);
+            self.on_no_mappers(self.mapped_grants.end);
         }
     }
 
@@ -242,9 +257,12 @@ impl FileState {
     }
 
     /// Takes what a commit's answer says. Writes that wait behind that commit are not counted in it.
-    pub fn on_committed(&mut self, left: BytesLeft, settled: Known) {
+    pub fn on_committed(&mut self, version: u64, left: BytesLeft, settled: Known) {
         self.allowance.settle_commit(self.coming, left, settled);
         self.is_near_quota = false;
+        if self.is_private {
+            self.unmapped_through = version;
+        }
     }
 
     /// For how long a file that is dirty has had writes that no commit has taken up.
@@ -257,9 +275,13 @@ impl FileState {
         !self.mapped_grants.is_empty()
     }
 
-    /// What to give to [`Self::on_no_mappers`], unless nobody else can have read the file.
+    /// What to give to [`Self::on_no_mappers`], unless no other client can have mapped the file.
     pub fn begin_announcement(&self) -> Option<u64> {
         (!self.is_private).then_some(self.mapped_grants.end)
+    }
+
+    pub fn needs_announcing(&self, version: u64) -> bool {
+        version > self.unmapped_through
     }
 
     pub fn on_no_mappers(&mut self, grants: u64) {

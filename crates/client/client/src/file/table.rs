@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
+use shoal_proto::lock::{Delegation, Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS};
 use shoal_proto::quota::BytesLeft;
-use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
 use tokio::time::sleep;
 
 use super::closed::Closed;
@@ -41,7 +41,7 @@ struct Table {
     last_handle: HandleId,
     closed: Closed,
     /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
-    /// Up to that one, we may have given away a create's write lock before its reply came.
+    /// Up to that one, we may have given away a create's write lock or delegation before its reply came.
     met: HashMap<ShardId, FileId>,
 }
 
@@ -55,6 +55,13 @@ impl Table {
 struct Row {
     inode: Arc<OpenInode>,
     handles: usize,
+}
+
+/// The request that has made a file.
+#[derive(Clone, Copy)]
+pub struct Creation {
+    pub sent: Time,
+    pub is_delegated: bool,
 }
 
 /// A handle's place in one session's table, which it leaves when dropped.
@@ -142,13 +149,27 @@ impl OpenFiles {
                         "a write lock was recalled from a client that had closed the file"
                     );
                     table.closed.forget(file);
-                    closed.push((file, self.common.new_generation()));
+                    closed.push((file, self.common.connection.new_generation()));
                 }
             }
         }
         if !closed.is_empty() {
             session.release(shard, Releases::Files(closed));
         }
+    }
+
+    pub fn answer_delegation_recall(&self, file: FileId, generation: Generation, is_wanted: bool) {
+        let mut table = self.table.lock();
+        if !table.rows.get(&file).is_some_and(|it| it.inode.locks.on_recall(generation, is_wanted))
+        {
+            table.meet(file);
+            self.return_delegation(file, generation);
+        }
+    }
+
+    fn return_delegation(&self, file: FileId, generation: Generation) {
+        let returned = Releases::Delegations(vec![(file, generation)]);
+        self.common.connection.session.release(file.shard(), returned);
     }
 
     /// Commits the other files that draw on an account in which `len` more bytes of `inode` do not fit. Tasks do
@@ -227,13 +248,14 @@ impl Binding {
         caller: Caller,
         attr: &Attr,
         opened: Opened,
-        is_new: bool,
+        creation: Option<Creation>,
     ) -> Self {
         let (common, file) = (&files.common, attr.file);
         let permit = Permit::new(common.connection.session.id(), caller, opened.capability);
         let mut table = files.table.lock();
         let mut latest = attr.clone();
         common.latest.lock().catch_up(&mut latest);
+        let is_new = creation.is_some();
         let is_locked = is_new && permit.may_write() && table.met.get(&file.shard()) < Some(&file);
         if !is_locked {
             table.meet(file);
@@ -241,13 +263,20 @@ impl Binding {
         let row = table.rows.entry(file).or_insert_with(|| {
             let held = match is_locked {
                 true => HeldBytes::of_creator(),
-                false => HeldBytes::none(common.new_generation()),
+                false => HeldBytes::none(common.connection.new_generation()),
             };
             let inode = OpenInode::new(common, attr, held, files.losses.of(file));
             Row { inode: Arc::new(inode), handles: 0 }
         });
         row.handles += 1;
         let inode = row.inode.clone();
+        match creation.filter(|it| it.is_delegated) {
+            Some(Creation { sent, .. }) if is_locked => {
+                inode.locks.on_granted(sent, Delegation::CREATOR)
+            }
+            Some(_) => files.return_delegation(file, Generation::CREATOR),
+            None => {}
+        }
         inode.data.refresh(attr, opened.head);
         inode.data.refresh(&latest, None);
         if permit.may_write() {
@@ -292,6 +321,7 @@ impl Drop for Binding {
         row.handles -= 1;
         if row.handles == 0 {
             table.rows.remove(&file);
+            self.inode.locks.end_delegation(true);
         }
     }
 }

@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{Ahead, WHOLE_FILE};
-use shoal_proto::meta::SetAttr;
+use shoal_proto::meta::{SetAttr, SetTime};
 use shoal_proto::{Attr, Caller, Errno, SessionId};
 use tokio::time::Instant;
 
 use super::ambient::{AUTHOR, CALLED};
 use super::driver::Span;
 use super::handle::File;
+use super::held::HandleId;
 use super::long_write::LongWrite;
 use super::permit::Author;
 
@@ -61,10 +62,13 @@ impl File {
 
     /// The same for whoever has been given the handle.
     pub async fn set_attr_as(&self, caller: &Caller, set: SetAttr) -> Result<Attr, Errno> {
+        if let Some(attr) = Box::pin(self.grow_with_commit(caller, &set)).await? {
+            return Ok(attr);
+        }
         loop {
             let binding = self.binding().await?;
             // Or it could follow writes that are then lost.
-            binding.inode.commit_last().await?;
+            binding.inode.commit_last(None).await?;
             self.check()?;
             let permit = &binding.permit;
             let capability = permit.may_write().then_some(permit.capability);
@@ -74,6 +78,37 @@ impl File {
                 result => return result,
             }
         }
+    }
+
+    /// A truncation must commit the unflushed writes first. If it cuts nothing off, that commit can set the size.
+    async fn grow_with_commit(
+        &self,
+        caller: &Caller,
+        set: &SetAttr,
+    ) -> Result<Option<Attr>, Errno> {
+        let binding = self.binding().await?;
+        let only_size = SetAttr {
+            size: set.size,
+            modified: set.modified.and(Some(SetTime::Now)),
+            ..SetAttr::default()
+        };
+        let grows = |size: &u64| {
+            *set == only_size
+                && self.is_writable()
+                && *caller == binding.permit.caller
+                && binding.inode.data.is_dirty()
+                && binding.inode.own_end().is_some_and(|end| 0 < end && end <= *size)
+        };
+        let Some(size) = set.size.filter(grows) else { return Ok(None) };
+        match self.edit(&WriteCall::default(), Manner::IfAlone, Edit::Allocate { size }).await {
+            Err(Errno::WouldBlock) => return Ok(None),
+            grown => grown?,
+        };
+        binding.inode.commit_last(None).await?;
+        self.check()?;
+        let mut attr = self.attr.clone();
+        binding.files.reconcile(&mut attr);
+        Ok(Some(attr))
     }
 
     pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
@@ -188,6 +223,17 @@ impl File {
 
     /// What closing one descriptor does: as [`Self::save`], unless the file is open only to read.
     pub async fn flush(&self) -> Result<(), Errno> {
+        self.flush_ending(None).await
+    }
+
+    /// As [`Self::flush`], and ends the locks that were taken through this handle.
+    pub async fn close(self) -> Result<(), Errno> {
+        let binding = self.bound();
+        let ending = (!binding.has_ended()).then_some(binding.handle);
+        self.flush_ending(ending).await.and(self.end_locks().await)
+    }
+
+    async fn flush_ending(&self, ending: Option<HandleId>) -> Result<(), Errno> {
         if !self.is_writable() {
             return Ok(());
         }
@@ -195,14 +241,9 @@ impl File {
             if inode.state.lock().writers() > 1 {
                 Box::pin(inode.gather_writes()).await;
             }
-            inode.commit_last().await?;
+            inode.commit_last(ending).await?;
         }
         self.check()
-    }
-
-    /// As [`Self::flush`], and ends the locks that were taken through this handle.
-    pub async fn close(self) -> Result<(), Errno> {
-        self.flush().await.and(self.end_locks().await)
     }
 
     /// Whether a long write has come so near a quota that it must be saved before it returns. Or the next

@@ -88,18 +88,20 @@ impl HeldBytes {
         }
     }
 
-    /// Takes in the answer to a request that was made in `generation`.
+    /// Takes in the answer to a request that was made in `generation`. Returns whether it counts.
     pub fn accept(
         &mut self,
         generation: Generation,
         token: FencingToken,
         WriteLock { bytes, stamp, .. }: WriteLock,
-    ) {
+    ) -> bool {
         self.seen = self.seen.max(stamp);
-        if generation == self.generation && stamp > self.released && !bytes.is_empty() {
+        let counts = generation == self.generation && stamp > self.released && !bytes.is_empty();
+        if counts {
             (self.standing, self.token) = (Standing::Registered, token);
             self.bytes.insert(bytes);
         }
+        counts
     }
 
     /// Gives up bytes with nothing unflushed in them, in answer to a recall with this stamp. Returns

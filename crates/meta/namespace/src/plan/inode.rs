@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use shoal_proto::level::Level;
-use shoal_proto::lock::{FencingToken, FileLock, HeldLock};
-use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
+use shoal_proto::lock::{Delegation, FencingToken, FileLock, Generation, HeldLock, LockMode};
+use shoal_proto::meta::{Commit, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
 use crate::step::{Author, XATTR_BYTES};
-use crate::{Outcome, Step, Summary, Update, content};
+use crate::{Delegate, Outcome, Registration, Step, Summary, Update, content};
 
 impl Planner<'_> {
     pub(super) fn set_attr(
@@ -54,6 +54,13 @@ impl Planner<'_> {
         // Every stripe checks permissions and keeps times.
         let stripes = node.stripes.shards(file);
         self.steps.extend(stripes.map(|shard| (shard, Step::Update(file, update.clone()))));
+        if let Some(Rewrite { generation, delegation }) = set.rewrite {
+            require(set.size == Some(0), Errno::Invalid)?;
+            self.here(Step::Register(Registration { file, session, generation }))?;
+            if let Some(generation) = delegation {
+                self.delegate(session, file, Delegation { generation, is_exclusive: true }, None)?;
+            }
+        }
         Ok(Outcome::Done)
     }
 
@@ -162,11 +169,14 @@ impl Planner<'_> {
             require(content::fits_its_segments(view, inode, commit), Errno::Busy)?;
         }
         let author = inode.map_or(Author::Outsider, |inode| self.author(inode.attr.access.gid));
+        if let Some(generation) = commit.returns {
+            self.undelegate(session, shown.file, generation, &[])?;
+        }
         self.here(Step::Commit {
             file: shown.file,
             session,
             token,
-            commit: commit.clone(),
+            commit: Commit { returns: None, ..commit.clone() },
             author,
             is_last: is_last && commit.writes(),
         })
@@ -176,4 +186,32 @@ impl Planner<'_> {
         require(file.shard() == self.setting.shard && lock.first <= lock.last, Errno::Invalid)?;
         self.here(Step::Lock(file, HeldLock { session, lock }))
     }
+
+    pub(super) fn delegate(
+        &mut self,
+        session: SessionId,
+        file: FileId,
+        delegation: Delegation,
+        or_else: Option<FileLock>,
+    ) -> Planned {
+        let is_new = delegation.generation != Generation::CREATOR;
+        require(is_new && file.shard() == self.setting.shard, Errno::Invalid)?;
+        require(or_else.as_ref().is_none_or(is_a_lock), Errno::Invalid)?;
+        self.here(Step::Delegate(Delegate { file, session, delegation }, or_else))
+    }
+
+    pub(super) fn undelegate(
+        &mut self,
+        session: SessionId,
+        file: FileId,
+        generation: Generation,
+        locks: &[FileLock],
+    ) -> Planned {
+        require(locks.len() <= PAGE_ITEMS && locks.iter().all(is_a_lock), Errno::Invalid)?;
+        self.here(Step::Undelegate(Registration { file, session, generation }, locks.to_vec()))
+    }
+}
+
+fn is_a_lock(lock: &FileLock) -> bool {
+    lock.first <= lock.last && lock.mode != LockMode::Unlocked
 }

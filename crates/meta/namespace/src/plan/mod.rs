@@ -68,7 +68,7 @@ impl Setting<'_> {
         self.plan(caller, |planner| match change {
             Change::Create { dir, name, node, open } => {
                 let is_written = open.is_some_and(|rights| rights.contains(Rights::WRITE));
-                planner.create(*dir, name, node, is_written.then_some(session))
+                planner.create(*dir, name, node, session, is_written)
             }
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
             Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
@@ -91,6 +91,12 @@ impl Setting<'_> {
                 planner.commit(session, capability, *token, commit, *is_last)
             }
             Change::Lock { file, lock } => planner.lock(session, *file, *lock),
+            Change::Delegate { file, delegation, or_else } => {
+                planner.delegate(session, *file, *delegation, *or_else)
+            }
+            Change::Undelegate { file, generation, locks } => {
+                planner.undelegate(session, *file, *generation, locks)
+            }
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),
             Change::SetLimit(set) => {
                 require(caller.is_root(), Errno::NotPermitted)?;

@@ -1,12 +1,13 @@
 //! The rules for making, removing and moving names.
 
+use shoal_proto::lock::Delegation;
 use shoal_proto::meta::{Expiry, MOST_UNLINKS, NewNode, RenameMode};
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
 
 use super::{Place, Planned, Planner, ask, require};
-use crate::{Fact, Inode, Outcome, Probe, Step, Summary};
+use crate::{Delegate, Fact, Inode, Outcome, Probe, Step, Summary};
 
 /// `PATH_MAX`, less its NUL.
 const MAX_TARGET_BYTES: usize = 4095;
@@ -20,7 +21,8 @@ impl Planner<'_> {
         dir: FileId,
         name: &Name,
         node: &NewNode,
-        writer: Option<SessionId>,
+        session: SessionId,
+        is_written: bool,
     ) -> Planned {
         let place = self.vacant_place(dir, name)?;
         match node.kind {
@@ -44,8 +46,12 @@ impl Planner<'_> {
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
 
         let mut inode = Inode::new(attr.clone(), node.target.clone());
-        inode.writers.creator = writer.filter(|_| node.kind == Kind::File);
+        inode.writers.creator = (is_written && node.kind == Kind::File).then_some(session);
         self.steps.push((home, Step::Make(inode)));
+        if node.is_delegated && node.kind == Kind::File {
+            let new = Delegate { file, session, delegation: Delegation::CREATOR };
+            self.steps.push((home, Step::Delegate(new, None)));
+        }
         self.bind(&place, Some(entry));
         Ok(Outcome::Created { dir: place.summary.into(), attr })
     }

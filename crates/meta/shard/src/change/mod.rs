@@ -13,6 +13,7 @@
 mod coordinator;
 mod lines;
 mod reply;
+mod rewrite;
 mod split;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use shoal_namespace::{
     Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId, Update,
 };
 use shoal_proto::level::Level;
+use shoal_proto::lock::HeldLock;
 use shoal_proto::meta::{Change, LastWrite, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
@@ -104,6 +106,16 @@ impl Task {
     fn request_id(&self) -> Option<RequestId> {
         let &Self::Request { asker: Asker { session, seq }, slot, .. } = self else { return None };
         Some(RequestId { session, slot, seq })
+    }
+
+    fn wanted_lock(&self) -> Option<(FileId, HeldLock)> {
+        let Self::Request { asker, change, .. } = self else { return None };
+        let (Change::Lock { file, lock } | Change::Delegate { file, or_else: Some(lock), .. }) =
+            change
+        else {
+            return None;
+        };
+        Some((*file, HeldLock { session: asker.session, lock: *lock }))
     }
 
     fn may_move(&self) -> bool {
@@ -234,6 +246,17 @@ impl Turn<'_, '_> {
             return Err(self.log_change(id, op, Vec::new(), *outcome, None));
         }
         self.await_fencing(id, &op.task).inspect_err(|_| self.retire(op))?;
+        if let Some((file, wanted)) = op.task.wanted_lock()
+            && self.await_delegates(id, file, wanted).inspect_err(|_| self.retire(op))?.is_some()
+        {
+            return Err(self.log_change(
+                id,
+                op,
+                Vec::new(),
+                Outcome::Refused(Errno::WouldBlock),
+                None,
+            ));
+        }
         let bulk_bytes = op.task.bulk_bytes();
         if bulk_bytes > 0 && !is_admitted && !self.leader.log.ask_room(id, bulk_bytes) {
             self.unclaim(&mut op.holdings);
@@ -264,6 +287,8 @@ impl Turn<'_, '_> {
                 .push(step);
         }
 
+        self.screen_rewrite(&mut here);
+        self.screen_delegation(&mut here);
         if let Some(file) = here.iter().find_map(truncated_by)
             && let Err(errno) = self
                 .refuse_if_running(id, &mut op.holdings, file)

@@ -29,7 +29,10 @@ impl Turn<'_, '_> {
                 self.on_cut(dir, if is_done { Ok(txn.into()) } else { Err(Errno::NotFound) });
             }
             Task::Reclaim(_) => self.leader.collector.end_reclaiming(),
-            Task::Request { change: Change::Lock { file, .. }, .. } if is_done => {
+            Task::Request {
+                change: Change::Lock { file, .. } | Change::Delegate { file, .. },
+                ..
+            } if is_done => {
                 self.leader.waits.signal(Event::Relocked(file));
             }
             Task::Request { change: Change::Create { ref node, .. }, .. } => {
@@ -55,6 +58,12 @@ impl Turn<'_, '_> {
                     self.leader.changed_ranges.note(asker.session, change, attr, is_mapped);
                 }
             }
+        }
+        if let Task::Request { asker, change: Change::SetAttr { set, .. }, .. } = &op.task
+            && let (Some(rewrite), Outcome::Updated(attr, _)) = (set.rewrite, &outcome)
+        {
+            let (answer, locks) = self.answer_rewrite(asker.session, attr.clone(), rewrite);
+            return self.finish(op, Ok(answer), locks);
         }
         let (answer, locks) = self.answer(&op.task, outcome);
         self.finish(op, answer, locks);
@@ -113,9 +122,16 @@ impl Turn<'_, '_> {
                     None => (Ok(Answer::Committed(committed)), locks),
                 }
             }
-            (Outcome::Done, Task::Request { change: Change::Lock { .. }, .. }) => {
-                (Ok(Answer::Barrier(self.namespace.barrier())), smallvec![])
+            (
+                Outcome::Done,
+                Task::Request { asker, change: Change::Delegate { file, delegation, .. }, .. },
+            ) if self.namespace.delegations().get(*file, asker.session) == Some(*delegation) => {
+                (Ok(Answer::Delegated(self.namespace.barrier())), smallvec![])
             }
+            (
+                Outcome::Done,
+                Task::Request { change: Change::Lock { .. } | Change::Delegate { .. }, .. },
+            ) => (Ok(Answer::Barrier(self.namespace.barrier())), smallvec![]),
             (Outcome::Done | Outcome::Created { .. } | Outcome::Committed(_), _) => {
                 (Ok(Answer::Done), smallvec![])
             }

@@ -337,6 +337,7 @@ impl World {
                     Recall::Census(census) => self.censuses.push((id, session, census)),
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
                     Recall::Challenge(challenge) => self.challenges.push((id, session, challenge)),
+                    Recall::Delegation { .. } => unreachable!("no story asks for one"),
                     Recall::Program(_, stamp) | Recall::Mapping(_, stamp) => {
                         self.program_recalls.push((session, stamp))
                     }
@@ -403,6 +404,8 @@ impl World {
             Change::SetAttr { file, .. }
             | Change::SetXattr { file, .. }
             | Change::Lock { file, .. }
+            | Change::Delegate { file, .. }
+            | Change::Undelegate { file, .. }
             | Change::Split { dir: file, .. } => file.shard(),
             Change::BarCompactions { .. } => ShardId(0),
             Change::Swept(objects) => objects[0].file.shard(),

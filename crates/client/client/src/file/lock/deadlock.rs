@@ -39,7 +39,8 @@ impl File {
     async fn report_wait(&self, lock: FileLock, id: u64, round: u64) -> Result<WaitVerdict, Errno> {
         let (state, owner) = (self.client.session_state().await?, lock.owner);
         // Nobody waits for a process that holds no lock.
-        let holds_any = || state.files.all().iter().any(|it| it.locks.has((lock.family, owner)));
+        let holds_any =
+            || state.files.all().iter().any(|it| it.locks.held.has((lock.family, owner)));
         if !state.session.map().has_level(Level::FOUR) || !holds_any() {
             return Ok(WaitVerdict::Wait);
         }

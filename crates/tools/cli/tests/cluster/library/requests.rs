@@ -70,7 +70,10 @@ async fn two_closes_at_once_announce_their_version_once() {
     let prepare = async |dir: &str| write_new(&pair[1], &format!("{dir}/file"), b"old").await;
     let close_twice = async |dir: &str| {
         let file = root(&pair[0]).open(format!("{dir}/file"), OpenFlags::READ_WRITE).await.unwrap();
-        file.write(0, b"new").await.and(file.flush().await).unwrap();
+        file.write(0, b"new").await.unwrap();
+        // Whoever recalls the write lock may be a mapper.
+        root(&pair[1]).stat(format!("{dir}/file")).await.unwrap();
+        file.flush().await.unwrap();
         join_all([(); 2].map(|()| file.announce(Instant::now().into()))).await;
     };
     assert_eq!(cost(&pair, prepare, close_twice).await.0["pages"], 1);

@@ -1,0 +1,136 @@
+//! Who decides a session's locks on one file. Nothing here waits, sends or reads a clock.
+//!
+//! Invariant: while the session has a delegation, all of its locks on the file are held under that, and the shard
+//! knows none of them. Otherwise the shard knows them all.
+
+use std::time::Duration;
+
+use shoal_proto::lock::{Delegation, Generation, LockMode};
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
+use shoal_proto::{Rights, Time};
+
+/// A delegation goes back after so long without a lock call, as its session's silence would keep others from
+/// locks that it does not hold. Nor is one asked for again within this.
+pub const IDLE: Duration = LEASE;
+/// They must fit in one request, also after a call that adds two.
+const MOST_LOCKS: usize = PAGE_ITEMS - 2;
+
+/// Whether an open that makes or empties a file asks for its delegation. The libraries that lock what they write,
+/// as HDF5 and SQLite do, also read it. Any other gets the delegation with its first lock.
+pub fn is_delegated_at_open(rights: Rights) -> bool {
+    rights.contains(Rights::READ | Rights::WRITE)
+}
+
+#[derive(Default)]
+pub struct Authority {
+    held: Option<Held>,
+    /// The latest that was asked for. Its recall may overtake its grant.
+    asked: Option<Generation>,
+    asks_from: Time,
+}
+
+struct Held {
+    delegation: Delegation,
+    used_at: Time,
+    /// Whether any lock has been taken under it.
+    is_used: bool,
+    /// Until then the shard passes none of its locks on, even if the session has ended unawares.
+    kept_until: Time,
+    /// Its return may have been sent, so nothing more is decided under it.
+    is_leaving: bool,
+}
+
+/// What a lock call does next.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Route {
+    Local,
+    Shard,
+    /// Asks for a delegation, or else the lock.
+    Ask,
+    /// Asks to have this one made exclusive.
+    Upgrade(Generation),
+    HandBack,
+}
+
+impl Authority {
+    /// For a call that sets `mode`, while the session has so many `locks` on the file.
+    pub fn route(&self, now: Time, mode: LockMode, locks: usize, may_ask: bool) -> Route {
+        match &self.held {
+            Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
+            Some(held) if held.delegation.covers(mode) => Route::Local,
+            Some(held) => Route::Upgrade(held.delegation.generation),
+            None if may_ask
+                && mode != LockMode::Unlocked
+                && locks == 0
+                && self.asks_from <= now =>
+            {
+                Route::Ask
+            }
+            None => Route::Shard,
+        }
+    }
+
+    pub fn delegation(&self) -> Option<Delegation> {
+        self.held.as_ref().map(|it| it.delegation)
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.held.as_ref().is_some_and(|it| it.is_used)
+    }
+
+    /// Whether a recall of this generation may be of a delegation that the session counts on, or is about to.
+    pub fn may_have(&self, generation: Generation) -> bool {
+        self.asked == Some(generation)
+            || self.delegation().is_some_and(|it| it.generation == generation)
+    }
+
+    pub fn on_asking(&mut self, generation: Generation) {
+        self.asked = Some(generation);
+    }
+
+    pub fn forget_asking(&mut self) {
+        self.asked = None;
+    }
+
+    /// To a request that was `sent` then. Returns whether the delegation is new.
+    pub fn on_granted(&mut self, now: Time, sent: Time, delegation: Delegation) -> bool {
+        let (is_used, kept_until) = (self.is_used(), sent + FENCE_LEASE);
+        self.asked = None;
+        let held = Held { delegation, used_at: now, is_used, kept_until, is_leaving: false };
+        self.held.replace(held).is_none()
+    }
+
+    pub fn on_refused(&mut self, now: Time) {
+        (self.asked, self.asks_from) = (None, now + IDLE);
+    }
+
+    /// Whether a lock call needs no new promise from the shard.
+    pub fn is_kept(&self, now: Time) -> bool {
+        self.held.as_ref().is_some_and(|it| now < it.kept_until)
+    }
+
+    pub fn on_kept(&mut self, sent: Time) {
+        self.held.iter_mut().for_each(|it| it.kept_until = it.kept_until.max(sent + FENCE_LEASE));
+    }
+
+    pub fn on_use(&mut self, now: Time) {
+        self.held.iter_mut().for_each(|it| (it.used_at, it.is_used) = (now, true));
+    }
+
+    pub fn idle_at(&self) -> Option<Time> {
+        self.held.as_ref().map(|it| it.used_at + IDLE)
+    }
+
+    /// Returns the generation to hand back, if there is a delegation.
+    pub fn begin_leaving(&mut self) -> Option<Generation> {
+        let held = self.held.as_mut()?;
+        held.is_leaving = true;
+        Some(held.delegation.generation)
+    }
+
+    /// Returns the generation that ends, if any.
+    pub fn end(&mut self) -> Option<Generation> {
+        self.held.take().map(|it| it.delegation.generation)
+    }
+}

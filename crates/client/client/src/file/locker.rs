@@ -1,0 +1,352 @@
+//! Sets a session's `flock` and `fcntl` locks on one file: by itself under a delegation, and else at the shard.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_proto::level::Level;
+use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockMode, Releases};
+use shoal_proto::meta::{Answer, Change, Query};
+use shoal_proto::timeouts::LEASE;
+use shoal_proto::{Caller, Errno, FileId, Time, mark};
+use tokio::sync::{Notify, RwLock, RwLockWriteGuard};
+use tokio::time::{sleep, timeout};
+
+use super::delegation::{Authority, IDLE, Route};
+use super::held::{HandleId, HeldLocks, Hold, Turn};
+use crate::connection::{Connection, errno, unpack};
+
+pub struct Locker {
+    pub held: HeldLocks,
+    connection: Arc<Connection>,
+    file: FileId,
+    /// Taken before the table of `held`, which changes only with this while there is a delegation.
+    authority: Mutex<Authority>,
+    /// A call has a share of this, after its owner's turn. Whoever asks for a delegation or returns it has it alone.
+    /// The shard may make those who have no delegation wait for other sessions, so no recall waits for them.
+    transition: RwLock<()>,
+    /// Told when the delegation ends, or a lock under it changes.
+    changed: Notify,
+}
+
+/// The sole right to ask for the delegation, or to return it.
+type Alone<'a> = RwLockWriteGuard<'a, ()>;
+
+/// Who makes a lock call.
+#[derive(Clone, Copy)]
+pub struct Asker<'a> {
+    pub caller: &'a Caller,
+    pub handle: HandleId,
+    /// Otherwise it ends the locks of a handle that is closed, and nobody would hear of an eviction.
+    pub is_awaited: bool,
+}
+
+impl Locker {
+    pub fn new(connection: Arc<Connection>, file: FileId) -> Arc<Self> {
+        let held = HeldLocks::new(connection.clone(), file);
+        let (authority, transition, changed) = Default::default();
+        Arc::new(Self { held, connection, file, authority, transition, changed })
+    }
+
+    /// Takes, changes or ends a lock of the owner whose `turn` it is.
+    pub async fn set(
+        self: &Arc<Self>,
+        asker: Asker<'_>,
+        turn: &Turn<'_>,
+        lock: FileLock,
+    ) -> Result<(), Errno> {
+        loop {
+            let share = self.transition.read().await;
+            match self.route(lock.mode) {
+                Route::Local => return self.set_here(asker, turn, lock).await,
+                Route::Shard => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
+                Route::Ask | Route::Upgrade(_) | Route::HandBack => drop(share),
+            }
+            if let Some(outcome) = Box::pin(self.negotiate(asker, turn, lock)).await.transpose() {
+                return outcome;
+            }
+        }
+    }
+
+    fn route(&self, mode: LockMode) -> Route {
+        let (authority, session) = (self.authority.lock(), &self.connection.session);
+        if session.is_ended() {
+            return Route::Shard;
+        }
+        let may_ask = session.map().has_level(Level::FOUR);
+        authority.route(self.connection.now(), mode, self.held.count(), may_ask)
+    }
+
+    async fn set_here(
+        &self,
+        asker: Asker<'_>,
+        turn: &Turn<'_>,
+        lock: FileLock,
+    ) -> Result<(), Errno> {
+        let now = self.connection.now();
+        let is_kept = self.authority.lock().is_kept(now) && !self.connection.is_challenged();
+        if asker.is_awaited && !is_kept {
+            let kept =
+                Box::pin(self.connection.query(self.file.shard(), asker.caller, Query::KeepLocks));
+            match kept.await {
+                Ok(_) => self.authority.lock().on_kept(now),
+                // The session has ended, and the shard's way tells of that.
+                Err(_) => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
+            }
+        }
+        let mut authority = self.authority.lock();
+        authority.on_use(self.connection.now());
+        if self.held.conflict(lock).is_some() {
+            return Err(Errno::WouldBlock);
+        }
+        mark!("a client decided a file lock under its delegation");
+        record(asker, turn, lock);
+        self.changed.notify_waiters();
+        Ok(())
+    }
+
+    async fn set_at_shard(
+        &self,
+        asker: Asker<'_>,
+        turn: &Turn<'_>,
+        lock: FileLock,
+    ) -> Result<(), Errno> {
+        let change = Change::Lock { file: self.file, lock };
+        if lock.mode != LockMode::Unlocked {
+            return self.change(asker.caller, change).await.map(|_| record(asker, turn, lock));
+        }
+        let (range, session) = (lock.first..=lock.last, &self.connection.session);
+        if session.is_ended() {
+            turn.forfeit(&range);
+        }
+        let held = turn.remove(range);
+        let result = self.change(asker.caller, change).await;
+        if result.is_err() && !session.is_ended() {
+            held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
+        }
+        result.map(drop)
+    }
+
+    /// Gets or returns the delegation, for the sake of `lock`. `Some` if that has set the lock too.
+    async fn negotiate(
+        self: &Arc<Self>,
+        asker: Asker<'_>,
+        turn: &Turn<'_>,
+        lock: FileLock,
+    ) -> Result<Option<()>, Errno> {
+        let alone = self.transition.write().await;
+        let (generation, or_else) = match self.route(lock.mode) {
+            Route::Local | Route::Shard => return Ok(None),
+            Route::HandBack => return self.hand_back_for_call(&alone).await,
+            Route::Upgrade(_) if self.held.conflict(lock).is_some() => {
+                return Err(Errno::WouldBlock);
+            }
+            Route::Upgrade(generation) => (generation, None),
+            Route::Ask => (self.connection.new_generation(), Some(lock)),
+        };
+        let delegation = Delegation { generation, is_exclusive: lock.mode == LockMode::Exclusive };
+        self.authority.lock().on_asking(generation);
+        let sent = self.connection.now();
+        let answer =
+            self.change(asker.caller, Change::Delegate { file: self.file, delegation, or_else });
+        let answer = answer.await;
+        if let Ok(Answer::Delegated(_)) = answer {
+            self.on_granted(sent, delegation);
+            // Before any recall, or nodes that contend could pass the delegation round without using it.
+            return self.set_here(asker, turn, lock).await.map(Some);
+        }
+        self.authority.lock().on_refused(self.connection.now());
+        match or_else {
+            Some(lock) => answer.map(|_| record(asker, turn, lock)).map(Some),
+            None => self.hand_back_for_call(&alone).await,
+        }
+    }
+
+    /// If the session has ended, the call goes on the shard's way, which tells of that.
+    async fn hand_back_for_call(&self, alone: &Alone<'_>) -> Result<Option<()>, Errno> {
+        match self.hand_back(alone, false).await {
+            Err(errno) if !self.connection.session.is_ended() => Err(errno),
+            _ => Ok(None),
+        }
+    }
+
+    /// A lock that stands in the way of `lock`. With `wait`, not before a change or a second has passed.
+    pub async fn conflict(
+        &self,
+        caller: &Caller,
+        lock: FileLock,
+        wait: bool,
+    ) -> Result<Option<HeldLock>, Errno> {
+        let changed = self.changed.notified();
+        let (local, is_covered) = {
+            let authority = self.authority.lock();
+            let delegation = authority.delegation();
+            let is_kept = authority.is_kept(self.connection.now());
+            (
+                delegation.and_then(|_| self.held.conflict(lock)),
+                is_kept && delegation.is_some_and(|it| it.covers(lock.mode)),
+            )
+        };
+        if local.is_some() && wait {
+            let _or_it_is_looked_at_again = timeout(LEASE, changed).await;
+        }
+        if local.is_some() || is_covered {
+            return Ok(local.map(|lock| HeldLock { session: self.connection.session.id(), lock }));
+        }
+        let query = Query::TestLock { file: self.file, lock, wait };
+        let answer = self.connection.query(self.file.shard(), caller, query).await;
+        unpack!(answer.map_err(errno)?, Conflict(holder) => holder)
+    }
+
+    async fn change(&self, caller: &Caller, change: Change) -> Result<Answer, Errno> {
+        self.connection.change(self.file.shard(), caller, &change).await.map_err(errno)
+    }
+}
+
+fn record(asker: Asker<'_>, turn: &Turn<'_>, FileLock { mode, pid, first, last, .. }: FileLock) {
+    match mode {
+        LockMode::Unlocked => drop(turn.remove(first..=last)),
+        _ => turn.insert(first..=last, Hold { handle: asker.handle, mode, pid }),
+    }
+}
+
+/// The beginning and the end of a delegation.
+impl Locker {
+    /// To a request that was `sent` then.
+    pub fn on_granted(self: &Arc<Self>, sent: Time, delegation: Delegation) {
+        if self.authority.lock().on_granted(self.connection.now(), sent, delegation) {
+            self.connection.runtime.spawn(self.clone().return_when_idle(delegation.generation));
+        }
+    }
+
+    /// Lets a request of another kind ask for the delegation, if nobody has or wants a lock here.
+    pub fn begin_asking(self: &Arc<Self>) -> Option<Asking<'_>> {
+        let _alone = self.transition.try_write().ok()?;
+        let generation = (self.route(LockMode::Exclusive) == Route::Ask)
+            .then(|| self.connection.new_generation())?;
+        self.authority.lock().on_asking(generation);
+        Some(Asking { locker: self, generation, sent: self.connection.now(), _alone })
+    }
+
+    /// Lets a commit return the delegation, if no lock is held under it but through the handle that is `closing`.
+    pub fn begin_return(&self, closing: Option<HandleId>) -> Option<Return<'_>> {
+        let _alone = self.transition.try_write().ok()?;
+        let generation =
+            self.held.is_only_through(closing).then(|| self.authority.lock().begin_leaving())??;
+        Some(Return { locker: self, generation, is_carried: false, _alone })
+    }
+
+    /// Returns false if the session has no such delegation, and will get none.
+    pub fn on_recall(self: &Arc<Self>, generation: Generation, is_wanted: bool) -> bool {
+        let may_have = self.authority.lock().may_have(generation);
+        if may_have && is_wanted {
+            let locker = self.clone();
+            self.connection.runtime.spawn(async move {
+                let alone = locker.transition.write().await;
+                locker.authority.lock().on_refused(locker.connection.now());
+                let _recalled_again = locker.hand_back(&alone, false).await;
+            });
+        }
+        may_have
+    }
+
+    /// For a close that promises that its locks are free, whatever becomes of this client.
+    pub async fn return_if_unlocked(&self) -> Result<(), Errno> {
+        let is_due = || self.authority.lock().is_used() && self.held.count() == 0;
+        if !is_due() {
+            return Ok(());
+        }
+        let alone = self.transition.write().await;
+        if is_due() { Box::pin(self.hand_back(&alone, true)).await } else { Ok(()) }
+    }
+
+    /// For when no lock is left under the delegation. The shard is told if `must_tell`.
+    pub fn end_delegation(&self, must_tell: bool) {
+        let Some(generation) = self.authority.lock().end() else { return };
+        self.changed.notify_waiters();
+        if must_tell {
+            let returned = Releases::Delegations(vec![(self.file, generation)]);
+            self.connection.session.release(self.file.shard(), returned);
+        }
+    }
+
+    /// Gives the shard the locks. If there are none, it waits for the shard only if it `must_be_logged`.
+    async fn hand_back(&self, _: &Alone<'_>, must_be_logged: bool) -> Result<(), Errno> {
+        let Some(generation) = self.authority.lock().begin_leaving() else { return Ok(()) };
+        let locks = self.held.all();
+        let is_request = must_be_logged || !locks.is_empty();
+        if is_request {
+            let change = Change::Undelegate { file: self.file, generation, locks };
+            self.change(&Caller::root(), change).await?;
+        }
+        self.end_delegation(!is_request);
+        Ok(())
+    }
+
+    /// A lock on all of the file keeps others out as the delegation does, so it keeps the delegation.
+    async fn return_when_idle(self: Arc<Self>, generation: Generation) {
+        loop {
+            let changed = self.changed.notified();
+            let (delegation, idle_at) = {
+                let authority = self.authority.lock();
+                (
+                    authority.delegation().filter(|it| it.generation == generation),
+                    authority.idle_at(),
+                )
+            };
+            let (Some(delegation), Some(idle_at)) = (delegation, idle_at) else { return };
+            let now = self.connection.now();
+            if self.held.has_whole_file(delegation.mode()) {
+                changed.await;
+            } else if now < idle_at {
+                sleep(idle_at - now).await;
+            } else {
+                let alone = self.transition.write().await;
+                let is_idle = self.authority.lock().idle_at() == Some(idle_at);
+                if is_idle && Box::pin(self.hand_back(&alone, false)).await.is_err() {
+                    drop(alone);
+                    if self.connection.session.is_ended() {
+                        return;
+                    }
+                    sleep(IDLE).await;
+                }
+            }
+        }
+    }
+}
+
+/// A request for the delegation that is a part of another. No lock call is decided while it lives.
+pub struct Asking<'a> {
+    locker: &'a Arc<Locker>,
+    pub generation: Generation,
+    sent: Time,
+    _alone: Alone<'a>,
+}
+
+impl Asking<'_> {
+    pub fn grant(self) {
+        self.locker
+            .on_granted(self.sent, Delegation { generation: self.generation, is_exclusive: true });
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        self.locker.authority.lock().forget_asking();
+    }
+}
+
+/// Ends the delegation and its locks when it is dropped. Until then they stand, as the commit may not have landed.
+pub struct Return<'a> {
+    locker: &'a Locker,
+    pub generation: Generation,
+    /// The shard has logged it.
+    pub is_carried: bool,
+    _alone: Alone<'a>,
+}
+
+impl Drop for Return<'_> {
+    fn drop(&mut self) {
+        self.locker.held.clear();
+        self.locker.end_delegation(!self.is_carried);
+    }
+}

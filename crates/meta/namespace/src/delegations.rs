@@ -1,0 +1,99 @@
+//! Which sessions decide their own locks on which files.
+//!
+//! Invariant: no other session has a lock or a delegation that conflicts with the strongest lock that a delegation
+//! covers. So an exclusive delegation is its file's only one. `file_locks` keeps that, and ends a delegation with
+//! its session's locks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::lock::{Delegation, Generation, LockMode};
+use shoal_proto::{FileId, SessionId};
+use shoal_state_machine::{Read, Store};
+
+use crate::tables::DELEGATIONS;
+
+/// One session's delegation of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegate {
+    pub file: FileId,
+    pub session: SessionId,
+    pub delegation: Delegation,
+}
+
+/// The table `DELEGATIONS`, in memory.
+#[derive(Default)]
+pub struct Delegations {
+    by_file: BTreeMap<(FileId, SessionId), Delegation>,
+    by_session: BTreeSet<(SessionId, FileId)>,
+}
+
+impl Delegations {
+    pub(crate) fn load(store: &dyn Read) -> Self {
+        let mut all = Self::default();
+        DELEGATIONS.all(store, &()).into_iter().for_each(|it| all.index(it));
+        all
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_file.len()
+    }
+
+    pub fn get(&self, file: FileId, session: SessionId) -> Option<Delegation> {
+        self.by_file.get(&(file, session)).copied()
+    }
+
+    /// In order, from this one on.
+    pub fn starting_at(&self, first: (FileId, SessionId)) -> impl Iterator<Item = Delegate> {
+        let all = self.by_file.range(first..);
+        all.map(|(&(file, session), &delegation)| Delegate { file, session, delegation })
+    }
+
+    /// The others that may have a lock which stands in the way of one of `asker`'s in this mode.
+    pub fn rivals(
+        &self,
+        file: FileId,
+        asker: SessionId,
+        mode: LockMode,
+    ) -> impl Iterator<Item = Delegate> {
+        // All of a file's delegations have one mode, so a shared lock looks at one of a job's thousands.
+        self.starting_at((file, SessionId(0)))
+            .take_while(move |it| it.file == file && it.delegation.mode().conflicts_with(mode))
+            .filter(move |it| it.session != asker)
+    }
+
+    pub fn has_any_of(&self, session: SessionId) -> bool {
+        self.first_from(session).is_some_and(|(it, _)| it == session)
+    }
+
+    /// The first of this session's, or else of a later one's.
+    pub(crate) fn first_from(&self, session: SessionId) -> Option<(SessionId, FileId)> {
+        self.by_session.range((session, FileId(0))..).next().copied()
+    }
+
+    pub(crate) fn grant(&mut self, store: &mut dyn Store, new: Delegate) {
+        DELEGATIONS.put(store, &(new.file, new.session), &new);
+        self.index(new);
+    }
+
+    /// The delegation that a return up to `generation` ends.
+    pub(crate) fn ended_by(
+        &self,
+        file: FileId,
+        session: SessionId,
+        generation: Generation,
+    ) -> Option<Delegation> {
+        self.get(file, session).filter(|it| it.generation <= generation)
+    }
+
+    pub(crate) fn remove(&mut self, store: &mut dyn Store, file: FileId, session: SessionId) {
+        DELEGATIONS.delete(store, &(file, session));
+        self.by_file.remove(&(file, session));
+        self.by_session.remove(&(session, file));
+    }
+
+    fn index(&mut self, Delegate { file, session, delegation }: Delegate) {
+        self.by_file.insert((file, session), delegation);
+        self.by_session.insert((session, file));
+    }
+}

@@ -1,0 +1,365 @@
+//! Clients that decide their own file locks, and the faults that come while they do.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::manager::Request;
+use shoal_proto::map::Role;
+use shoal_proto::meta::{Answer, Query, SetAttr};
+use shoal_proto::{Caller, Errno, FileId, marks};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::eviction::{FLOCK, open, session, tell};
+use crate::user::{User, tell_of};
+use crate::world::Millis;
+
+const SHARED: FileLock = FileLock { mode: LockMode::Shared, ..FLOCK };
+const UNLOCK: FileLock = FileLock { mode: LockMode::Unlocked, ..FLOCK };
+
+fn byte(at: u64) -> FileLock {
+    FileLock { family: LockFamily::Fcntl, first: at, last: at, ..FLOCK }
+}
+
+/// How many requests of these kinds the root's shard has had.
+fn requests<const N: usize>(
+    cluster: &mut Cluster,
+    user: &User,
+    verbs: [&'static str; N],
+) -> [u64; N] {
+    user.run(cluster, async move |client| {
+        let report = client.query(FileId::ROOT.shard(), &Caller::root(), Query::Report).await;
+        let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
+        verbs.map(|verb| report.requests.get(verb).copied().unwrap_or(0))
+    })
+}
+
+fn try_lock(cluster: &mut Cluster, user: &User, lock: FileLock) -> Result<(), Errno> {
+    user.run(cluster, async move |client| {
+        let file = client.paths(&Caller::root()).open("/file", OpenFlags::READ).await?;
+        file.try_lock(lock).await.and(file.close().await)
+    })
+}
+
+fn hold(cluster: &mut Cluster, user: &User, lock: FileLock) -> Rc<File> {
+    user.run(cluster, async move |client| {
+        let file = open(client, "/file").await;
+        file.try_lock(lock).await.and(Ok(file)).unwrap()
+    })
+}
+
+#[test]
+fn making_or_emptying_a_file_brings_its_write_lock_and_its_delegation() {
+    tell(|cluster, writer, reader| {
+        for round in 0..3u8 {
+            writer.run(cluster, async move |client| {
+                let flags = OpenFlags { truncate: true, ..OpenFlags::READ_WRITE.create(0o644) };
+                let file = client.paths(&Caller::root()).open("/file", flags).await.unwrap();
+                file.try_lock(FLOCK).await.and(file.write(0, &[round]).await).unwrap();
+                file.close().await.unwrap();
+            });
+        }
+        let verbs = ["create", "open", "setattr", "write", "lock", "commit"];
+        assert_eq!(requests(cluster, reader, verbs), [1, 2, 2, 0, 0, 3]);
+        // The commit has returned the delegation, so nobody needs the writer.
+        cluster.world.set_paused(writer.host, true);
+        assert_eq!(try_lock(cluster, reader, FLOCK), Ok(()));
+    });
+}
+
+#[test]
+fn a_truncation_that_cuts_nothing_off_goes_with_the_commit_before_it() {
+    tell(|cluster, writer, reader| {
+        for (size, setattrs) in [(3, 0), (5, 0), (2, 1)] {
+            let _open = writer.run(cluster, async move |client| {
+                let file = open(client, &format!("/{size}")).await;
+                file.write(0, b"abc").await.unwrap();
+                let set = SetAttr { size: Some(size), ..SetAttr::default() };
+                assert_eq!(file.set_attr(set).await.unwrap().size, size);
+                file
+            });
+            cluster.world.set_paused(writer.host, true);
+            let read = async move |client: &Client| {
+                open(client, &format!("/{size}")).await.read(0, 9).await
+            };
+            assert_eq!(reader.run(cluster, read).unwrap(), b"abc\0\0"[..size as usize]);
+            assert_eq!(requests(cluster, reader, ["setattr"]), [setattrs]);
+            cluster.world.set_paused(writer.host, false);
+        }
+    });
+}
+
+#[test]
+fn a_nodes_ranks_share_one_request_for_their_locks_on_a_common_input() {
+    tell(|cluster, first, second| {
+        first.run(cluster, async |client| drop(open(client, "/file").await));
+        cluster.world.run_for(1000);
+        let lock_all = async |client: &Client| {
+            let rank = async |owner| {
+                let file =
+                    client.paths(&Caller::root()).open("/file", OpenFlags::READ).await.unwrap();
+                file.try_lock(FileLock { owner, ..SHARED }).await.and(Ok(file)).unwrap()
+            };
+            join_all((10..31).map(rank)).await
+        };
+        let _held = [first, second].map(|node| node.run(cluster, lock_all));
+        cluster.world.run_for(10_000);
+        assert_eq!(requests(cluster, first, ["lock"]), [2]);
+        // A silent sharer keeps out no other.
+        cluster.world.set_paused(first.host, true);
+        assert_eq!(try_lock(cluster, second, SHARED), Ok(()));
+    });
+}
+
+#[test]
+fn locks_under_a_delegation_exclude_others_exactly_whichever_server_fails() {
+    tell(|cluster, holder, rival| {
+        for (server, at) in cluster.hosts_of(Some(Role::Meta)).into_iter().zip(0..) {
+            let file = holder.run(cluster, async move |client| {
+                let _unless_first = client.paths(&Caller::root()).unlink("/file").await;
+                let file = open(client, "/file").await;
+                file.try_lock(FLOCK).await.and(file.try_lock(byte(at)).await).and(Ok(file)).unwrap()
+            });
+            cluster.kill(server);
+            assert_eq!(try_lock(cluster, rival, byte(at + 1)), Ok(()));
+            assert_eq!(try_lock(cluster, rival, byte(at)), Err(Errno::WouldBlock));
+            assert_eq!(try_lock(cluster, rival, SHARED), Err(Errno::WouldBlock));
+            holder.run(cluster, async move |_| file.try_lock(UNLOCK).await.unwrap());
+            assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+            cluster.start(server);
+            cluster.world.run_for(15_000);
+        }
+    });
+}
+
+#[test]
+fn a_silent_client_counts_as_holding_only_what_it_let_go_in_its_last_second() {
+    for (idle, outcome) in [(100, Err(Errno::WouldBlock)), (1500, Ok(()))] {
+        tell(|cluster, holder, rival| {
+            let file = hold(cluster, holder, FLOCK);
+            let _open =
+                holder.run(cluster, async move |_| file.try_lock(UNLOCK).await.and(Ok(file)));
+            cluster.world.run_for(idle);
+            cluster.world.set_paused(holder.host, true);
+            let began = cluster.world.now();
+            assert_eq!(try_lock(cluster, rival, FLOCK), outcome);
+            assert!(cluster.world.now() - began < 2500);
+            cluster.world.run_for(40_000);
+            assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+        });
+    }
+}
+
+#[test]
+fn a_return_that_was_lost_is_asked_for_before_anybody_needs_it() {
+    tell(|cluster, holder, rival| {
+        let (file, rest) = (hold(cluster, holder, FLOCK), cluster.hosts_of(Some(Role::Meta)));
+        cluster.part(&[holder.host], &rest);
+        holder.run(cluster, async move |_| drop(file));
+        cluster.world.run_for(5000);
+        cluster.reunite(&[holder.host], &rest);
+        cluster.world.run_for(65_000);
+        cluster.world.set_paused(holder.host, true);
+        assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+    });
+}
+
+#[test]
+fn a_client_that_is_evicted_unawares_grants_no_lock_beside_its_successors() {
+    tell(|cluster, victim, rival| {
+        let (old, file) = (session(cluster, victim), hold(cluster, victim, FLOCK));
+        cluster.part(&[victim.host], &cluster.hosts_of(None));
+        let (stopwatch, latest) = (cluster.world.stopwatch(), Rc::new(Cell::new(0)));
+        let granted = latest.clone();
+        let _relocking = victim.begin(async move |_| {
+            while file.try_lock(UNLOCK).await.and(file.try_lock(FLOCK).await).is_ok() {
+                granted.set(stopwatch());
+                sleep(Duration::from_millis(50)).await;
+            }
+        });
+        cluster.order(Request::EndSession(old));
+        while try_lock(cluster, rival, FLOCK).is_err() {
+            cluster.world.run_for(20);
+        }
+        let passed_on = cluster.world.now();
+        cluster.world.run_for(10_000);
+        assert!((1..passed_on).contains(&latest.get()), "{} and {passed_on}", latest.get());
+    });
+}
+
+/// A lock whose holder was told of no loss, from its grant to the beginning of its unlock.
+#[derive(Debug)]
+struct Tenure {
+    file: FileId,
+    lock: FileLock,
+    span: Range<Millis>,
+}
+
+#[derive(Default)]
+struct Record {
+    tenures: Vec<Tenure>,
+    /// What the counter in the first file was raised to, in the order in which that was acknowledged.
+    steps: Vec<u64>,
+    is_over: bool,
+}
+
+/// Opens one of three files in some way, and locks it a few times. The first file is a counter.
+async fn visit(
+    client: &Client,
+    owner: u64,
+    random: &mut fastrand::Rng,
+    (record, now): (&RefCell<Record>, &impl Fn() -> Millis),
+) -> Result<(), Errno> {
+    let (root, nth) = (Caller::root(), random.u8(..3));
+    let (paths, path) = (client.paths(&root), format!("/{nth}"));
+    if nth == 2 && random.bool() {
+        paths
+            .unlink(&path)
+            .await
+            .or_else(|it| if it == Errno::NotFound { Ok(()) } else { Err(it) })?;
+    }
+    let flags =
+        OpenFlags { truncate: nth > 0 && random.bool(), ..OpenFlags::READ_WRITE.create(0o644) };
+    let file = paths.open(&path, flags).await?;
+    for _ in 0..random.u8(1..6) {
+        let mode = if random.bool() { LockMode::Shared } else { LockMode::Exclusive };
+        let range = if random.bool() { FLOCK } else { byte(random.u64(..3)) };
+        let lock = FileLock { mode, owner, pid: 0, ..range };
+        let locked = match random.bool() {
+            true => file.try_lock(lock).await,
+            false => file.lock(lock, sleep(Duration::from_secs(2))).await,
+        };
+        if matches!(locked, Err(Errno::WouldBlock | Errno::Interrupted)) {
+            continue;
+        }
+        let (from, mut step) = (locked.map(|()| now())?, None);
+        if nth == 0 && (lock.family, mode) == (LockFamily::Flock, LockMode::Exclusive) {
+            let next = file.read(0, 8).await?[..].try_into().map_or(0, u64::from_le_bytes) + 1;
+            step = Some(file.write(0, &next.to_le_bytes()).await.and(Ok(next))?);
+        } else if nth > 0 {
+            file.write(owner, b"x").await?;
+        }
+        let longest = if random.u8(..8) == 0 { 3000 } else { 100 };
+        sleep(Duration::from_millis(random.u64(..longest))).await;
+        let span = from..now();
+        file.try_lock(FileLock { mode: LockMode::Unlocked, ..lock })
+            .await
+            .and(file.save().await)?;
+        record.borrow_mut().tenures.push(Tenure { file: file.id(), lock, span });
+        record.borrow_mut().steps.extend(step);
+    }
+    if random.bool() { file.close().await } else { file.flush().await }
+}
+
+/// One fault, from its beginning to its end.
+fn strike(cluster: &mut Cluster, users: &[User], ids: &[Rc<RefCell<Option<Client>>>]) {
+    let (servers, nth) =
+        (cluster.hosts_of(Some(Role::Meta)), cluster.world.rng.usize(..users.len()));
+    let (server, client) = (servers[cluster.world.rng.usize(..servers.len())], users[nth].host);
+    let span = if cluster.world.rng.u8(..6) == 0 { 40_000 } else { cluster.world.rng.u64(..5000) };
+    match cluster.world.rng.u8(..5) {
+        0 => {
+            cluster.kill(server);
+            cluster.world.run_for(span);
+            cluster.start(server);
+        }
+        kind @ (1 | 2) => {
+            let host = if kind == 1 { server } else { client };
+            cluster.world.set_paused(host, true);
+            cluster.world.run_for(span);
+            cluster.world.set_paused(host, false);
+        }
+        kind => {
+            let rest = cluster.hosts_of(None);
+            cluster.part(&[client], &rest);
+            let session = ids[nth].borrow().as_ref().map(|it| it.session().id());
+            session.filter(|_| kind == 4).inspect(|it| cluster.order(Request::EndSession(*it)));
+            cluster.world.run_for(span);
+            cluster.reunite(&[client], &rest);
+        }
+    }
+}
+
+#[test]
+fn locks_exclude_and_guard_a_counter_through_failovers_evictions_pauses_and_partitions() {
+    let seeds = std::env::var("SHOAL_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let (tenures, steps) = (Cell::new(0), Cell::new(0));
+    marks::take();
+    tell_of(0..seeds, |cluster| {
+        cluster.world.run_for(10_000);
+        let record = Rc::new(RefCell::new(Record::default()));
+        let users = [0, 1, 2].map(|nth| {
+            let host = cluster.world.add_host(format!("locker{nth}"));
+            User::start(cluster, host)
+        });
+        let clients = [(); 3].map(|()| Rc::new(RefCell::new(None)));
+        let mut runs = Vec::from_iter(users.iter().zip(clients.clone()).map(|(user, shown)| {
+            let (record, now, seed) =
+                (record.clone(), cluster.world.stopwatch(), cluster.world.rng.u64(..));
+            user.begin(async move |client| {
+                shown.replace(Some(client.clone()));
+                let program = async |owner| {
+                    let random = &mut fastrand::Rng::with_seed(seed ^ owner);
+                    while !record.borrow().is_over {
+                        let _as_an_eviction_has_it =
+                            visit(client, owner, random, (&record, &now)).await;
+                        let longest = if random.u8(..3) == 0 { 20_000 } else { 200 };
+                        sleep(Duration::from_millis(random.u64(..longest))).await;
+                    }
+                };
+                join_all([1, 2].map(program)).await;
+                shown.take();
+            })
+        }));
+        for _ in 0..10 {
+            let calm = cluster.world.rng.u64(..8000);
+            cluster.world.run_for(calm);
+            strike(cluster, &users, &clients);
+        }
+        record.borrow_mut().is_over = true;
+        let have_ended = || {
+            runs.retain_mut(|run| run.try_recv().is_err());
+            runs.is_empty()
+        };
+        assert!(cluster.world.run_until(120_000, have_ended), "a call has not returned");
+
+        let Record { tenures: all, steps: counted, .. } = record.take();
+        for (nth, one) in all.iter().enumerate() {
+            let clashes = |other: &&Tenure| {
+                (one.file, one.lock.family, one.lock.first)
+                    == (other.file, other.lock.family, other.lock.first)
+                    && one.lock.mode.conflicts_with(other.lock.mode)
+                    && one.span.start < other.span.end
+                    && other.span.start < one.span.end
+            };
+            let clash = all[..nth].iter().find(clashes);
+            assert!(clash.is_none(), "{one:?} and {clash:?}");
+        }
+        let distinct = std::collections::BTreeSet::from_iter(&counted);
+        assert_eq!(distinct.len(), counted.len(), "a step was repeated: {counted:?}");
+        users[0].run(cluster, async |client| {
+            for path in ["/0", "/1", "/2"] {
+                let file = open(client, path).await;
+                for lock in [FLOCK, FileLock { family: LockFamily::Fcntl, ..FLOCK }] {
+                    assert_eq!(
+                        timeout(Duration::from_secs(5), file.lock(lock, pending())).await,
+                        Ok(Ok(()))
+                    );
+                }
+            }
+        });
+        tenures.set(tenures.get() + all.len());
+        steps.set(steps.get() + counted.len());
+    });
+    assert!(tenures.get() > 400 && steps.get() > 20, "it did too little: {tenures:?}, {steps:?}");
+    let reached = marks::take();
+    for what in ["a delegation of file locks was recalled", "a truncation took the write lock"] {
+        assert!(reached.keys().any(|mark| mark.0 == what), "{what}");
+    }
+}
