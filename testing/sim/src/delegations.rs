@@ -74,6 +74,27 @@ fn making_or_emptying_a_file_brings_its_write_lock_and_its_delegation() {
 }
 
 #[test]
+fn what_is_written_after_a_truncation_shows_to_others_whichever_server_fails() {
+    tell(|cluster, writer, reader| {
+        writer.run(cluster, async |client| drop(open(client, "/file").await));
+        for (server, len) in cluster.hosts_of(Some(Role::Meta)).into_iter().zip(1..) {
+            cluster.world.run_for(15_000);
+            let file = writer.run(cluster, async move |client| {
+                let flags = OpenFlags { truncate: true, ..OpenFlags::WRITE };
+                let file = client.paths(&Caller::root()).open("/file", flags).await.unwrap();
+                file.write(0, &vec![7; len]).await.and(Ok(file)).unwrap()
+            });
+            cluster.kill(server);
+            let seen =
+                reader.run(cluster, async |it| it.paths(&Caller::root()).stat("/file").await);
+            assert_eq!(seen.unwrap().size, len as u64);
+            writer.run(cluster, async |_| file.close().await.unwrap());
+            cluster.start(server);
+        }
+    });
+}
+
+#[test]
 fn a_truncation_that_cuts_nothing_off_goes_with_the_commit_before_it() {
     tell(|cluster, writer, reader| {
         for (size, setattrs) in [(3, 0), (5, 0), (2, 1)] {
@@ -190,6 +211,62 @@ fn a_client_that_is_evicted_unawares_grants_no_lock_beside_its_successors() {
         let passed_on = cluster.world.now();
         cluster.world.run_for(10_000);
         assert!((1..passed_on).contains(&latest.get()), "{} and {passed_on}", latest.get());
+    });
+}
+
+#[test]
+fn a_stat_brings_the_open_that_follows_it_and_only_that_open_moves_the_access_time() {
+    tell(|cluster, writer, reader| {
+        let path = |nth| format!("/{nth}");
+        writer.run(cluster, async move |client| {
+            for nth in 0..10 {
+                let file = open(client, &path(nth)).await;
+                file.write(0, b"x").await.and(file.flush().await).unwrap();
+            }
+        });
+        cluster.world.run_for(2000);
+        let stat = async move |client: &Client, nth| {
+            client.paths(&Caller::root()).stat(path(nth)).await.unwrap()
+        };
+        let [opens] = requests(cluster, reader, ["open"]);
+        reader.run(cluster, async move |client| {
+            for nth in 0..9 {
+                let before = stat(client, nth).await;
+                let file =
+                    client.paths(&Caller::root()).open(path(nth), OpenFlags::READ).await.unwrap();
+                assert_eq!(file.read(0, 9).await.unwrap(), b"x"[..]);
+                assert_ne!(stat(client, nth).await.accessed, before.accessed);
+            }
+            stat(client, 9).await;
+        });
+        assert_eq!(requests(cluster, reader, ["open"]), [opens + 1]);
+        cluster.world.run_for(2000);
+        for nth in 0..10 {
+            let attr = writer.run(cluster, async move |client| stat(client, nth).await);
+            assert_eq!(attr.accessed > attr.modified, nth < 9, "{nth}");
+        }
+    });
+}
+
+#[test]
+fn an_open_to_write_serves_the_next_from_the_cache_until_the_file_is_run_whichever_server_fails() {
+    tell(|cluster, builder, runner| {
+        let reopen = async |client: &Client| {
+            client.paths(&Caller::root()).open("/file", OpenFlags::WRITE).await.map(|it| it.id())
+        };
+        runner.run(cluster, async |client| drop(open(client, "/file").await));
+        for server in cluster.hosts_of(Some(Role::Meta)) {
+            cluster.world.run_for(15_000);
+            let [opens] = requests(cluster, builder, ["open"]);
+            let program = builder.run(cluster, reopen).and(builder.run(cluster, reopen)).unwrap();
+            assert_eq!(requests(cluster, builder, ["open"]), [opens + 1]);
+            cluster.kill(server);
+            let run = runner
+                .run(cluster, async move |client| client.hold_program(program).await.unwrap());
+            assert_eq!(builder.run(cluster, reopen), Err(Errno::TextBusy));
+            runner.run(cluster, async |_| drop(run));
+            cluster.start(server);
+        }
     });
 }
 

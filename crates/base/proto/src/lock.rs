@@ -209,6 +209,8 @@ pub enum Releases {
     },
     /// Returns the delegations of these files, up to these generations. No lock is held under them.
     Delegations(Vec<(FileId, Generation)>),
+    /// Nothing: it has opened the file from its cache, with an `Opened` that owed the access time.
+    Accessed(FileId),
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.

@@ -160,12 +160,20 @@ pub enum Intent {
     Audit,
     /// From level 4 on. As `Stat`, but only for the writes that a read of these bytes would show.
     Read { start: u64, end: u64 },
+    /// From level 4 on, as is the next. As `WalkToRead`, for an `Open` with these rights, which include writing.
+    WalkToWrite(Rights),
+    /// A `Stat`, or else a `Walk`, that an `Open` for reading may follow. It brings what that open would, if it can
+    /// without waiting, but moves no access time.
+    Preview { is_stat: bool },
 }
 
 impl Intent {
     /// Whoever passes through a directory has no use for its attributes.
     pub fn is_walk(self) -> bool {
-        matches!(self, Self::Walk | Self::WalkToRead)
+        matches!(
+            self,
+            Self::Walk | Self::WalkToRead | Self::WalkToWrite(_) | Self::Preview { is_stat: false }
+        )
     }
 }
 
@@ -654,9 +662,16 @@ pub struct Opened {
     /// From level 4 on, what `room` is the least of.
     #[serde(skip)]
     pub bytes_left: Option<Box<BytesLeft>>,
+    /// From level 4 on, as is the next. Though it is opened to write, the inode's cache lock lets it serve further
+    /// opens for [`WRITE_OPEN_LIFETIME`](crate::timeouts::WRITE_OPEN_LIFETIME).
+    #[serde(skip)]
+    pub is_reusable: bool,
+    /// It came with a [`Intent::Preview`]. The first open that it serves sends `Releases::Accessed`.
+    #[serde(skip)]
+    pub owes_atime: bool,
 }
 
-crate::optional_fields!(Opened { bytes_left });
+crate::optional_fields!(Opened { bytes_left, is_reusable, owes_atime });
 
 /// The file, just after a commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -53,6 +53,8 @@ pub const LEADER_LEASE: Duration = scale(ELECTION_TIMEOUT, 8, 10);
 pub const SHORT_LEASE: Duration = LEADER_LEASE.saturating_sub(scale(ELECTION_TIMEOUT, 1, 10));
 /// A client that uses its cache renews its leases when this much is left.
 pub const RENEWAL_LEAD: Duration = scale(LEASE, 2, 5);
+/// For how long after its request an open to write may serve others from the cache. Its shard remembers it for a lease.
+pub const WRITE_OPEN_LIFETIME: Duration = scale(LEASE, 9, 10);
 /// How often a client repeats what a shard remembers only for a lease.
 pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
 /// How soon a relay comes back to what it has put off, such as a request that waits for company.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
@@ -35,7 +36,22 @@ impl Client {
         name: &Name,
         will_be_read: bool,
     ) -> Result<(Entry, Option<Attr>), Errno> {
-        let intent = if will_be_read { Intent::WalkToRead } else { Intent::Walk };
+        self.walk_to_open(caller, dir, name, will_be_read.then_some(Rights::READ)).await
+    }
+
+    /// The same for a file that may be about to be opened with any `rights`.
+    pub async fn walk_to_open(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        rights: Option<Rights>,
+    ) -> Result<(Entry, Option<Attr>), Errno> {
+        let intent = match rights {
+            Some(Rights::READ) => Intent::WalkToRead,
+            Some(rights) if self.map().has_level(Level::FOUR) => Intent::WalkToWrite(rights),
+            _ => Intent::Walk,
+        };
         let node = match self.find(caller, dir, name, intent).await? {
             (entry, _) if entry.kind == Kind::Directory => return Ok((entry, None)),
             (_, Some(node)) => node,
@@ -146,6 +162,11 @@ impl Client {
     /// Whether the cache knows what `name` stands for, or that it is absent.
     pub fn is_cached(&self, dir: FileId, name: &Name) -> bool {
         self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()
+    }
+
+    /// Whether a name that is to be opened or else made in `dir` had better be taken for absent, without a lookup.
+    pub fn expects_new_names(&self, dir: FileId) -> bool {
+        self.peek(|cache, _| cache.habits.is_filling(dir))
     }
 
     /// Whether [`Self::directory_access`] would need no request.
@@ -359,7 +380,12 @@ impl Client {
         let renews_atime =
             |attr: &Attr| !caller.leaves_atimes && attr.has_old_atime(self.session().env().wall());
         let cached = || {
-            let node = self.peek(|cache, now| cache.inode(now, shard, file)?.answer(intent))?;
+            let node = self.peek(|cache, now| match intent {
+                Intent::Open(rights) if rights.contains(Rights::WRITE) => {
+                    cache.open_to_write(now, file, rights)
+                }
+                _ => cache.inode(now, shard, file)?.answer(intent),
+            })?;
             let is_allowed = match intent {
                 // The shard must hear of it, or a purge would take a file that is read every day.
                 Intent::Open(_) if node.opened.is_some() && renews_atime(&node.attr) => {
@@ -368,6 +394,8 @@ impl Client {
                 Intent::Open(rights) => node.attr.check_open(caller, rights),
                 Intent::Walk
                 | Intent::WalkToRead
+                | Intent::WalkToWrite(_)
+                | Intent::Preview { .. }
                 | Intent::Stat
                 | Intent::Audit
                 | Intent::Read { .. } => Ok(()),
@@ -408,8 +436,16 @@ impl Client {
         question: &Question,
         silent: Vec<SessionId>,
     ) -> Result<Answer, Errno> {
-        match *question {
-            Question::Name(dir, ref name, intent) => {
+        let (Question::Name(.., asked) | Question::Inode(.., asked)) = *question;
+        let is_stat = asked == Intent::Stat;
+        // A mount's `stat` begins with a walk to its name.
+        let may_preview = is_stat || matches!(question, Question::Name(.., Intent::Walk));
+        let is_preview = may_preview
+            && self.peek(|cache, _| cache.habits.opens_follow_stats())
+            && self.map().has_level(Level::FOUR);
+        let intent = if is_preview { Intent::Preview { is_stat } } else { asked };
+        let answer = match *question {
+            Question::Name(dir, ref name, _) => {
                 let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir));
                 let query = || Query::Lookup {
                     dir,
@@ -420,9 +456,24 @@ impl Client {
                 };
                 self.at_stripe(dir, name, |shard| self.try_query(shard, caller, query())).await
             }
-            Question::Inode(shard, file, intent) => {
+            Question::Inode(shard, file, _) => {
                 self.query(shard, caller, Query::Inode { file, intent, silent }).await
             }
-        }
+        }?;
+        self.peek(|cache, _| {
+            if let (Question::Name(dir, ..), Answer::Found(Found { entry, .. })) =
+                (question, &answer)
+                && entry.is_none_or(|it| it.kind != Kind::Directory)
+            {
+                cache.habits.note_name(*dir, entry.is_none());
+            }
+            if let Answer::Node(node) | Answer::Found(Found { node: Some(node), .. }) = &answer
+                && may_preview
+                && node.attr.kind == Kind::File
+            {
+                cache.habits.note_stat(node.attr.file);
+            }
+        });
+        Ok(answer)
     }
 }

@@ -171,9 +171,9 @@ impl CacheLocks {
 
     /// Has the holders of `key`, but for `spared`, told with their next grant that what it covers
     /// has changed. For a change that may show late: it costs no message, and ends no epoch.
-    pub fn outdate(&mut self, key: LockKey, spared: SessionId) {
+    pub fn outdate(&mut self, key: LockKey, spared: Option<SessionId>) {
         let holders = Vec::from_iter(self.holders(Scope::One(key)).map(|(_, holder, _)| holder));
-        for holder in holders.iter().filter(|holder| **holder != spared) {
+        for holder in holders.iter().filter(|holder| Some(**holder) != spared) {
             let lease = self.leases.get_mut(holder);
             if let Some(lease) = lease.filter(|lease| lease.outdated.len() < MOST_OUTDATED) {
                 lease.outdated.push(key);

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use shoal_namespace::{Atime, Record};
+use shoal_proto::lock::LockKey;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Attr, FileId, HashMap, Time, Timestamp};
 
@@ -22,10 +23,15 @@ pub struct PendingAtimes {
     log_at: Time,
 }
 
+/// Whether `relatime` would move the access time.
+pub fn is_due(attr: &Attr, now: Timestamp) -> bool {
+    attr.accessed <= attr.modified.max(attr.changed) || attr.has_old_atime(now)
+}
+
 impl PendingAtimes {
     /// The file is opened for reading. Moves its access time if `relatime` would, and says so.
     pub fn note(&mut self, attr: &mut Attr, now: Timestamp) -> bool {
-        let is_due = attr.accessed <= attr.modified.max(attr.changed) || attr.has_old_atime(now);
+        let is_due = is_due(attr, now);
         if is_due {
             attr.accessed = now;
             self.unlogged
@@ -54,6 +60,14 @@ impl PendingAtimes {
 }
 
 impl Turn<'_, '_> {
+    /// A client has opened the file from its cache. Its own copy has the time by its own clock, and is outdated too.
+    pub fn on_accessed(&mut self, file: FileId) {
+        let Some(mut attr) = self.view().attr(file) else { return };
+        self.leader.atimes.show(&mut attr);
+        self.leader.atimes.note(&mut attr, self.cx.wall);
+        self.leader.cache_locks.outdate(LockKey::Inode(file), None);
+    }
+
     /// A purge trusts an access time to be at most a day behind, so this one must outlast a failover.
     /// Reading goes on without that while disks are full.
     pub fn renew_old_atime(

@@ -321,6 +321,7 @@ impl Turn<'_, '_> {
             }
             Releases::Pending => self.leader.cache_locks.hear_pending(self.cx.now, session),
             Releases::Delegations(files) => self.on_delegations_returned(session, files),
+            Releases::Accessed(file) => self.on_accessed(file),
             Releases::ChallengeMet(challenge) => self.on_challenge_met(session, challenge),
         }
     }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use shoal_locks::Purpose;
 use shoal_namespace::{Inode, Summary, Ticket, View};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
-use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
+use shoal_proto::level::Level;
+use shoal_proto::lock::{FileLock, HeldLock, LockKey, UseMode, WHOLE_FILE};
 use shoal_proto::meta::{
     Answer, CutId, DirView, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal, Reply, Rider,
     Share,
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 use crate::Output;
 use crate::alerts::Alert;
+use crate::atimes;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Turn};
 use crate::waits::{Event, OpId};
@@ -441,9 +443,12 @@ impl Turn<'_, '_> {
         intent: Intent,
         silent: &[SessionId],
     ) -> Answering<Node> {
-        let node = self.node(id, reader, file, intent, silent)?;
-        if matches!(intent, Intent::Open(rights) if rights.contains(Rights::WRITE)) {
+        let mut node = self.node(id, reader, file, intent, silent)?;
+        if let Some(opened) =
+            node.opened.as_mut().filter(|it| it.capability.rights.contains(Rights::WRITE))
+        {
             self.refuse_if_running(id, &mut reader.holdings, file)??;
+            opened.is_reusable = self.config.level >= Level::FOUR;
         }
         Ok(node)
     }
@@ -464,14 +469,27 @@ impl Turn<'_, '_> {
             reader.riders.clear();
         }
         let (mut attr, target) = (inode.attr.clone(), inode.target.clone());
-        let is_readable_now = || {
+        let opens_at_once = |rights| {
             attr.kind == Kind::File
-                && attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok()
+                && attr.access.check(attr.kind, &reader.caller, rights).is_ok()
                 && !self.has_other_writers(&inode, session)
         };
+        let is_run = || self.namespace.uses().sessions(file, UseMode::Run).next().is_some();
+        let is_preview = matches!(intent, Intent::Preview { .. });
+        let moves_atime = !reader.caller.leaves_atimes && !is_preview;
         let intent = match intent {
-            Intent::WalkToRead if is_readable_now() => Intent::Open(Rights::READ),
-            Intent::WalkToRead => Intent::Walk,
+            Intent::WalkToRead if opens_at_once(Rights::READ) => Intent::Open(Rights::READ),
+            Intent::WalkToWrite(rights) if opens_at_once(rights) && !is_run() => {
+                Intent::Open(rights)
+            }
+            // A purge spares a file that may be open, which a `stat` must not bring about.
+            Intent::Preview { .. }
+                if opens_at_once(Rights::READ) && !attr.has_old_atime(self.cx.wall) =>
+            {
+                Intent::Open(Rights::READ)
+            }
+            Intent::Preview { is_stat: true } => Intent::Stat,
+            Intent::WalkToRead | Intent::WalkToWrite(_) | Intent::Preview { .. } => Intent::Walk,
             intent => intent,
         };
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
@@ -482,7 +500,7 @@ impl Turn<'_, '_> {
             let riders = reader.riders.iter().map(|rider| rider.session);
             self.admit_readers(id, riders.chain([session]), Some(file))?;
             self.await_reaping(id, &attr)?;
-            if rights.is_some_and(|it| it != Rights::WRITE) && !reader.caller.leaves_atimes {
+            if rights.is_some_and(|it| it != Rights::WRITE) && moves_atime {
                 self.renew_old_atime(id, reader, &attr)?;
             }
         }
@@ -508,10 +526,10 @@ impl Turn<'_, '_> {
         let opened = rights.map(|rights| {
             self.note_open(file);
             let head = (rights != Rights::WRITE).then(|| {
-                if !reader.caller.leaves_atimes && self.leader.atimes.note(&mut attr, self.cx.wall)
+                if moves_atime && self.leader.atimes.note(&mut attr, self.cx.wall)
                     || reader.renewed_at.is_some()
                 {
-                    self.leader.cache_locks.outdate(LockKey::Inode(file), session);
+                    self.leader.cache_locks.outdate(LockKey::Inode(file), Some(session));
                 }
                 self.view().head(&inode, HEAD_BYTES)
             });
@@ -522,6 +540,8 @@ impl Turn<'_, '_> {
             Opened {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
+                is_reusable: false,
+                owes_atime: is_preview && atimes::is_due(&attr, self.cx.wall),
                 room: self.namespace.ledger().room(&attr.access),
                 bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
                 has_writers: self.is_open_to_other_writers(&inode, session)

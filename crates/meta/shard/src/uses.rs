@@ -1,11 +1,12 @@
 //! Logs that sessions begin and end to use a file. `mappers` and `programs` say what a use means to writers.
 
-use shoal_locks::Purpose;
+use shoal_locks::{Purpose, Scope};
 use shoal_namespace::{Record, UseRequests};
 use shoal_proto::level::Level;
-use shoal_proto::lock::{UseMode, WHOLE_FILE};
+use shoal_proto::lock::{LockKey, UseMode, WHOLE_FILE};
 use shoal_proto::meta::{Answer, Refusal};
 use shoal_proto::{Errno, FileId};
+use smallvec::smallvec;
 
 use crate::leader::Turn;
 use crate::query::{Answering, Reader, Unanswered};
@@ -43,6 +44,17 @@ impl Turn<'_, '_> {
             self.forget_unlogged_mapper(file, reader.asker.session);
             // The holder of an older write lock knows of no mapper, and so would announce no write.
             self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Read)?;
+        } else if self.leader.openers.may_be_cached(file) {
+            // The last leader's cache locks cannot be recalled.
+            if self.cx.now < self.leader.changes_from {
+                return Err(self.block_until(id, self.leader.changes_from).into());
+            }
+            self.revoke(
+                id,
+                &mut reader.holdings,
+                &smallvec![Scope::One(LockKey::Inode(file))],
+                None,
+            )?;
         }
         Ok(Answer::Done)
     }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use shoal_proto::data::{Extent, Source};
 use shoal_proto::lock::LockKey;
-use shoal_proto::meta::{Answer, Change, Intent, Node, Query};
-use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, NameKey, Rights};
+use shoal_proto::meta::{Answer, Change, Intent, Node, Opened, Query};
+use shoal_proto::timeouts::WRITE_OPEN_LIFETIME;
+use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, NameKey, Rights, Time, Timestamp};
 use smallvec::SmallVec;
 
 /// About what a name or a bare inode costs to keep.
@@ -21,14 +22,17 @@ pub enum Fact {
 }
 
 /// As much of an inode as replies have told under one lock.
-///
-/// Invariant: it is never `opened` to write. Those are rare, and always asked for.
-pub struct Inode(Node);
+pub struct Inode {
+    /// Invariant: it is never `opened` to write.
+    node: Node,
+    /// An open to write, and until when it may serve others.
+    writable: Option<Box<(Opened, Time)>>,
+}
 
 impl Inode {
     /// What the shard would answer to a caller who has the rights that `intent` asks for.
     pub fn answer(&self, intent: Intent) -> Option<Node> {
-        let Node { attr, target, opened, .. } = &self.0;
+        let Node { attr, target, opened, .. } = &self.node;
         let opened = match intent {
             Intent::Stat => None,
             // A listing tells a symlink's attributes and not its target.
@@ -41,14 +45,29 @@ impl Inode {
         Some(Node { opened, ..Node::new(attr.clone(), target.clone()) })
     }
 
+    /// What the shard would answer to an open to write. What a quota has left is told to one open only.
+    pub fn open_to_write(&mut self, now: Time, rights: Rights) -> Option<Node> {
+        let (opened, until) = self.writable.as_deref()?.clone();
+        (now < until && opened.capability.rights == rights).then_some(())?;
+        self.writable.take_if(|_| opened.room.is_some());
+        Some(Node { opened: Some(opened), ..Node::new(self.node.attr.clone(), Bytes::new()) })
+    }
+
+    /// The file is opened to read, with an `Opened` that owed the access time.
+    pub fn note_access(&mut self, now: Timestamp) {
+        self.node.opened.iter_mut().for_each(|it| it.owes_atime = false);
+        self.node.attr.accessed = now;
+    }
+
     fn extra_bytes(&self) -> usize {
-        let head = self.0.opened.iter().flat_map(|opened| &opened.head);
+        let opens = self.node.opened.iter().chain(self.writable.iter().map(|it| &it.0));
+        let head = opens.flat_map(|opened| &opened.head);
         let extents = head.flat_map(|head| &head.extents).map(|extent| match &extent.source {
             Source::Inline(bytes) => size_of::<Extent>() + bytes.len(),
             Source::Object { .. } => size_of::<Extent>(),
         });
-        let acls = self.0.attr.access.acls.names() * ACL_ENTRY_BYTES;
-        extents.sum::<usize>() + self.0.target.len() + acls
+        let acls = self.node.attr.access.acls.names() * ACL_ENTRY_BYTES;
+        extents.sum::<usize>() + self.node.target.len() + acls
     }
 }
 
@@ -65,22 +84,28 @@ impl Fact {
     /// Adds what `other` knows of the same state.
     pub fn complete_with(&mut self, other: Self) {
         if let (Self::Inode(inode), Self::Inode(other)) = (self, other) {
-            inode.0.opened = inode.0.opened.take().or(other.0.opened);
-            if inode.0.target.is_empty() {
-                inode.0.target = other.0.target;
+            inode.node.opened = inode.node.opened.take().or(other.node.opened);
+            inode.writable = inode.writable.take().or(other.writable);
+            if inode.node.target.is_empty() {
+                inode.node.target = other.node.target;
             }
         }
     }
 
-    fn of_node(node: &Node) -> (LockKey, Self) {
+    /// It was asked for when `sent`.
+    fn of_node(node: &Node, sent: Time) -> (LockKey, Self) {
         let mut node = node.clone();
         // No recall tells when the writers have gone.
-        node.opened.take_if(|it| it.capability.rights.contains(Rights::WRITE) || it.has_writers);
-        (LockKey::Inode(node.attr.file), Self::Inode(Box::new(Inode(node))))
+        node.opened.take_if(|it| it.has_writers);
+        let writable = node.opened.take_if(|it| it.capability.rights.contains(Rights::WRITE));
+        let writable = writable
+            .filter(|it| it.is_reusable)
+            .map(|it| Box::new((it, sent + WRITE_OPEN_LIFETIME)));
+        (LockKey::Inode(node.attr.file), Self::Inode(Box::new(Inode { node, writable })))
     }
 
     fn of_attr(attr: &Attr) -> (LockKey, Self) {
-        Self::of_node(&Node::new(attr.clone(), Bytes::new()))
+        Self::of_node(&Node::new(attr.clone(), Bytes::new()), Time::default())
     }
 }
 
@@ -109,7 +134,12 @@ impl Topic {
         change.name().map_or(Self::Other, |(dir, name)| Self::Name(dir, name.clone()))
     }
 
-    pub(super) fn facts(&self, key: NameKey, answer: &Answer) -> SmallVec<[(LockKey, Fact); 3]> {
+    pub(super) fn facts(
+        &self,
+        key: NameKey,
+        answer: &Answer,
+        sent: Time,
+    ) -> SmallVec<[(LockKey, Fact); 3]> {
         let of_name = |dir: FileId, name: &Name, entry| {
             (LockKey::Name(dir, key.hash(name)), Fact::Name(name.clone(), entry))
         };
@@ -118,7 +148,7 @@ impl Topic {
             (Self::Name(dir, name), Answer::Found(found) | Answer::Exists(found)) => {
                 facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access.clone())));
                 facts.push(of_name(*dir, name, found.entry));
-                facts.extend(found.node.as_ref().map(Fact::of_node));
+                facts.extend(found.node.as_ref().map(|it| Fact::of_node(it, sent)));
                 if !found.siblings.is_empty() {
                     facts.push((LockKey::Subdirs(*dir), Fact::Subdirs(found.siblings[..].into())));
                 }
@@ -136,7 +166,7 @@ impl Topic {
                     LockKey::Access(node.attr.file),
                     Fact::Access(node.attr.access.clone()),
                 ));
-                facts.push(Fact::of_node(node));
+                facts.push(Fact::of_node(node, sent));
             }
             (_, Answer::Emptied { attr, .. }) => facts.push(Fact::of_attr(attr)),
             (_, Answer::Attrs(attrs)) => {

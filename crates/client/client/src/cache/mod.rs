@@ -5,6 +5,7 @@
 
 mod conflict;
 mod fact;
+mod habits;
 mod hints;
 mod lease;
 mod publisher;
@@ -14,10 +15,13 @@ mod tests;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, Intent, Node, PAGE_ITEMS, Refusal};
 use shoal_proto::timeouts::{RENEWAL_LEAD, SHORT_LEASE};
-use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
+use shoal_proto::{
+    Access, Entry, FileId, HashMap, Kind, Name, NameKey, Rights, ShardId, Time, Timestamp,
+};
 
 use fact::Fact;
 pub use fact::{Inode, Topic};
+use habits::Habits;
 use hints::Hints;
 use lease::{Held, Lease};
 pub use publisher::Publisher;
@@ -27,6 +31,7 @@ const FEWEST_LOCKS: usize = 256;
 
 pub struct Cache {
     pub hints: Hints,
+    pub habits: Habits,
     name_key: NameKey,
     leases: HashMap<ShardId, Lease>,
     /// Shards whose releases cannot wait for a request to ride on.
@@ -45,6 +50,7 @@ impl Cache {
     pub fn new(name_key: NameKey, capacity: usize) -> Self {
         Self {
             hints: Hints::default(),
+            habits: Habits::default(),
             name_key,
             leases: HashMap::default(),
             urgent: Vec::new(),
@@ -141,6 +147,27 @@ impl Cache {
         }
     }
 
+    pub fn open_to_write(&mut self, now: Time, file: FileId, rights: Rights) -> Option<Node> {
+        self.inode(now, file.shard(), file)?;
+        self.change_inode(file, |inode| inode.open_to_write(now, rights))?
+    }
+
+    /// As [`Inode::note_access`].
+    pub fn note_access(&mut self, file: FileId, now: Timestamp) {
+        self.change_inode(file, |inode| inode.note_access(now));
+        self.withdraw(LockKey::Inode(file));
+    }
+
+    fn change_inode<T>(&mut self, file: FileId, change: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        let fact =
+            &mut self.leases.get_mut(&file.shard())?.locks.get_mut(&LockKey::Inode(file))?.fact;
+        let before = fact.weight();
+        let Fact::Inode(inode) = fact else { return None };
+        let result = change(inode);
+        self.weight = self.weight + fact.weight() - before;
+        Some(result)
+    }
+
     /// The attributes of a file that is being read. Its lease counts as in use.
     pub fn open_file(&mut self, now: Time, file: FileId) -> Option<Node> {
         self.leases.get_mut(&file.shard())?.note_use(now);
@@ -189,7 +216,7 @@ impl Cache {
         }
         grant.locks.sort_unstable();
         if let Ok(answer) = result {
-            for (key, fact) in topic.facts(self.name_key, answer) {
+            for (key, fact) in topic.facts(self.name_key, answer, first_sent) {
                 if grant.locks.binary_search(&key).is_ok() {
                     self.keep(shard, key, &grant, fact);
                 }

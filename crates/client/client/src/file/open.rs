@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_proto::level::Level;
+use shoal_proto::lock::Releases;
 use shoal_proto::meta::{NewNode, Node, SetAttr};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
 use super::delegation::is_delegated_at_open;
 use super::handle::{File, OpenFlags};
@@ -126,7 +127,10 @@ impl Client {
     ) -> Result<Opening, Errno> {
         let session_state = start.session_state.clone();
         let watch = session_state.files.sightings.watch();
-        let node = node.await?;
+        let mut node = node.await?;
+        if flags.rights == Rights::READ {
+            note_read(&session_state, caller, &mut node);
+        }
         let mut file = match node.attr.kind {
             Kind::File if session_state.session.is_ended() => return Err(Errno::Stale),
             Kind::File => self.bind(start, caller, node, flags, None).await?,
@@ -170,5 +174,16 @@ impl Client {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;
         }
         Ok(file)
+    }
+}
+
+/// An open that a `stat` has brought along moves the access time only now.
+fn note_read(session_state: &SessionState, caller: &Caller, node: &mut Node) {
+    let file = node.attr.file;
+    session_state.with_cache(|cache, _| cache.habits.note_read(file));
+    if node.opened.as_ref().is_some_and(|it| it.owes_atime) && !caller.leaves_atimes {
+        node.attr.accessed = session_state.session.env().wall();
+        session_state.with_cache(|cache, _| cache.note_access(file, node.attr.accessed));
+        session_state.session.release(file.shard(), Releases::Accessed(file));
     }
 }

@@ -96,6 +96,8 @@ impl Turn<'_, '_> {
                     room: self.namespace.ledger().room(&attr.access),
                     bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
                     has_writers: false,
+                    is_reusable: false,
+                    owes_atime: false,
                 });
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
                 (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)
