@@ -178,6 +178,19 @@ fn a_silent_client_counts_as_holding_only_what_it_let_go_in_its_last_second() {
 }
 
 #[test]
+fn a_silent_client_whose_programs_lock_no_new_file_keeps_nobody_from_locking_one() {
+    tell(|cluster, writer, rival| {
+        let _open = writer.run(cluster, async |client| {
+            let flags = OpenFlags { truncate: true, ..OpenFlags::READ_WRITE.create(0o644) };
+            drop(client.paths(&Caller::root()).open("/first", flags).await.unwrap());
+            client.paths(&Caller::root()).open("/file", flags).await.unwrap()
+        });
+        cluster.world.set_paused(writer.host, true);
+        assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+    });
+}
+
+#[test]
 fn a_return_that_was_lost_is_asked_for_before_anybody_needs_it() {
     tell(|cluster, holder, rival| {
         let (file, rest) = (hold(cluster, holder, FLOCK), cluster.hosts_of(Some(Role::Meta)));

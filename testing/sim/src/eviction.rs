@@ -173,8 +173,6 @@ fn a_census_spares_an_idle_handles_file_as_soon_as_its_client_has_a_new_session(
 fn a_lock_that_was_asked_for_in_a_session_that_had_ended_is_taken_in_the_next() {
     tell(|cluster, victim, other| {
         let file = victim.run(cluster, async |client| open(client, "/locked").await);
-        // Until the create's delegation has gone back, nobody is asked.
-        cluster.world.run_for(2000);
         let (held, rest) = (file.clone(), cluster.hosts_of(None));
         cluster.part(&[victim.host], &rest);
         let mut locked = victim.begin(async move |_| held.try_lock(FLOCK).await);

@@ -17,6 +17,8 @@ pub struct Habits {
     credit: usize,
     /// The latest directories in which a name was found absent, and no file has been found since.
     filling: VecDeque<FileId>,
+    /// Whether the latest file that was made or emptied here was then locked exclusively.
+    pub locks_new_files: Option<bool>,
 }
 
 impl Habits {

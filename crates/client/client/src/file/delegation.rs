@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use shoal_proto::Time;
 use shoal_proto::lock::{Delegation, Generation, LockMode};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
-use shoal_proto::{Rights, Time};
 
 /// A delegation goes back after so long without a lock call, as its session's silence would keep others from
 /// locks that it does not hold. Nor is one asked for again within this.
@@ -16,18 +16,14 @@ pub const IDLE: Duration = LEASE;
 /// They must fit in one request, also after a call that adds two.
 const MOST_LOCKS: usize = PAGE_ITEMS - 2;
 
-/// Whether an open that makes or empties a file asks for its delegation. The libraries that lock what they write,
-/// as HDF5 and SQLite do, also read it. Any other gets the delegation with its first lock.
-pub fn is_delegated_at_open(rights: Rights) -> bool {
-    rights.contains(Rights::READ | Rights::WRITE)
-}
-
 #[derive(Default)]
 pub struct Authority {
     held: Option<Held>,
     /// The latest that was asked for. Its recall may overtake its grant.
     asked: Option<Generation>,
     asks_from: Time,
+    /// The session has made or emptied the file, and has yet to lock it exclusively.
+    pub is_new: bool,
 }
 
 struct Held {
@@ -127,6 +123,11 @@ impl Authority {
         let held = self.held.as_mut()?;
         held.is_leaving = true;
         Some(held.delegation.generation)
+    }
+
+    /// For a return that has failed. Only one that `is_refused` can never land.
+    pub fn stay_if(&mut self, is_refused: bool) {
+        self.held.iter_mut().for_each(|it| it.is_leaving &= !is_refused);
     }
 
     /// Returns the generation that ends, if any.

@@ -22,7 +22,6 @@ use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::allowance::Tallies;
-use super::delegation::is_delegated_at_open;
 use super::held::HandleId;
 use super::latest::Latest;
 use super::locker::{Asking, Locker};
@@ -351,16 +350,17 @@ impl OpenInode {
         &self,
         send: impl FnOnce(Option<Rewrite>) -> F,
     ) -> Result<Answer, Errno> {
-        let (generation, permit) = {
+        let generation = {
             let mut state = self.state.lock();
-            let permit = state.permit().filter(|_| state.writers() == 1).cloned();
-            permit.iter().for_each(|_| state.write_lock.expect_registration());
-            (state.write_lock.generation(), permit)
+            (state.writers() == 1).then(|| {
+                state.write_lock.expect_registration();
+                state.write_lock.generation()
+            })
         };
-        let Some(permit) = permit else { return send(None).await };
-        let asking = is_delegated_at_open(permit.capability.rights)
-            .then(|| self.locks.begin_asking())
-            .flatten();
+        let Some(generation) = generation else { return send(None).await };
+        let will_lock = self.connection().with_cache(|cache, _| cache.habits.locks_new_files);
+        let asking = will_lock.filter(|it| *it).and_then(|_| self.locks.begin_asking());
+        self.locks.note_new();
         let delegation = asking.as_ref().map(|it| it.generation);
         let answer = send(Some(Rewrite { generation, delegation })).await;
         let Ok(Answer::Emptied { attr, lock, has_mappers, delegated }) = answer else {

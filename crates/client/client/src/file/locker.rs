@@ -54,6 +54,9 @@ impl Locker {
         turn: &Turn<'_>,
         lock: FileLock,
     ) -> Result<(), Errno> {
+        if lock.mode == LockMode::Exclusive {
+            self.note_habit(true);
+        }
         loop {
             let share = self.transition.read().await;
             match self.route(lock.mode) {
@@ -64,6 +67,17 @@ impl Locker {
             if let Some(outcome) = Box::pin(self.negotiate(asker, turn, lock)).await.transpose() {
                 return outcome;
             }
+        }
+    }
+
+    /// The session has made or emptied the file.
+    pub fn note_new(&self) {
+        self.authority.lock().is_new = true;
+    }
+
+    fn note_habit(&self, is_locked: bool) {
+        if std::mem::take(&mut self.authority.lock().is_new) {
+            self.connection.with_cache(|cache, _| cache.habits.locks_new_files = Some(is_locked));
         }
     }
 
@@ -262,6 +276,7 @@ impl Locker {
     /// For when no lock is left under the delegation. The shard is told if `must_tell`.
     pub fn end_delegation(&self, must_tell: bool) {
         let Some(generation) = self.authority.lock().end() else { return };
+        self.note_habit(false);
         self.changed.notify_waiters();
         if must_tell {
             let returned = Releases::Delegations(vec![(self.file, generation)]);
@@ -276,7 +291,9 @@ impl Locker {
         let is_request = must_be_logged || !locks.is_empty();
         if is_request {
             let change = Change::Undelegate { file: self.file, generation, locks };
-            self.change(&Caller::root(), change).await?;
+            // Its locks can still be ended here, which makes the room that the shard lacks.
+            let refused = |errno: &Errno| self.authority.lock().stay_if(*errno == Errno::NoLocks);
+            self.change(&Caller::root(), change).await.inspect_err(refused)?;
         }
         self.end_delegation(!is_request);
         Ok(())

@@ -8,7 +8,6 @@ use shoal_proto::lock::Releases;
 use shoal_proto::meta::{NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
-use super::delegation::is_delegated_at_open;
 use super::handle::{File, OpenFlags};
 use super::table::{Binding, Creation};
 use crate::Client;
@@ -80,8 +79,7 @@ impl Client {
         for _ in 0..RACES {
             let start = self.start_open().await?;
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known) {
-                let is_delegated =
-                    is_delegated_at_open(flags.rights) && self.map().has_level(Level::FOUR);
+                let is_delegated = self.will_lock(flags);
                 let creation = Creation { sent: start.session_state.now(), is_delegated };
                 let new = NewNode {
                     umask: create.umask,
@@ -147,6 +145,15 @@ impl Client {
             file.attr = Box::pin(file.set_attr(empty)).await?;
         }
         Ok(Opening::File(file))
+    }
+
+    /// Whether a create should bring the delegation. Should this client then go silent, others would take the file
+    /// for locked, so it does only while new files are locked. The first are judged by how HDF5 makes its own.
+    fn will_lock(&self, flags: OpenFlags) -> bool {
+        let habit = self.peek(|cache, _| cache.habits.locks_new_files);
+        habit.unwrap_or(flags.truncate && flags.rights == OpenFlags::READ_WRITE.rights)
+            && flags.rights.contains(Rights::WRITE)
+            && self.map().has_level(Level::FOUR)
     }
 
     async fn start_open(&self) -> Result<Start, Errno> {

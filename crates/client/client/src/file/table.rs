@@ -270,6 +270,7 @@ impl Binding {
         });
         row.handles += 1;
         let inode = row.inode.clone();
+        creation.inspect(|_| inode.locks.note_new());
         match creation.filter(|it| it.is_delegated) {
             Some(Creation { sent, .. }) if is_locked => {
                 inode.locks.on_granted(sent, Delegation::CREATOR)

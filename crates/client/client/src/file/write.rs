@@ -1,6 +1,7 @@
 //! Changing an open file's bytes, and making the changes durable.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_proto::data::MAX_FILE_BYTES;
@@ -12,7 +13,6 @@ use tokio::time::Instant;
 use super::ambient::{AUTHOR, CALLED};
 use super::driver::Span;
 use super::handle::File;
-use super::held::HandleId;
 use super::long_write::LongWrite;
 use super::permit::Author;
 
@@ -223,17 +223,15 @@ impl File {
 
     /// What closing one descriptor does: as [`Self::save`], unless the file is open only to read.
     pub async fn flush(&self) -> Result<(), Errno> {
-        self.flush_ending(None).await
+        self.flush_ending(false).await
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.
     pub async fn close(self) -> Result<(), Errno> {
-        let binding = self.bound();
-        let ending = (!binding.has_ended()).then_some(binding.handle);
-        self.flush_ending(ending).await.and(self.end_locks().await)
+        self.flush_ending(true).await.and(self.end_locks().await)
     }
 
-    async fn flush_ending(&self, ending: Option<HandleId>) -> Result<(), Errno> {
+    async fn flush_ending(&self, is_closing: bool) -> Result<(), Errno> {
         if !self.is_writable() {
             return Ok(());
         }
@@ -241,7 +239,9 @@ impl File {
             if inode.state.lock().writers() > 1 {
                 Box::pin(inode.gather_writes()).await;
             }
-            inode.commit_last(ending).await?;
+            // The handle may lie in an ended session, and another have its number in this one.
+            let own = is_closing.then(|| self.bound()).filter(|it| Arc::ptr_eq(&it.inode, &inode));
+            inode.commit_last(own.map(|it| it.handle)).await?;
         }
         self.check()
     }
