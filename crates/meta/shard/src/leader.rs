@@ -24,11 +24,10 @@ use shoal_state_machine::{Context, VOUCH_LEAP};
 use crate::alerts::AlertOp;
 use crate::atimes::PendingAtimes;
 use crate::census::Census;
-use crate::change::{ChangeOp, Deliveries, Lines, Task};
+use crate::change::{ChangeOp, DelegationRecalls, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::deadlocks::WaitGraph;
-use crate::delegations;
 use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
@@ -95,7 +94,7 @@ pub struct Leader {
     pub listings: Listings,
 
     pub wait_graph: WaitGraph,
-    pub delegations: delegations::Recalls,
+    pub delegations: DelegationRecalls,
     pub heat: Heat,
     pub openers: Openers,
     pub mappers: Mappers,
@@ -156,7 +155,7 @@ impl Leader {
             listings: Listings::default(),
             openers: Openers::default(),
             wait_graph: WaitGraph::default(),
-            delegations: delegations::Recalls::default(),
+            delegations: DelegationRecalls::default(),
             mappers: Mappers::default(),
             changed_ranges: ChangedRanges::default(),
             programs: Programs::default(),

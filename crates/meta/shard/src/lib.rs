@@ -27,7 +27,6 @@ mod change;
 mod claims;
 mod collector;
 mod deadlocks;
-mod delegations;
 mod footprint;
 mod handover;
 mod heat;

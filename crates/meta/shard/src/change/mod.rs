@@ -11,6 +11,7 @@
 //! record find its facts outdated, or a shard vote against, it lets go of all and tries again.
 
 mod coordinator;
+mod delegations;
 mod lines;
 mod reply;
 mod rewrite;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use coordinator::Ballot;
 pub use coordinator::Deliveries;
+pub use delegations::DelegationRecalls;
 pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{

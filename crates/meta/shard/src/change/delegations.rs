@@ -24,7 +24,7 @@ const CONTENDED_FOR: Duration = Duration::from_secs(10);
 const REMINDED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
-pub struct Recalls {
+pub struct DelegationRecalls {
     /// When each was last recalled.
     sent: HashMap<(FileId, SessionId), Time>,
     /// When any of each file's was.
