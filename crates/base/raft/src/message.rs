@@ -208,8 +208,11 @@ pub(crate) struct Echo {
     /// The heartbeat's.
     #[serde(skip)]
     pub span: Option<Duration>,
+    /// How long the leader's oldest entry that the follower lacks has been on its way. Only beside a span.
+    #[serde(skip)]
+    pub undelivered: Duration,
 }
-optional_fields!(Echo { span });
+optional_fields!(Echo { span, undelivered });
 
 /// A leader's word that its term is over, and that its followers' promises are void.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ pub struct Status {
     /// How long its oldest unsynced write has waited.
     pub sync_delay: Duration,
     /// For how long it has lacked entries that its leader has committed. Only a follower that votes,
-    /// and is not recovering, has any.
+    /// and is not recovering, has any. A leader's is for how long none of its followers has got an entry.
     pub lag: Duration,
     pub wait: Option<Wait>,
 }

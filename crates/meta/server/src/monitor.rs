@@ -147,16 +147,19 @@ impl Monitor {
     }
 }
 
-/// The replication lag behind two leaders at once. Behind one, it may be that leader's link.
+/// The lag of what the link carries in or out. Inward it is behind two leaders at once, since behind one it
+/// may be that leader's link. Outward it is of every shard that the server leads.
 fn lag(statuses: &[Status]) -> Duration {
+    let (led, followed): (Vec<_>, Vec<_>) = statuses.iter().partition(|it| it.is_leading);
+    let outward = led.iter().map(|it| it.lag).min().unwrap_or_default();
     let mut by_leader = BTreeMap::<_, Duration>::new();
-    for Status { leader, lag, .. } in statuses {
+    for Status { leader, lag, .. } in followed {
         let worst = by_leader.entry(leader).or_default();
         *worst = *lag.max(worst);
     }
     let mut lags = Vec::from_iter(by_leader.into_values());
     lags.sort_unstable();
-    lags.into_iter().nth_back(1).unwrap_or_default()
+    lags.into_iter().nth_back(1).unwrap_or_default().max(outward)
 }
 
 /// About how much of a window of time a runtime's timers were overdue in.

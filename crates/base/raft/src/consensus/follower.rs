@@ -24,11 +24,14 @@ impl Consensus {
         self.note_commits(now, &heartbeat);
         self.lag.note(now, &heartbeat, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
+        let refuses_entries = self.raft.store().is_backlogged() || self.disk.is_short_of_space();
+        let is_ready = span.is_some() && self.should_keep_up() && !refuses_entries;
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
         let echo = Echo {
             term,
             sent,
             span,
+            undelivered: if is_ready { self.lag.undelivered(sent) } else { Duration::ZERO },
             applied,
             has_space: !self.disk.is_short_of_space(),
             is_stood_down: self.is_stood_down(self.me),
@@ -38,11 +41,17 @@ impl Consensus {
     }
 
     pub(super) fn lag(&self, now: Time) -> Duration {
+        match &self.leadership {
+            Some(leadership) => leadership.undelivered(now, &self.applied.membership),
+            None if self.should_keep_up() => self.lag.get(now, self.last().index),
+            None => Duration::ZERO,
+        }
+    }
+
+    fn should_keep_up(&self) -> bool {
         let is_following = self.leader().is_some_and(|leader| leader != self.me);
         let is_recovering = !self.is_whole() || self.incoming.is_some();
-        let should_keep_up =
-            is_following && !is_recovering && self.applied.membership.voters.contains(&self.me);
-        if should_keep_up { self.lag.get(now, self.last().index) } else { Duration::ZERO }
+        is_following && !is_recovering && self.applied.membership.voters.contains(&self.me)
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {

@@ -48,6 +48,11 @@ impl Lag {
         }
     }
 
+    /// For how long the leader had had an entry that this replica lacks, when it `sent` the last heartbeat.
+    pub fn undelivered(&self, sent: Duration) -> Duration {
+        self.awaited.front().map_or(Duration::ZERO, |it| sent.saturating_sub(it.logged))
+    }
+
     /// It grows between heartbeats too, since a link that is full holds those up as well.
     pub fn get(&self, now: Time, last: u64) -> Duration {
         let lacking = self.awaited.iter().filter(|it| it.index > last);

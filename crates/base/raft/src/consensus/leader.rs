@@ -56,6 +56,7 @@ struct Follower {
     /// When an echo last came, be it only a repeat.
     heard: Option<Time>,
     applied: Option<u64>,
+    undelivered: Duration,
     is_short_of_space: bool,
     /// By its own word, or by the leader's placement.
     is_stood_down: bool,
@@ -140,6 +141,14 @@ impl Leadership {
     /// The followers that may have been down for `span`, since they last spoke in this term.
     pub fn unconfirmed_for(&self, now: Time, span: Duration) -> Vec<NodeId> {
         self.followers_where(|it| now >= it.incarnation_confirmed.max(self.elected) + span)
+    }
+
+    /// How long its entries take to the quickest follower. It takes the word of two, since one may be slow itself.
+    pub fn undelivered(&self, now: Time, membership: &Membership) -> Duration {
+        let voters = self.followers.iter().filter(|(node, _)| membership.voters.contains(node));
+        let is_heard = |it: &&Follower| it.heard.is_some_and(|heard| now < heard + timing::LEASE);
+        let delays = voters.map(|(_, it)| it).filter(is_heard).map(|it| it.undelivered);
+        if delays.clone().count() < 2 { Duration::ZERO } else { delays.min().unwrap_or_default() }
     }
 
     fn followers_where(&self, test: impl Fn(&Follower) -> bool) -> Vec<NodeId> {
@@ -288,6 +297,7 @@ impl Consensus {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
             follower.span_end = follower.span_end.max(Some(sent + or_full(echo.span)));
             follower.incarnation_confirmed = sent;
+            follower.undelivered = echo.undelivered;
             follower.is_short_of_space = !echo.has_space;
             follower.is_stood_down = is_stood_down;
             follower.has_leader_stood_down = echo.is_leader_stood_down;
