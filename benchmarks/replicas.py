@@ -5,7 +5,7 @@
     replicas.py SHOAL NEW_DIR away    Checkpoints before, while and after one metadata server is away.
     replicas.py SHOAL NEW_DIR refill  One metadata server is emptied, beside many names.
 
-SERVERS, CLIENTS, RANKS, ROUNDS and NAMES set the sizes.
+SERVERS, CLIENTS, RANKS, ROUNDS and NAMES set the sizes, and SETTLE the seconds before `cost` measures.
 """
 
 import json
@@ -65,7 +65,7 @@ def snapshots_sent() -> int:
 def cost() -> Json:
     before = cpu_s(metas())
     rounds = checkpoints(setting("ROUNDS", 5))
-    time.sleep(22)  # The tables are flushed every 20 s.
+    time.sleep(setting("SETTLE", 22))  # The tables are flushed every 20 s.
     return rounds | {"cpu_s": round(cpu_s(metas()) - before), "tables_mib": disk_mib("table")}
 
 
