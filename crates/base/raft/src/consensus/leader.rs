@@ -186,8 +186,7 @@ impl Consensus {
     pub fn office(&self) -> Option<Term> {
         let leadership = self.leadership.as_ref()?;
         let has_history = self.applied.position.term == leadership.term;
-        (has_history && leadership.left_office.is_none() && !self.lacks_rows())
-            .then_some(Term(leadership.term))
+        (has_history && leadership.left_office.is_none()).then_some(Term(leadership.term))
     }
 
     /// Whether it is in office, and a majority's promises rule out another leader at `now`.
@@ -417,9 +416,6 @@ impl Consensus {
     /// Sends the snapshot that all members keep, and first has them take one if need be. A group that
     /// cannot log that, or is sending its common snapshot to another, uses one of the leader's own.
     fn begin_snapshot(&mut self, now: Time, node: NodeId) {
-        if self.lacks_rows() {
-            return;
-        }
         self.review_common_snapshot();
         let can_log = self.office().is_some()
             && self.has_quorum_caught_up()
@@ -489,10 +485,7 @@ impl Consensus {
         let usual =
             if self.table.is_backlogged() { Duration::ZERO } else { leadership.commit_time };
         let is_slowest = self.stall(now) >= (3 * usual).clamp(timing::STALL, timing::LONG_STALL);
-        let step = if self.lacks_rows() {
-            let mut heirs = self.caught_up().into_iter();
-            heirs.find(|node| *node != self.me && self.is_seated_in_full(*node)).map(Step::HandOver)
-        } else if let Some(successor) = self.relief(now, leadership) {
+        let step = if let Some(successor) = self.relief(now, leadership) {
             Some(Step::HandOver(successor))
         } else if let Some(first) = self.successor_if_wedged(leadership) {
             Some(Step::HandOver(first))

@@ -12,7 +12,6 @@ mod lag;
 mod leader;
 mod leases;
 mod log;
-mod log_only;
 mod outbox;
 mod rejoin;
 mod reshape;
@@ -74,8 +73,6 @@ pub struct Limits {
     /// Where no hardware can fail, replicas that differ show a bug, which rebuilding one would hide.
     pub is_divergence_fatal: bool,
     pub flood: FloodLimits,
-    /// See [`log_only`].
-    pub has_log_only_members: bool,
 }
 
 impl Default for Limits {
@@ -85,7 +82,6 @@ impl Default for Limits {
             spare_log_bytes: 64 << 20,
             is_divergence_fatal: false,
             flood: FloodLimits::default(),
-            has_log_only_members: std::env::var_os("SHOAL_LOG_ONLY").is_some(),
         }
     }
 }
@@ -325,7 +321,6 @@ impl Consensus {
             self.compact(now);
         }
         self.tick_consistency(now);
-        self.tick_log_only(now);
     }
 
     fn compact(&mut self, now: Time) {
@@ -457,9 +452,6 @@ impl Consensus {
             leadership.unapplied_bytes -= entry.data.len();
         }
         if entry.entry_type == EntryType::EntryNormal {
-            if self.passes_over() {
-                return None;
-            }
             if entry.context == TAKE_SNAPSHOT {
                 self.take_common_snapshot();
             } else if let Ok(slice) = codec::decode(&entry.context) {

@@ -70,7 +70,7 @@ impl Consensus {
         // A log is cut only behind what is committed.
         self.note_committed(base);
         let (index, term) = self.raft.raft_log.commit_info();
-        if !leads_into(Position { term, index }, base) || self.lacks_rows() {
+        if !leads_into(Position { term, index }, base) {
             return self.outbox.send(borrower, Body::NoLoan);
         }
         if !leads_into(self.applied.position, base) {

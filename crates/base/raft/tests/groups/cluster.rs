@@ -76,7 +76,7 @@ pub struct Cluster {
     placement: Placement,
     pub are_managers_away: bool,
     pub witness: Witness,
-    pub limits: Limits,
+    limits: Limits,
     /// The latest move that the managers know of.
     last_move: Membership,
     /// Every line that any replica has applied.

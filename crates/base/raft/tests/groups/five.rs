@@ -75,21 +75,6 @@ fn a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknow
 }
 
 #[test]
-fn members_that_keep_only_the_log_pass_it_on_to_the_last_one_that_has_rows() {
-    let mut cluster = Cluster::found_with(1, NODES, &FIVE, 1 << 20);
-    cluster.limits.has_log_only_members = true;
-    cut_power(&mut cluster, &[]);
-    cluster.run(5000);
-    let rows = cluster.saved_lines(3);
-    cluster.isolate(2);
-    assert!(cluster.run(3000) > 0);
-    [0, 1].into_iter().for_each(|node| cluster.crash(node));
-    cluster.cuts.clear();
-    assert_eq!((cluster.run(15_000) > 0, &cluster.breach), (true, &None));
-    assert_eq!((cluster.leader().unwrap().0, cluster.saved_lines(3)), (2, rows));
-}
-
-#[test]
 fn three_empty_members_stop_the_group() {
     let mut cluster = five(1);
     [0, 1, 2].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
