@@ -1,0 +1,62 @@
+# Five replicas, and copysets
+
+## The problem
+
+The studies of release 0.3 found that 26% of all pairs among 32 metadata servers share a shard, and that losing such a pair stops every checkpoint. A power cut that killed one server left 6 of 16 shards waiting for an operator,
+since a restarted replica of three must hear from both the others.
+
+## What assumed three
+
+Raft and the quorum counts were already general. We read every rule again with five voters in mind, and found three that were not. A search found a fourth, below.
+
+| rule | with five | now |
+|---|---|---|
+| A restarted replica hears from every majority that it can have been in | **It lost acknowledged entries.** An entry is on A, B and C. A and B are emptied, and C is silent. A hears B, D and E, which covers every majority, and takes a floor that lacks the entry. Two empty voters of five do not stop the group, as two of three do. | To a replica that has lost its disk, another such is no witness. If the rest do not cover, every voter must answer. Nothing changes for three. |
+| A table and its copies are no quorum | After growing from three to five, two of the tables are copies. A bad third table then had only two votes against it, and was never rebuilt. | Copies may make up a quorum that has two votes. |
+| The last follower with a wedged table goes first | Two were replaced, and the other three were all needed, so a quorum never had room. | As many go as a quorum can spare. |
+
+The rejoin rule is not weakened. Of five voters it asks for any three others, so four come back from a power cut, and three do not.
+It survives two disks that are *known* to be empty or old, or one that nothing shows to be old. Two whole machines that are rolled back beside a silent third look exactly like that power cut, so they remain the known issue that they are with three.
+
+A stricter rule was weighed: also discount the forgetful when this replica's own disk looks sound. It would stop a cluster that has a power cut, a dead server and an empty disk, and it buys no guarantee.
+The empty replica still takes its floor from a disk that may be old, and two members that never restarted then make a majority with it.
+
+## A word from before the restart
+
+We had expected the rule of three to carry over: hear from every majority that you can have been in. The first 150 seeds of a search with five passed, and so did 36 real faults. Seed 2458 lost acknowledged entries.
+
+A leader has a follower's acknowledgment, and no quorum yet. The follower is emptied, cannot reach the leader, and takes its floor from the other three, which lack the entries. One of those *then* acknowledges them, and the leader commits on
+three logs, of which one is gone. The emptied member elects the two that never had them. Votes can be counted in the same way. Three replicas are safe, since their quorum has no third party, and so are four, whose quorums meet in two members.
+Michael, Ports, Sharma and Szekeres describe this flaw of recovery without stable storage (2017; cited from memory).
+
+| way | verdict |
+|---|---|
+| Crash vectors: each acknowledgment names the incarnations that its sender knows | The known cure, and it needs no clocks. But our incarnations are random and not ordered, since no disk is trusted to count, and every acknowledgment would grow. |
+| Witnesses leave the term before they answer | Every restart beside a dead server costs its shards an election, and a stale vote in a still later term remains. |
+| Always hear from the leader | After a power cut there is none. |
+| **Words expire** | Built. A group of four or more counts no vote or acknowledgment after 7 s. A replica that lacks an answer waits 8 s, and asks again under a new incarnation, so that no earlier answer counts. |
+
+It costs 8 s after a power cut that kills a server, and an election of five whose two syncs take over 7 s fails. It also makes durability rest on the clocks' rates, in that one case, as only reads did before.
+`a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments` fails without it. The expiry of votes has no story. Afterwards 2,000 seeds of each search in `groups/five.rs` passed.
+
+## The setting
+
+| question | choice | why not otherwise |
+|---|---|---|
+| Where the count lives | In the managers' log, as an optional field of their record | Configurations may differ while they are handed out, and each new leader would move the shards back. |
+| Four servers and a count of five | Three replicas, until there is a fifth | Four survive one loss, as three do, and wait for one more sync. |
+| Adding managers | The managers' own placement follows the map, which admits two more once the count is five | With placement from each configuration, a leader with the old one would remove the newcomers. The count is the guard against a lost manager that is started under a new name. |
+| Removing managers | Never | They are small, and a removed one that returns needs the rules of [those who have left](rejoin.md#those-who-have-left), with no map to tell it. |
+
+## Copysets
+
+The ring gave each of a server's shards new followers, which spread a dead server's load over eight partners. Now each round deals the servers into sets of three (or four, for the remainder), and each leads one shard of its set.
+
+| layout of 32 servers, two shards each | pairs that share a shard | partners | heirs of a dead server's two leads |
+|---|---|---|---|
+| The ring | 128 of 496, 26% | 8 | any of 4 |
+| **Two deals** | 70 to 72, 14% | 4 | any of 4 |
+| One deal, by arithmetic | 36, 7% | 2 | the same 2 |
+
+One deal would halve the pairs again. But two servers would then be the source of all six copies that replace a dead one, and both its leads could fall to one of them.
+The price of either is that a pair which is lost takes about three shards along, where it took one. Old clusters keep their layout. A newcomer to a shard is, among equals, the one that makes the fewest new pairs.
