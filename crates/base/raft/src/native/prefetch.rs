@@ -6,6 +6,7 @@
 
 use std::sync::{Arc, LazyLock};
 use std::task::Waker;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ use super::layer::Key;
 const READER_THREADS: usize = 48;
 /// A group keeps between this much and twice as much of the rows that it asked for last.
 const GENERATION_BYTES: usize = 8 << 20;
+/// What it costs to have another thread read. The kernel's page cache answers sooner, and a disk later.
+const HANDOFF_TIME: Duration = Duration::from_micros(30);
 const ROW_OVERHEAD: usize = size_of::<(Key, Value)>();
 
 static READERS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -43,12 +46,14 @@ pub struct Prefetcher {
     lacking: HashMap<Waiter, usize>,
     served: Vec<Waiter>,
     inbox: Arc<Mutex<Inbox>>,
+    /// A moving average over the rows that RocksDB had not cached.
+    read_time: Option<Duration>,
 }
 
 #[derive(Default)]
 struct Inbox {
-    /// Each with the epoch in which its read began.
-    arrivals: Vec<(u64, Key, Value)>,
+    /// Each with the epoch in which its read began, and how long that took.
+    arrivals: Vec<(u64, Key, Value, Duration)>,
     waker: Option<Waker>,
 }
 
@@ -74,20 +79,27 @@ impl Prefetcher {
         self.rows[0].insert(key, value);
     }
 
-    /// Has another thread call `read`, unless the row is being read already.
+    /// Has another thread call `read`, unless the row is being read already. While reads are quick it calls `read`
+    /// itself, and says that the row is at hand.
     pub fn fetch(
         &mut self,
         key: &[u8],
         waiter: Option<Waiter>,
         read: impl FnOnce() -> Value + Send + 'static,
-    ) {
+    ) -> bool {
+        if self.read_time.is_some_and(|it| it < HANDOFF_TIME) {
+            let (value, took) = timed(read);
+            self.note_read(took);
+            self.keep(Key::from_slice(key), value);
+            return true;
+        }
         waiter.into_iter().for_each(|waiter| *self.lacking.entry(waiter).or_default() += 1);
         let start = || {
             let (epoch, key, inbox) = (self.epoch, Key::from_slice(key), self.inbox.clone());
             READERS.spawn_blocking(move || {
-                let value = read();
+                let (value, took) = timed(read);
                 let mut inbox = inbox.lock();
-                inbox.arrivals.push((epoch, key, value));
+                inbox.arrivals.push((epoch, key, value, took));
                 let waker = inbox.waker.clone().filter(|_| inbox.arrivals.len() == 1);
                 drop(inbox);
                 waker.into_iter().for_each(Waker::wake);
@@ -95,6 +107,7 @@ impl Prefetcher {
             SmallVec::new()
         };
         self.reading.entry(Key::from_slice(key)).or_insert_with(start).extend(waiter);
+        false
     }
 
     /// Those for whom all reads have ended.
@@ -110,9 +123,16 @@ impl Prefetcher {
         self.epoch += 1;
     }
 
+    /// A thread that has lost its core counts no more than a slow disk.
+    fn note_read(&mut self, took: Duration) {
+        let took = took.min(8 * HANDOFF_TIME);
+        self.read_time = Some(self.read_time.map_or(took, |mean| (7 * mean + took) / 8));
+    }
+
     fn collect(&mut self) {
         let arrivals = std::mem::take(&mut self.inbox.lock().arrivals);
-        for (epoch, key, value) in arrivals {
+        for (epoch, key, value, took) in arrivals {
+            self.note_read(took);
             for waiter in self.reading.remove(&key).into_iter().flatten() {
                 let lacking = self.lacking.get_mut(&waiter).expect("each waiter is counted");
                 *lacking -= 1;
@@ -126,6 +146,11 @@ impl Prefetcher {
             }
         }
     }
+}
+
+fn timed(read: impl FnOnce() -> Value) -> (Value, Duration) {
+    let began = Instant::now();
+    (read(), began.elapsed())
 }
 
 #[cfg(test)]
@@ -154,6 +179,19 @@ mod tests {
         }
         assert_eq!(served(&mut prefetcher), [Waiter(7)]);
         assert!((0..8).all(|key| prefetcher.get(&[key]) == Some(&Some(vec![key].into()))));
+    }
+
+    #[test]
+    fn quick_reads_stay_on_the_thread_until_one_is_slow() {
+        let mut prefetcher =
+            Prefetcher { read_time: Some(Duration::ZERO), ..Prefetcher::default() };
+        let slow = || {
+            std::thread::sleep(8 * HANDOFF_TIME);
+            None
+        };
+        assert!(prefetcher.fetch(b"first", None, slow));
+        assert_eq!(prefetcher.get(b"first"), Some(&None));
+        assert!(!prefetcher.fetch(b"second", None, slow));
     }
 
     #[test]

@@ -553,8 +553,7 @@ impl Store for GroupTable {
         let shared = shared.clone();
         prefetcher.fetch(key, waiter, move || {
             shared.get(&stored_key, &ReadOptions::default()).map(Bytes::from)
-        });
-        false
+        })
     }
 
     fn take_served(&mut self) -> Vec<Waiter> {
