@@ -7,11 +7,10 @@
 //!    within [`TARGET_DELAY`], and otherwise shrinks, but never so far that disks would go idle.
 //! 2. **Jobs take turns**, and each job's sessions stand in line. Credit cannot be taken back, so a
 //!    job that has less than its **share** of a full window overdraws it. No job waits for another's.
-//! 3. A job's creates have a **head start** on that job's data, of [`HEAD_START`] for each further
-//!    session that makes files. It ends as soon as the creates pause, at all relays.
+//! 3. A job's data waits while that job's creates have a [**head start**](crate::head_start).
 //! 4. A **silent** session counts for nothing: its credit is written off, and its line goes past it.
 //!
-//! A job with neither a line nor a head start needs no credit, and its sessions ask for none.
+//! A session needs no credit, and asks for none, unless its job has a line or is just beginning to write.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +19,9 @@ use hashlink::LinkedHashMap;
 use shoal_proto::flow::{CREDIT_QUANTUM, Demand, JobId};
 use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::timeouts::CREDIT_SILENCE;
-use shoal_proto::{HashMap, HashSet, SessionId, Time, mark};
+use shoal_proto::{HashMap, SessionId, Time, mark};
+
+use crate::head_start::HeadStarts;
 
 /// Credit that is out for longer than this has mostly stood in queues.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
@@ -29,16 +30,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 const DISKS_PER_WINDOW: usize = 4;
 /// The credit of a session whose transfers are stuck is written off after this.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A relay's share of the largest job, 600 sessions, gets about twice the two seconds that its creates
-/// should take: a mount that is still making them when the data comes ends only with the last of that
-/// data, so a little late would become very late. A few sessions get next to nothing.
-const HEAD_START: Duration = Duration::from_millis(6);
-/// A job's creates have paused when none has come or been answered for this long. That is longer
-/// than the gaps between a mount's, which the kernel makes one at a time.
-const PAUSE: Duration = Duration::from_millis(75);
-/// After a pause this long its sessions count afresh. So a job that makes files all the time gives
-/// them a head start only once.
-const LONG_PAUSE: Duration = Duration::from_secs(1);
 
 /// Leave for a session to move so many bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +53,7 @@ pub struct Credit {
     /// None is empty. The job whose turn is next comes first.
     lines: LinkedHashMap<JobId, BTreeMap<Ticket, SessionId>>,
     last_ticket: Ticket,
-    creating: HashMap<JobId, Creating>,
+    pub head_starts: HeadStarts,
     /// How long those who have had a grant stood in line.
     pub waited: Delay,
 }
@@ -88,20 +79,9 @@ struct Waiter {
     heard: Time,
 }
 
-/// A job that is making files.
-#[derive(Default)]
-struct Creating {
-    sessions: HashSet<SessionId>,
-    /// Of those sessions.
-    last_create: Time,
-    /// Of any session, as far as this server has seen.
-    last_create_anywhere: Time,
-    head_start_ends: Time,
-}
-
 impl Credit {
     pub fn new(least_window: u64) -> Self {
-        let (debts, owed, waiters, lines, creating, waited) = Default::default();
+        let (debts, owed, waiters, lines, head_starts, waited) = Default::default();
         Self {
             least_window,
             scale: 1,
@@ -112,7 +92,7 @@ impl Credit {
             waiters,
             lines,
             last_ticket: Ticket::default(),
-            creating,
+            head_starts,
             waited,
         }
     }
@@ -122,27 +102,9 @@ impl Credit {
         self.window = self.window.max(self.scale * self.least_window);
     }
 
-    /// A create has come, or been answered.
-    pub fn note_create(&mut self, now: Time, job: JobId, session: SessionId) {
-        let job = self.creating.entry(job).or_default();
-        if now - job.last_create >= LONG_PAUSE {
-            *job = Creating::default();
-        }
-        (job.last_create, job.last_create_anywhere) = (now, now);
-        if job.sessions.insert(session) && job.sessions.len() > 1 {
-            job.head_start_ends = job.head_start_ends.max(now) + HEAD_START;
-        }
-    }
-
-    /// A create has come to a shard here, by any relay. Each relay's data goes to all servers, and
-    /// would hold up the creates of one that is behind. Those go to all servers too, so all know.
-    pub fn prolong_head_start(&mut self, now: Time, job: JobId) {
-        self.creating.entry(job).and_modify(|job| job.last_create_anywhere = now);
-    }
-
-    /// Whether this job's sessions must ask before they move data.
-    pub fn is_needed(&self, now: Time, job: JobId) -> bool {
-        self.lines.contains_key(&job) || self.has_head_start(now, job)
+    /// Whether this session must ask before it moves the job's data.
+    pub fn is_needed(&self, now: Time, job: JobId, session: SessionId) -> bool {
+        self.lines.contains_key(&job) || self.head_starts.is_in_crowd(now, job, session)
     }
 
     pub fn level(&self) -> CreditLevel {
@@ -208,7 +170,7 @@ impl Credit {
     }
 
     pub fn expire(&mut self, now: Time, is_connected: impl Fn(SessionId) -> bool) {
-        self.creating.retain(|_, job| now - job.last_create < LONG_PAUSE);
+        self.head_starts.expire(now);
         let is_silent = |heard| now - heard > CREDIT_SILENCE;
         let is_lost = |(it, debt): &(&SessionId, &Debt)| {
             now - debt.last_grant >= GRANT_TIMEOUT || is_silent(debt.heard) || !is_connected(**it)
@@ -226,7 +188,7 @@ impl Credit {
         if self.is_scarce() {
             mark!("the window of credit was full");
         }
-        let job = self.jobs_with_room().find(|&job| !self.has_head_start(now, job))?;
+        let job = self.jobs_with_room().find(|&job| !self.head_starts.holds_back(now, job))?;
         let session = *self.lines[&job].values().next().expect("no line is empty");
         self.lines.to_back(&job);
         let Waiter { bytes, since, heard, .. } = self.leave_line(session).expect("it is in line");
@@ -266,11 +228,6 @@ impl Credit {
             self.owed.insert(debt.job, rest);
         }
         debt
-    }
-
-    fn has_head_start(&self, now: Time, job: JobId) -> bool {
-        let ends = |job: &Creating| job.head_start_ends.min(job.last_create_anywhere + PAUSE);
-        self.creating.get(&job).is_some_and(|job| now < ends(job))
     }
 
     fn leave_line(&mut self, session: SessionId) -> Option<Waiter> {

@@ -13,6 +13,7 @@ mod back;
 mod credit;
 mod driver;
 mod front;
+mod head_start;
 mod hop;
 mod leaders;
 mod linger;

@@ -219,7 +219,7 @@ impl<W: Wires> Router<W> {
             match head {
                 ToRelay::Request(envelope) => {
                     if envelope.is_create {
-                        self.credit.note_create(now, envelope.flow.job, session);
+                        self.credit.head_starts.note_create(now, envelope.flow.job, session);
                     }
                     arrivals.push((envelope, payload));
                 }
@@ -302,14 +302,7 @@ impl<W: Wires> Router<W> {
         payload: Bytes,
     ) {
         match hop {
-            Hop::Request {
-                session,
-                envelope: Envelope { shard, seq, flow, is_create, .. },
-                riders,
-            } => {
-                if is_create {
-                    self.credit.prolong_head_start(now, flow.job);
-                }
+            Hop::Request { session, envelope: Envelope { shard, seq, flow, .. }, riders } => {
                 let origin = Origin { relay: server, lane, class: flow.class };
                 self.back.note(now, session, seq, shard, origin);
                 riders.iter().for_each(|rider| self.back.hear(now, rider.session, server));
@@ -610,15 +603,16 @@ impl<W: Wires> Router<W> {
                 }
             }
             let Envelope { flow: Flow { class, job }, is_create, .. } = envelope;
-            if is_create {
-                self.credit.note_create(now, job, session);
+            if is_create && class == Class::Interactive {
+                self.credit.head_starts.note_lone_answer(now, job, session);
             }
             // Not left to the session's next demand, which one dead shard would hold back.
             if class == Class::Bulk {
+                self.credit.head_starts.note_commit(job, session);
                 self.credit.repay(now, session, request.len() as u64);
                 self.grant_credit(now);
             }
-            needs_credit = self.credit.is_needed(now, job);
+            needs_credit = self.credit.is_needed(now, job, session);
             linger = company.and_then(|linger| linger.under(self.load()));
         }
         let head = match fate {

@@ -46,15 +46,22 @@ fn other_job() -> Caller {
     Caller { job: "other".into(), ..Caller::root() }
 }
 
-/// 200 sessions of one relay, so a head start of 1,194 ms, each with a burst of creates under way. The
-/// first twenty have had theirs answered. Also returns the other creates.
-async fn checkpoint() -> (World, Vec<Session>, Vec<Delivery>) {
+/// 200 sessions of one relay, so a wave of 1,194 ms, each with so many creates at once. Returns those.
+async fn checkpoint_of(creates_at_once: usize) -> (World, Vec<Session>, Vec<Delivery>) {
     let mut world = World::start().await;
     let sessions = neighbours(&world, 201).await;
-    sessions[..200].iter().for_each(|session| (0..8).for_each(|_| drop(create(session))));
-    let mut creates = arrivals(&mut world, 2 * MOMENT).await;
-    assert_eq!(creates.len(), 200 * 8);
-    let early = creates.extract_if(.., |create| create.request().0 < sessions[20].id());
+    for session in &sessions[..200] {
+        (0..creates_at_once).for_each(|_| drop(create(session)));
+    }
+    let creates = arrivals(&mut world, 2 * MOMENT).await;
+    assert_eq!(creates.len(), 200 * creates_at_once);
+    (world, sessions, creates)
+}
+
+/// The sessions are mounts, and the first half have just had a create answered. Returns the others'.
+async fn checkpoint() -> (World, Vec<Session>, Vec<Delivery>) {
+    let (world, sessions, mut creates) = checkpoint_of(1).await;
+    let early = creates.extract_if(.., |create| create.request().0 < sessions[100].id());
     early.for_each(|create| world.reply(&create, Ok(Answer::Done)));
     sleep(2 * MOMENT).await;
     (world, sessions, creates)
@@ -72,16 +79,17 @@ fn write(sessions: &[Session]) {
     }
 }
 
-/// Makes one file after another, as a mount does, and says for how long until data came.
-async fn create_until_data_comes(world: &mut World, session: &Session) -> Duration {
+/// Has each mount make one file after another, and says for how long until data came.
+async fn create_until_data_comes(world: &mut World, mounts: &[Session]) -> Duration {
     let began = Instant::now();
     loop {
-        let create = create(session);
-        sleep(MOMENT).await;
-        if world.answer_next().await.shard == DATA_SHARD {
+        mounts.iter().for_each(|mount| drop(create(mount)));
+        let arrived = arrivals(world, 2 * MOMENT).await;
+        if arrived.iter().any(|it| it.shard == DATA_SHARD) {
             return began.elapsed();
         }
-        create.await;
+        arrived.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+        sleep(2 * MOMENT).await;
     }
 }
 
@@ -130,39 +138,49 @@ async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mount_that_creates_one_file_after_another_has_the_whole_head_start_and_no_more() {
-    let (mut world, sessions, creates) = checkpoint().await;
+async fn mounts_that_create_one_file_after_another_have_the_whole_head_start_and_no_more() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
     write(&sessions[..1]);
-    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    let held = create_until_data_comes(&mut world, &sessions[199]).await;
+    let held = create_until_data_comes(&mut world, &sessions[1..100]).await;
     assert!((115 * MOMENT..120 * MOMENT).contains(&held), "{held:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn data_waits_for_the_creates_of_another_relay_that_is_behind() {
-    let (mut world, sessions, creates) = checkpoint().await;
-    world.open(RoutePolicy::Relay).await;
-    let (elsewhere, _) = world.open(RoutePolicy::Relay).await;
+async fn data_does_not_wait_for_a_few_stragglers() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
     write(&sessions[..1]);
-    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    for _ in 0..10 {
-        drop(create_at(ShardId(0), Caller::root(), &elsewhere));
-        let arrived = arrivals(&mut world, 3 * MOMENT).await;
-        assert_eq!(Vec::from_iter(arrived.iter().map(|it| it.shard)), [ShardId(0)]);
-    }
-    assert_eq!(arrivals(&mut world, 8 * MOMENT).await.len(), 1);
+    let held = create_until_data_comes(&mut world, &sessions[1..5]).await;
+    assert!(held < 12 * MOMENT, "{held:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn data_waits_for_the_last_creates_of_a_slow_server() {
-    let (mut world, sessions, creates) = checkpoint().await;
-    write(&sessions[..1]);
-    creates[5..].iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    for create in &creates[..5] {
-        assert_eq!(arrivals(&mut world, 7 * MOMENT).await.len(), 0);
-        world.reply(create, Ok(Answer::Done));
+async fn data_does_not_wait_for_bursts_of_creates_but_comes_a_window_at_a_time() {
+    let (mut world, sessions, mut creates) = checkpoint_of(8).await;
+    let early = creates.extract_if(.., |create| create.request().0 < sessions[100].id());
+    early.for_each(|create| world.reply(&create, Ok(Answer::Done)));
+    sleep(2 * MOMENT).await;
+    write(&sessions[..20]);
+    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sessions_that_write_between_their_creates_wait_once_and_then_ask_for_no_credit() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    let writers = &sessions[..15];
+    write(writers);
+    let commits = arrivals(&mut world, 10 * MOMENT).await;
+    commits.iter().for_each(|commit| world.reply(commit, Ok(Answer::Done)));
+    sleep(2 * MOMENT).await;
+    for _ in 0..10 {
+        let created = futures_util::future::join_all(writers.iter().map(create));
+        for create in arrivals(&mut world, 2 * MOMENT).await {
+            world.reply(&create, Ok(Answer::Done));
+        }
+        created.await;
+        for writer in writers {
+            assert!(writer.await_credit(4096).await.is_none());
+        }
     }
-    assert_eq!(arrivals(&mut world, 11 * MOMENT).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
