@@ -1,9 +1,11 @@
 //! The leader's records, from proposal to application.
 //!
 //! An entry costs three servers a message and a sync, which is far more than a record does. Records
-//! of one turn share an entry, and so do those that come while one with leave to linger waits.
+//! of one turn share an entry, and so do those that come while one with leave to linger waits, or while
+//! the log is busy with others (group commit). An idle log keeps nothing else waiting.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_namespace::{Batch, Record};
 use shoal_proto::{Time, Timestamp, codec, mark};
@@ -17,6 +19,10 @@ use crate::waits::OpId;
 const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
+/// With so many records on their way through it, the log is busy.
+const BUSY_RECORDS: usize = 4;
+/// A busy log takes an entry this often. So a slow disk or link still has several under way.
+const BUSY_PERIOD: Duration = Duration::from_millis(5);
 
 /// What the log must know of a record beside its content.
 #[derive(Clone, Copy, Default)]
@@ -33,6 +39,7 @@ pub struct Log {
     unproposed: Vec<(Record, u64)>,
     /// The earliest [`Handling::lingers_until`] among `unproposed`.
     due: Option<Time>,
+    last_proposal: Time,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
     unapplied: VecDeque<(Option<OpId>, u64)>,
     applied: u64,
@@ -43,8 +50,17 @@ pub struct Log {
 
 impl Log {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (unproposed, due, unapplied, queued_for_room) = Default::default();
-        Self { thresholds, unproposed, due, unapplied, applied: 0, bulk_bytes: 0, queued_for_room }
+        let (unproposed, due, last_proposal, unapplied, queued_for_room) = Default::default();
+        Self {
+            thresholds,
+            unproposed,
+            due,
+            last_proposal,
+            unapplied,
+            applied: 0,
+            bulk_bytes: 0,
+            queued_for_room,
+        }
     }
 
     /// Adds a record that nobody waits for.
@@ -67,13 +83,20 @@ impl Log {
 
     /// Proposes every record, unless all of them can wait for the next turn.
     pub fn propose(&mut self, now: Time, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
-        if self.due.is_some_and(|due| due >= now + LEADER_TURN)
-            && self.unproposed.len() < self.thresholds.batch_records
-        {
+        let Some(due) = self.due else { return };
+        let has_room = self.unproposed.len() < self.thresholds.batch_records;
+        let under_way = self.unapplied.len() - self.unproposed.len();
+        if has_room && due >= now + LEADER_TURN {
             mark!("a commit lingered for others to share its entry");
-            return;
+        } else if has_room && under_way >= BUSY_RECORDS && now < self.last_proposal + BUSY_PERIOD {
+            mark!("records gathered behind a busy log");
+        } else {
+            self.propose_all(now, wall, proposals);
         }
-        self.due = None;
+    }
+
+    pub fn propose_all(&mut self, now: Time, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+        (self.due, self.last_proposal) = (None, now);
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
             encode(wall, records.by_ref().take(self.thresholds.batch_records).collect(), proposals);
@@ -137,4 +160,22 @@ fn encode(wall: Timestamp, records: Vec<(Record, u64)>, entries: &mut Vec<Vec<u8
     while records.peek().is_some() {
         encode(wall, records.by_ref().take(share).collect(), entries);
     }
+}
+
+#[test]
+fn records_wait_only_behind_a_busy_log_and_only_for_a_moment() {
+    let (mut log, mut entries) = (Log::new(Thresholds::SHIPPED), Vec::new());
+    let mut entries_after = |log: &mut Log, records, now| {
+        (0..records).for_each(|_| log.note(Record::FreeLocks));
+        log.propose(Time(now), Timestamp::default(), &mut entries);
+        entries.len()
+    };
+    assert_eq!(
+        [1, 3, 1, 1].map(|records| entries_after(&mut log, records, Duration::ZERO)),
+        [1, 2, 2, 2]
+    );
+    log.pop();
+    assert_eq!(entries_after(&mut log, 0, Duration::ZERO), 3);
+    assert_eq!(entries_after(&mut log, 1, BUSY_PERIOD / 2), 3);
+    assert_eq!(entries_after(&mut log, 0, BUSY_PERIOD), 4);
 }
