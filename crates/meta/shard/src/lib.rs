@@ -184,7 +184,10 @@ impl Machine for Shard {
     }
 
     fn apply(&mut self, cx: &mut Context<'_, Output>, entry: &[u8]) {
-        let Batch { wall, records } = codec::decode(entry).expect("the log holds only batches");
+        let Batch { wall, records } = match &mut self.leader {
+            Some(leader) => leader.log.take_proposed(entry),
+            None => codec::decode(entry).expect("the log holds only batches"),
+        };
         self.handover = match records.last() {
             Some(Record::Handover(handover)) => Some(handover.clone()),
             _ => None,

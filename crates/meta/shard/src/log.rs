@@ -40,6 +40,8 @@ pub struct Log {
     /// The earliest [`Handling::lingers_until`] among `unproposed`.
     due: Option<Time>,
     last_proposal: Time,
+    /// The entries that are not yet applied, which spares the leader decoding what it has just encoded.
+    proposed: VecDeque<Batch>,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
     unapplied: VecDeque<(Option<OpId>, u64)>,
     applied: u64,
@@ -50,12 +52,14 @@ pub struct Log {
 
 impl Log {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (unproposed, due, last_proposal, unapplied, queued_for_room) = Default::default();
+        let (unproposed, due, last_proposal, proposed, unapplied, queued_for_room) =
+            Default::default();
         Self {
             thresholds,
             unproposed,
             due,
             last_proposal,
+            proposed,
             unapplied,
             applied: 0,
             bulk_bytes: 0,
@@ -99,8 +103,19 @@ impl Log {
         (self.due, self.last_proposal) = (None, now);
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
-            encode(wall, records.by_ref().take(self.thresholds.batch_records).collect(), proposals);
+            let records = records.by_ref().take(self.thresholds.batch_records).collect();
+            encode(wall, records, &mut |batch, entry| {
+                self.proposed.push_back(batch);
+                proposals.push(entry);
+            });
         }
+    }
+
+    /// What `entry`, which is the next to be applied, was made of.
+    pub fn take_proposed(&mut self, entry: &[u8]) -> Batch {
+        let batch = self.proposed.pop_front().expect("a leader applies its own");
+        debug_assert!(codec::encode(&batch) == entry, "entries are applied as they were proposed");
+        batch
     }
 
     /// Notes that the oldest record has been applied, and returns who awaited it.
@@ -144,7 +159,7 @@ impl Log {
 }
 
 /// Makes one entry of the records. Only if that turns out too long, which is rare, several.
-fn encode(wall: Timestamp, records: Vec<(Record, u64)>, entries: &mut Vec<Vec<u8>>) {
+fn encode(wall: Timestamp, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Batch, Vec<u8>)) {
     let (records, bulk): (Vec<_>, Vec<_>) = records.into_iter().unzip();
     // Growing it would copy the file data again.
     let mut entry =
@@ -152,13 +167,13 @@ fn encode(wall: Timestamp, records: Vec<(Record, u64)>, entries: &mut Vec<Vec<u8
     let batch = Batch { wall, records };
     codec::encode_into(&batch, &mut entry);
     if entry.len() <= BATCH_BYTES || bulk.len() == 1 {
-        return entries.push(entry);
+        return take(batch, entry);
     }
     let share = bulk.len().div_ceil(entry.len() / BATCH_BYTES + 1);
     drop(entry);
     let mut records = batch.records.into_iter().zip(bulk).peekable();
     while records.peek().is_some() {
-        encode(wall, records.by_ref().take(share).collect(), entries);
+        encode(wall, records.by_ref().take(share).collect(), take);
     }
 }
 
