@@ -28,19 +28,9 @@ impl Client {
     }
 
     /// As [`Self::lookup`], with the attributes as last committed unless it is a directory. Nobody
-    /// is made to commit. If a request is needed and the file `will_be_read`, it serves the open too.
+    /// is made to commit. If a request is needed and the file is about to be opened with `rights`, it serves
+    /// that open too.
     pub async fn walk(
-        &self,
-        caller: &Caller,
-        dir: FileId,
-        name: &Name,
-        will_be_read: bool,
-    ) -> Result<(Entry, Option<Attr>), Errno> {
-        self.walk_to_open(caller, dir, name, will_be_read.then_some(Rights::READ)).await
-    }
-
-    /// The same for a file that may be about to be opened with any `rights`.
-    pub async fn walk_to_open(
         &self,
         caller: &Caller,
         dir: FileId,
@@ -162,6 +152,15 @@ impl Client {
     /// Whether the cache knows what `name` stands for, or that it is absent.
     pub fn is_cached(&self, dir: FileId, name: &Name) -> bool {
         self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()
+    }
+
+    /// Whether [`Self::walk`] would need no request.
+    pub fn is_walk_cached(&self, dir: FileId, name: &Name) -> bool {
+        self.peek(|cache, now| {
+            let Some(found) = cache.lookup(now, dir, name) else { return false };
+            let file = found.entry.filter(|it| it.kind != Kind::Directory).map(|it| it.file);
+            file.is_none_or(|file| cache.inode(now, file.shard(), file).is_some())
+        })
     }
 
     /// Whether a name that is to be opened or else made in `dir` had better be taken for absent, without a lookup.

@@ -251,10 +251,12 @@ impl ModelMount {
             if flags & libc::O_CREAT == 0 {
                 return open_existing(call, call.walk(path).await?, flags).await;
             }
-            let ((dir, name), is_exclusive) =
-                (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
-            if !is_exclusive && dir.child(&name).is_some() {
-                call.kernel.task(|it| it.purpose = Purpose::Recheck);
+            let ((dir, name), rights) =
+                (call.walk_to_parent(path).await?, Intent::of_open(flags).rights());
+            if let Some(rights) = rights
+                && dir.child(&name).is_some()
+            {
+                call.kernel.task(|it| it.purpose = Purpose::Recheck(rights));
                 if let Some(found) = call.find(&dir, &name).await? {
                     return open_existing(call, found, flags).await;
                 }
@@ -262,7 +264,7 @@ impl ModelMount {
             let lock = dir.lock.write().await;
             call.check(&dir).await?;
             if dir.child(&name).is_none() {
-                let purpose = if is_exclusive { Purpose::ExclusiveCreate } else { Purpose::Create };
+                let purpose = rights.map_or(Purpose::ExclusiveCreate, Purpose::Create);
                 call.kernel.task(|it| it.purpose = purpose);
             }
             if let Some(found) = call.find(&dir, &name).await? {

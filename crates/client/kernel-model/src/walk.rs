@@ -90,7 +90,7 @@ impl Call<'_> {
             Some((above, parent)) => {
                 let (above, parent) = (self.walk_together(above).await?, Name::new(parent)?);
                 // The daemon must see where a thread is going to queue.
-                let may_queue = !matches!(intent, Some(Intent::Look | Intent::Read));
+                let may_queue = !matches!(intent, Some(Intent::Look | Intent::Open(_)));
                 match self.cached_directory(&above, &parent).filter(|_| !may_queue) {
                     Some(dir) => dir,
                     None => self.enter(&above, &parent).await?,
@@ -126,8 +126,11 @@ impl Call<'_> {
     /// One step of a path. A name that is new to the kernel waits for its directory's changes.
     async fn step(&self, dir: &Inode, name: &Name) -> Result<Arc<Inode>, Errno> {
         let _lock = if dir.child(name).is_none() { Some(dir.lock.read().await) } else { None };
-        let purpose =
-            if self.intent() == Some(Intent::Read) { Purpose::Read } else { Purpose::Stat };
+        let purpose = if let Some(Intent::Open(it)) = self.intent() {
+            Purpose::Open(it)
+        } else {
+            Purpose::Stat
+        };
         self.kernel.task(|it| it.purpose = purpose);
         self.kernel.lookup(dir, name).await
     }

@@ -51,9 +51,9 @@ pub fn purpose(thread: u32) -> Option<Purpose> {
     match shows(" fuse_permission") || shows(" generic_permission") {
         false if shows(" fuse_") && shows("_sys_open") => Some(match syscall::intent(thread) {
             Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
-            Some(Intent::Change) if shows(" fuse_atomic_open") => Purpose::Create,
-            Some(Intent::Change) if shows(" fuse_dentry_revalidate") => Purpose::Recheck,
-            Some(Intent::Read) => Purpose::Read,
+            Some(Intent::Create(it)) if shows(" fuse_atomic_open") => Purpose::Create(it),
+            Some(Intent::Create(it)) if shows(" fuse_dentry_revalidate") => Purpose::Recheck(it),
+            Some(Intent::Open(it)) => Purpose::Open(it),
             _ => Purpose::Stat,
         }),
         false => shows(" fuse_").then_some(Purpose::Stat),

@@ -71,6 +71,8 @@ pub struct RecentLookups {
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
     pub retry: Option<Retry>,
+    /// The last name was said to be absent without asking, to an `open` that would take an old file too.
+    pub is_guess: bool,
 }
 
 impl Lookups {

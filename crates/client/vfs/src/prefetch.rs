@@ -22,9 +22,16 @@ pub(crate) fn for_waiters(sb: &Superblock, caller: &Caller, dir: FileId) {
     let (client, processes, caller) = (sb.client.clone(), sb.processes.clone(), caller.clone());
     tokio::spawn(async move {
         let calls = processes.path_calls(caller.uid, waiting).await;
-        let changes = calls.into_iter().filter(|call| call.intent == Intent::Change);
-        let names = Vec::from_iter(changes.filter_map(|call| call.last_name()));
-        join_all(names.iter().map(|name| client.walk(&caller, dir, name, false))).await;
+        let is_looked_up = |call: &PathCall| match call.intent {
+            Intent::Create(_) => !client.expects_new_names(dir),
+            intent => intent == Intent::Change,
+        };
+        let names = calls
+            .into_iter()
+            .filter(is_looked_up)
+            .filter_map(|it| Some((it.last_name()?, it.intent)));
+        let names = Vec::from_iter(names);
+        join_all(names.iter().map(|(name, it)| client.walk(&caller, dir, name, it.rights()))).await;
     });
 }
 
@@ -43,10 +50,9 @@ pub(crate) async fn next_step(
         return;
     }
     let call = sb.processes.path_calls(caller.uid, vec![thread]).await.pop();
-    if let Some(call @ PathCall { intent: Intent::Look | Intent::Read, .. }) = &call
+    if let Some(call @ PathCall { intent: Intent::Look | Intent::Open(_), .. }) = &call
         && let Some(next) = call.name_after(name)
     {
-        let _cached =
-            Box::pin(sb.client.walk(caller, dir, &next, call.intent == Intent::Read)).await;
+        let _cached = Box::pin(sb.client.walk(caller, dir, &next, call.intent.rights())).await;
     }
 }

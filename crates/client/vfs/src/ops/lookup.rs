@@ -81,20 +81,37 @@ async fn find(
     dir: FileId,
     name: &Name,
 ) -> Result<Walked, Errno> {
+    request.lookups.is_guess = false;
     let is_met = matches!(&request.lookups.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name));
-    let purpose = match sb.client.is_cached(dir, name) && !is_met {
+    let purpose = match sb.client.is_walk_cached(dir, name) && !is_met {
         true => Purpose::Stat,
         false => request.purpose().await,
     };
     match purpose {
         Purpose::ExclusiveCreate if may_add(sb, request, dir).await => return Err(Errno::NotFound),
         // The kernel then asks once more, and that is known to be the last time.
-        Purpose::Recheck if is_met => return Err(Errno::NotFound),
+        Purpose::Recheck(_) if is_met => return Err(Errno::NotFound),
+        // If the name exists after all, the create sends the kernel back to ask again.
+        Purpose::Create(_)
+            if request.lookups.retry.is_none()
+                && sb.client.expects_new_names(dir)
+                && !sb.client.is_cached(dir, name)
+                && may_add(sb, request, dir).await =>
+        {
+            request.lookups.is_guess = true;
+            return Err(Errno::NotFound);
+        }
         _ => {}
     }
+    let rights = match purpose {
+        Purpose::Open(it) | Purpose::Create(it) | Purpose::Recheck(it) => Some(it),
+        _ => None,
+    };
     let (met, caller) = (request.lookups.retry.take_if(|_| is_met), &request.caller);
-    match (sb.client.walk(caller, dir, name, purpose == Purpose::Read).await, met) {
-        (Err(Errno::NotFound), Some(Retry::Create(.., met))) if purpose == Purpose::Create => {
+    match (sb.client.walk(caller, dir, name, rights).await, met) {
+        (Err(Errno::NotFound), Some(Retry::Create(.., met)))
+            if matches!(purpose, Purpose::Create(_)) =>
+        {
             Ok((met.entry(), Some(*met)))
         }
         (Ok((_, None)), _) if request.lookups.is_second_try() => {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use shoal_proto::{Caller, Errno, FileId, Name};
+use shoal_proto::{Caller, Errno, FileId, Name, Rights};
 
 use super::kernel::OwnCall;
 use crate::types::{Handle, Ino, Thread};
@@ -161,14 +161,14 @@ pub enum Purpose {
     Walk,
     /// Any other check of permissions on the way to other requests.
     Step,
-    /// A lookup in an `open` that only reads.
-    Read,
+    /// A lookup in an `open` with these rights, other than below.
+    Open(Rights),
     /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
     ExclusiveCreate,
     /// The same without `O_EXCL`.
-    Create,
+    Create(Rights),
     /// In such an `open`, a lookup of a name that the kernel has cached.
-    Recheck,
+    Recheck(Rights),
 }
 
 /// What a thread may be seen to do in the kernel.
@@ -224,8 +224,10 @@ pub struct PathCall {
 pub enum Intent {
     /// Ask about it, or open it other than below.
     Look,
-    /// Open it, only to read.
-    Read,
+    /// Open it with these rights.
+    Open(Rights),
+    /// The same, or else create it.
+    Create(Rights),
     /// Make or remove it, after a lookup.
     Change,
     /// Create it, which needs no lookup.
@@ -234,13 +236,23 @@ pub enum Intent {
 
 impl Intent {
     pub fn of_open(flags: i32) -> Self {
-        const UNUSUAL: i32 = libc::O_PATH | libc::O_DIRECTORY | libc::O_TRUNC;
+        const UNUSUAL: i32 = libc::O_PATH | libc::O_DIRECTORY;
+        let rights = match flags & libc::O_ACCMODE {
+            libc::O_RDONLY => Rights::READ,
+            libc::O_WRONLY => Rights::WRITE,
+            _ => Rights::READ | Rights::WRITE,
+        };
         match (flags & libc::O_CREAT != 0, flags & libc::O_EXCL != 0) {
             (true, true) => Self::CreateNew,
-            (true, false) => Self::Change,
-            _ if flags & (libc::O_ACCMODE | UNUSUAL) == libc::O_RDONLY => Self::Read,
+            (true, false) => Self::Create(rights),
+            _ if flags & UNUSUAL == 0 => Self::Open(rights),
             _ => Self::Look,
         }
+    }
+
+    /// Those of the open that it is, unless that always creates.
+    pub fn rights(self) -> Option<Rights> {
+        if let Self::Open(rights) | Self::Create(rights) = self { Some(rights) } else { None }
     }
 }
 

@@ -1,6 +1,9 @@
 //! Each kind of `--calls` is held to the real program, on a real mount.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -91,6 +94,10 @@ async fn costs_what_the_real_program_does(program: Program) {
     let real = Rank::real(&cluster, program).await.costs(&observer, "real", writings).await;
     assert!(real.iter().all(|requests| requests.contains_key("commit")), "{real:?}");
     println!("{program}: {real:?}");
+    let (new, overwritten) = (&real[0], &real[writings - 1]);
+    let verbs = ["create", "open", "setattr", "write", "pages", "lock", "commit"];
+    assert_eq!(verbs.iter().filter_map(|it| new.get(*it)).sum::<u64>(), 2, "{real:?}");
+    assert!(overwritten.values().sum::<u64>() <= new.values().sum::<u64>() + 1, "{real:?}");
     let mount = Door::Mount(Arc::new(Mount(cluster.mount(0))));
     for (name, door) in [("mount", mount), ("model", like_mount(&cluster).await)] {
         let imitated = Rank::Imitated(door, program).costs(&observer, name, writings).await;
@@ -116,4 +123,30 @@ async fn stdio_calls_cost_what_libcs_do_for_a_new_file_and_an_old_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one() {
     costs_what_the_real_program_does(Program::Netcdf4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_is_taken_for_absent_without_a_lookup_is_opened_as_what_it_is() {
+    let cluster = cluster!(mounts: 2);
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
+    for name in ["file", "log", "target"] {
+        fs::write(there.join(name), "older").unwrap();
+    }
+    symlink("target", there.join("link")).unwrap();
+    fs::create_dir(there.join("dir")).unwrap();
+    let write = |name: &str, appends: bool| {
+        fs::write(here.join(format!("new-{name}")), "").unwrap();
+        let mut options = fs::File::options();
+        options.write(true).create(true).append(appends).truncate(!appends);
+        options.open(here.join(name))?.write_all(b"new")
+    };
+    for (name, read, appends, bytes) in [
+        ("file", "file", false, "new"),
+        ("log", "log", true, "oldernew"),
+        ("link", "target", false, "new"),
+    ] {
+        write(name, appends).unwrap();
+        assert_eq!(fs::read_to_string(there.join(read)).unwrap(), bytes);
+    }
+    assert_eq!(write("dir", false).unwrap_err().kind(), ErrorKind::IsADirectory);
 }

@@ -10,7 +10,7 @@ use shoal_testkit::cluster;
 use crate::library::Counts;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
+async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     // A machine too busy to let us count in the middle of a round gets another.
@@ -20,11 +20,11 @@ async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
         let before = Counts::take(&observer).await;
         let count = async |verb| Counts::take(&observer).await.since(&before).0.remove(verb);
         let paths = (0..100).map(|rank| dir.join(rank.to_string()));
-        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| File::create(path))).collect();
+        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| fs::create_dir(path))).collect();
         let mut lead = 0;
         while !ranks.iter().all(|rank| rank.is_finished()) {
             // Creates are counted later, so the difference is never too large.
-            let (lookups, creates) = (count("lookup").await, count("create").await);
+            let (lookups, creates) = (count("lookup").await, count("mkdir").await);
             lead = lead.max(lookups.unwrap_or(0).saturating_sub(creates.unwrap_or(0)));
         }
         assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
@@ -33,6 +33,18 @@ async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
         }
     }
     panic!("each lookup waited for the create before it");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_first_of_a_directorys_new_files_is_looked_up() {
+    let cluster = cluster!(mounts: 1);
+    let (observer, dir) = (cluster.client().await, cluster.mount(0));
+    let before = Counts::take(&observer).await;
+    let paths = (0..100).map(|rank| dir.join(rank.to_string()));
+    let ranks = Vec::from_iter(paths.map(|path| thread::spawn(|| File::create(path))));
+    assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
+    let counts = Counts::take(&observer).await.since(&before).0;
+    assert_eq!(counts.get("lookup"), Some(&1), "{counts:?}");
 }
 
 /// The first mount has heard of none of these names, and does not look them up.
