@@ -66,7 +66,7 @@ No faster failover can mend that, but [putting the tables off did](one-disk.md).
 
 ## What is left, and why it stays
 
-Neither was built; the gains are reckoned.
+Neither was built then, and the gains are reckoned. The first [has been since](failover-in-a-second.md).
 
 | way | gain | cost |
 |---|---|---|

@@ -1,0 +1,93 @@
+# A failover in a second
+
+## The problem
+
+A silent death added 2 s to a checkpoint's slowest close, and a rack up to 7 s. Three waits had to shrink together: the election (1 to 1.5 s), the client's change of relay (1.8 s), and the old leader's
+promise and leases (2 s). In the studies of release 0.3, a trial of all three left 1.4 s. It took halved timeouts and an unsafe shortcut to get under 1 s.
+
+`shoal-check recovery-storm --strike` measures it. Each trial has a new cluster of eight servers in four racks, and runs a plain checkpoint and then a struck one.
+
+## Leases
+
+| option | changes are taken after | why not, or why |
+|---|---|---|
+| A whole lease from the last confirmed heartbeat | 1.1 s | Over the target before any work is done. |
+| Grant only while the last heartbeat is fresh | 1.4 s | No client changes, but under load nobody gets a lease, which adds load. |
+| Halve Raft's timeouts, and log that a hot directory has no locks | 0.5 s | Mounts look ahead with locks on absent names, which would need leases of their own. It does nothing for a death before the split. And a leader's lease of 0.4 s lapses on a busy machine. |
+| **A client's lease ends with its leader's** | 0.9 s | Every change goes ahead at the election, in any directory, before or after a split. No timeout that guards against load is shorter. |
+
+Only the last was built. A heartbeat names a *span*, and no lease that rests on it lasts longer. A follower remembers when the last span ends, and says so with its vote. The older bound, from the vacancy, still holds, and a new leader takes the sooner.
+
+**The price** is a lease of 0.7 to 0.8 s. A client that uses its cache renews every 0.3 s, where it was 0.5 s. A renewal has 0.18 s to spare for queues, where it had 0.28 s.
+We first halved the relays' gathering of renewals to keep that margin. It doubled the batches that a shard gets, which a story forbids, so it went back.
+
+**Under load** the leader stretches the span by twice what its echoes were later than 0.3 s, and remembers that for 10 s. Its clients keep their leases, and its followers stand later, after up to 1.25 s. So a busy group has the old timing.
+
+**Mounts of release 0.3** take every lease for a whole one. The study proposed to give them none, which would have left them without a cache. Instead a relay that has such a mount tells all servers, and leaders then ask for whole spans.
+Until they have, the relay drops short grants. A real mount of 0.3 saw each of 163 creates at once, through a failover that waited 2.05 s.
+
+Two things had leaned on the old wait without saying so:
+
+- A split leaves a slow holder's locks to the new stripes, and their leases are the home's. A stripe's next leader used to wait a lease anyway. Now every replica remembers those locks.
+- A new leader listened for a lease for mappers of release 0.3 before it granted a write lock. It now does so only while there may be any.
+
+## The election
+
+Followers stand in the placement's order, 30 ms apart, from the end of the span. One that must refuse a shorter log stands at once. The managers grant no leases and name no span, so they elect after 1.25 s. No checkpoint waits for that.
+
+## The relay
+
+| option | why not, or why |
+|---|---|
+| A shorter timeout of the connection | A relay that is only busy would lose its clients, and their requests would come twice. |
+| The trial's: a heartbeat after 250 ms, and a move after 500 | The same, and a message from every waiting client in every checkpoint. |
+| **Ping after 0.4 s, dial spares after 0.7 s, and move once one has answered** | A handshake takes longer than a ping, so even load moves nobody. The ping takes the place of the relay's own sign of life. A spare in the same dead rack costs 0.3 s. |
+
+## A slow link
+
+- The old leader's own vote undid its resignation: it counted itself in office until it stepped down, a second after it had left. The next leader then waited 1.1 s more.
+- After a handover, each close waited a lease for its own creator's lock. A sole writer's commit now passes that lock. The trial removed the lock instead, which is wrong if the reply is lost.
+- The verdict took 3 s, by probes, where the server did not lag behind two leaders. Followers now tell a leader how long its entries have been on their way, and the managers judge that as a wait for its link.
+  We did not build the trial's direct accusation at 200 ms. It would need its own copy of each guard: against load, against all links being thin, and the limit of a third.
+
+## Figures
+
+Seconds added to the slowest close. On 32 cores with nothing else running, release builds, 4,800 clients and 100,800 ranks of 4 KiB, with disks in memory. Each server then has as many ranks as at full scale.
+The plain checkpoint closed in 0.79 to 0.91 s before and 0.76 to 0.95 s after; like mounts in 1.88 s, and in 1.56 to 2.08 s. The later build also has other work on the burst.
+
+| strike | before (79079703), one trial | after, every trial | target |
+|---|---|---|---|
+| A server, over 0.05 s after the barrier | 1.68 | 0.47, 0.51, 0.57, 0.60, 0.62, 0.69, 0.80 | 1 |
+| A server, at the barrier | | 0.92, 1.00, 1.04, **1.56** | 1 |
+| A server, like mounts | 2.10 | 0.21, 0.30, 0.34, 0.62, 0.64, and **1.03** at the barrier | 1 |
+| A server and the managers' leader | | 0.57, 0.61, and 0.93 at the barrier | 1 |
+| A rack at once | 12.03 | 0.55, 0.62, 1.03 | 1.5 |
+| A rack, 0.4 s apart | | 0.91, 1.00, and **1.58** at the barrier | 1.5 |
+| A slow link | 2.77 | **1.73, 2.45** | 1.5 |
+
+Two more strikes came after the last close. No new leader waited for a lease after a death.
+
+Each change by itself, in debug builds on a machine with a load of 30 to 120. Deaths met 4,200 ranks, and slow links 12,600. There are three trials in each cell, unless one came too late.
+
+| build | a server | a rack | a slow link |
+|---|---|---|---|
+| Before | 2.03 to 2.09 | 7.15 to 7.19 | |
+| With hedging (e7b02426) | 1.99 to 2.09 | 1.89 to 2.13 | 1.58 to 3.39 |
+| And the own lock, the order and short leases (b94f5e57) | 0.82 to 1.09 | 0.85 to 0.99 | 1.87 to 3.08 |
+| And the failed handover and the leader's delay (4c03a3d5) | | | 1.61 to 3.00, of four |
+
+The order and the own lock were not timed by themselves. The slow link's differences are within the noise of that machine, where the plain checkpoint took 1.1 to 2.8 s.
+
+## What is left
+
+- **A death before the split** holds up every create, since a split needs all shards. The whole checkpoint then follows the failover, and the prepare is only resent every 0.25 s. We did not trace the trial that added 1.56 s.
+- **A slow link** still takes over a second to judge, and its handover crosses the full link in 0.3 to 1 s. With a link of 4 Mbit/s, whose queue also delays heartbeats by 0.3 s, it adds about 4 s as before.
+- Nothing was run with 19,200 clients, or on separate machines.
+
+## The simulator
+
+With short leases a new leader has nothing to wait for, so a planted bug that skips the wait does no harm. Half of the rounds in `old_leases.rs` therefore first pause the leader for 0.7 s, which stretches its spans.
+A new planted bug grants whole leases under short spans. Raft's own seeded tests compare each new leader's wait with every lease that an earlier one could have granted, on clocks that differ by 10%.
+
+Five tests had counted on the old timing. Two had a failover last over a second, and now have lower limits. Two stories need a member that is already canvassing to win, and now run under whole leases.
+One relied on pinned seeds to keep a member away for long, and now also stages that.
