@@ -137,23 +137,25 @@ impl Bypass {
     ) -> Result<Vec<Option<Result<(), Errno>>>, Errno> {
         let (client, caller, user) =
             (&self.sb.client, &peer.caller, self.sb.users.get(peer.caller.uid));
-        let remove = async |name: Option<Name>| {
-            let name = name?;
-            Some(match how {
-                Removal::Unlink => client.unlink(caller, dir, &name).await,
-                Removal::Directory => {
-                    let shown = self.sb.inodes().directories_at(dir, &name);
-                    let removed = client.remove_dir(caller, dir, &name, None).await;
-                    self.watches.alert(shown).await;
-                    removed
+        let wanted = Vec::from_iter(names.iter().flatten().cloned());
+        let remove_dir = async |name: &Name| {
+            let shown = self.sb.inodes().directories_at(dir, name);
+            let removed = client.remove_dir(caller, dir, name, None).await;
+            self.watches.alert(shown).await;
+            removed
+        };
+        let remove = async {
+            Ok(match how {
+                Removal::Unlink => client.unlink_all(caller, dir, &wanted).await,
+                Removal::Directory => join_all(wanted.iter().map(remove_dir)).await,
+                Removal::Expire(expiry) => {
+                    join_all(wanted.iter().map(|it| client.expire(caller, dir, it, expiry))).await
                 }
-                Removal::Expire(expiry) => client.expire(caller, dir, &name, expiry).await,
             })
         };
-        let _turn = user.turn_to_remove(names.len()).await;
-        self.fence
-            .change(peer.thread, async { Ok(join_all(names.into_iter().map(remove)).await) })
-            .await
+        let _turn = user.turn_to_remove(wanted.len()).await;
+        let mut outcomes = self.fence.change(peer.thread, remove).await?.into_iter();
+        Ok(names.iter().map(|name| name.as_ref().and_then(|_| outcomes.next())).collect())
     }
 
     /// A `stat` that passes the kernel by must still bring its pages up to date.

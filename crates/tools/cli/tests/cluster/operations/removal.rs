@@ -101,14 +101,14 @@ fn rm_stays_in_a_tree_whose_top_is_exchanged_for_a_symlink() {
         let [top, moved] = ["top", "moved"].map(|name| format!("{name}{attempt}"));
         let inner = here.join(&top).join("inner");
         fs::create_dir_all(&inner).unwrap();
-        for name in ["free", "held"] {
-            File::create(inner.join(name)).unwrap();
-        }
+        // Names of one directory would go together.
+        let free = here.join(&top).join("free");
+        File::create(&free).and(File::create(inner.join("held"))).unwrap();
         // Directories go last, and this file only when the other mount's lease has ended.
         fs::metadata(there.join(&top).join("inner/held")).unwrap();
         cluster.pause("mount1");
         let mut rm = cluster.tool("rm -r").arg(here.join(&top)).spawn().unwrap();
-        eventually("it has begun", TIMEOUT, || !inner.join("free").exists());
+        eventually("it has begun", TIMEOUT, || !free.exists());
         signal(&rm, Signal::SIGSTOP);
         cluster.resume("mount1");
         let is_in_time = inner.exists() && fs::rename(here.join(&top), here.join(moved)).is_ok();

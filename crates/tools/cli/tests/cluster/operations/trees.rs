@@ -172,7 +172,8 @@ fn rm_leaves_a_new_tree_that_has_taken_the_name_of_its_own() {
             fs::create_dir_all(&dir).unwrap();
             (0..20).for_each(|name| drop(File::create(dir.join(name.to_string())).unwrap()));
         }
-        let first = File::open(here.join(&top).join("inner/0")).unwrap();
+        // Names of one directory would go together.
+        let first = File::create(here.join(&top).join("first")).unwrap();
         // This file goes only when the other mount's lease has ended.
         fs::metadata(there.join(&top).join("inner/19")).unwrap();
         cluster.pause("mount1");
