@@ -22,7 +22,7 @@ use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Entry, Errno, Kind, codec};
 use shoal_vfs::{Dentry, Handle, Ino, LOCK_END, Through, WriteRequest, Xattrs};
 
-use crate::backlog::{Overflow, Payload};
+use crate::backlog::Payload;
 use crate::connection::{FUSE_HAS_SYNCFS, agree};
 use crate::convert::{self, dentry, permissions, thread};
 use crate::dispatch::{Dispatcher, Runtimes, Slot};
@@ -68,7 +68,6 @@ pub struct Requests {
     bypass: Arc<OnceLock<Arc<Server>>>,
     /// Whether the kernel may keep what it has read.
     is_cached: bool,
-    overflow: Option<Arc<Overflow>>,
     interrupts: Interrupts,
 }
 
@@ -82,11 +81,8 @@ impl Requests {
     ) -> Self {
         let [names, bytes] =
             [&runtimes.names, &runtimes.bytes].map(|it| Dispatcher::new(vfs.clone(), it.clone()));
-        let overflow = Overflow::new().inspect_err(|error| {
-            tracing::warn!(%error, "no file for writes to wait in: too many at once will fail");
-        });
-        let (overflow, interrupts) = (overflow.ok().map(Arc::new), Interrupts::default());
-        Self { names, bytes, bypass, is_cached, overflow, interrupts }
+        let _made_before_the_mount = shoal_client::Overflow::get();
+        Self { names, bytes, bypass, is_cached, interrupts: Interrupts::default() }
     }
 
     fn make(
@@ -359,8 +355,7 @@ impl Filesystem for Requests {
             (flags.0, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
         let write =
             vfs.writes.begin(WriteRequest { thread, handle, offset, flags, is_unprivileged });
-        let payload =
-            Payload::take(vfs.user(thread.uid), write.is_sequel(), self.overflow.as_ref(), bytes);
+        let payload = Payload::take(vfs.user(thread.uid), write.is_sequel(), bytes);
         let len = bytes.len() as u32;
         serve!(self.bytes, reply, |vfs| {
             vfs.writes.write(write, payload?.load()).await.and(Ok(len))

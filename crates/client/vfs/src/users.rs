@@ -17,8 +17,10 @@ const LOCKS: usize = 1 << 18;
 /// Connections to the bypass.
 pub const USER_CONNECTIONS: usize = 2048;
 /// Names that are being removed in bulk. Other users' changes may have to wait behind them.
-const REMOVALS: usize = 2048;
-/// The bytes of writes that are under way, in memory and beyond that on the local disk.
+const REMOVALS: usize = 4096;
+/// So many long listings fill a user's memory for listings. The rest of each is on the local disk.
+const LONG_LISTINGS: usize = 4;
+/// The bytes of writes that are under way, in memory and beyond that on the local disk, along with listings.
 const WRITING_BYTES: usize = 256 << 20;
 const OVERFLOW_BYTES: usize = 16 * WRITING_BYTES;
 /// Memory that only the further requests of long writes may take. The writes that hold all the rest may be
@@ -86,9 +88,14 @@ impl Users {
             own.chain((!is_trusted).then(|| of_all.clone())).collect()
         };
         let listings = unless_trusted(self.all_listings.share(self.listing_bytes));
+        let overflow = unless_trusted(self.all_overflow.share(OVERFLOW_BYTES));
         User {
             is_trusted,
-            listings: ListingMemory::new(listings),
+            listings: ListingMemory::overflowing(
+                listings,
+                self.listing_bytes / LONG_LISTINGS,
+                overflow.clone(),
+            ),
             connections: unless_trusted(Budget::new(USER_CONNECTIONS)),
             handles: unless_trusted(self.all_handles.share(HANDLES)),
             locks: unless_trusted(self.all_locks.share(LOCKS)),
@@ -96,7 +103,7 @@ impl Users {
             moving: tokio::sync::Mutex::default(),
             writing: memory(WRITING_BYTES, &self.all_writing),
             reserved: memory(RESERVED_BYTES, &self.all_reserved),
-            overflow: unless_trusted(self.all_overflow.share(OVERFLOW_BYTES)),
+            overflow,
         }
     }
 }

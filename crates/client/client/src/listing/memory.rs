@@ -1,5 +1,6 @@
-//! The memory that one user's listings take.
+//! The memory that one user's listings take, and the disk that the long ones go on to.
 
+use std::hash::BuildHasher;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -8,6 +9,7 @@ use shoal_proto::{Entry, Errno, HashMap, codec};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::budget::{Budget, Charge};
+use crate::overflow::{Overflow, Spilled};
 
 /// How many pages may be on their way at once. With its attributes each takes about 300 KiB.
 const PAGES_IN_FLIGHT: usize = 256;
@@ -21,8 +23,11 @@ pub struct ListingMemory(Arc<Pool>);
 
 struct Pool {
     budget: Budget,
+    /// A listing's pages beyond so many bytes go to the disk, within this budget.
+    disk: Option<(usize, Budget)>,
     in_flight: Semaphore,
-    pages: Mutex<HashMap<Arc<[u8]>, Weak<Encoded>>>,
+    /// By a hash of their bytes.
+    pages: Mutex<HashMap<u64, Weak<Encoded>>>,
 }
 
 /// One listing's hold on a page.
@@ -33,16 +38,30 @@ pub(super) struct Names {
 
 /// Encoded, a name takes a dozen bytes beside its own.
 struct Encoded {
-    bytes: Arc<[u8]>,
+    stored: Stored,
+    hash: u64,
     pool: Arc<Pool>,
-    _charge: Charge,
+}
+
+enum Stored {
+    InMemory { bytes: Arc<[u8]>, _charge: Charge },
+    OnDisk(Spilled),
 }
 
 impl ListingMemory {
     /// `budget` is in bytes.
     pub fn new(budget: Budget) -> Self {
+        Self::with_disk(budget, None)
+    }
+
+    /// Keeps only the first `bytes` of each listing in `memory`.
+    pub fn overflowing(memory: Budget, bytes: usize, disk: Budget) -> Self {
+        Self::with_disk(memory, Some((bytes, disk)))
+    }
+
+    fn with_disk(budget: Budget, disk: Option<(usize, Budget)>) -> Self {
         let in_flight = Semaphore::new(PAGES_IN_FLIGHT);
-        Self(Arc::new(Pool { budget, in_flight, pages: Mutex::default() }))
+        Self(Arc::new(Pool { budget, disk, in_flight, pages: Mutex::default() }))
     }
 
     /// Waits until so many `pages` may be asked for.
@@ -56,32 +75,87 @@ impl ListingMemory {
         self.0.budget.charge(bytes).ok_or(Errno::NoMemory)
     }
 
-    pub(super) fn keep(&self, page: &[Listed]) -> Result<Names, Errno> {
+    /// Adds the page's bytes to those that its listing has `kept`.
+    pub(super) fn keep(&self, page: &[Listed], kept: &mut usize) -> Result<Names, Errno> {
         let _charge = self.charge(BYTES_PER_PAGE)?;
         let names = Vec::from_iter(page.iter().map(|listed| (&listed.name, listed.entry)));
-        let bytes = Arc::<[u8]>::from(codec::encode(&names));
-        let mut pages = self.0.pages.lock();
-        if let Some(encoded) = pages.get(&bytes).and_then(Weak::upgrade) {
+        let bytes = codec::encode(&names);
+        *kept += bytes.len();
+        let hash = foldhash::quality::FixedState::default().hash_one(&bytes);
+        let known = self.0.pages.lock().get(&hash).and_then(Weak::upgrade);
+        if let Some(encoded) = known.filter(|it| it.load().is_ok_and(|it| *it == bytes)) {
             return Ok(Names { encoded, _charge });
         }
-        let (pool, whole) = (self.0.clone(), self.charge(bytes.len())?);
-        let encoded = Arc::new(Encoded { bytes: bytes.clone(), pool, _charge: whole });
-        pages.insert(bytes, Arc::downgrade(&encoded));
+        let stored = match self.0.disk.as_ref().filter(|(most, _)| *kept > *most) {
+            None => Stored::InMemory { _charge: self.charge(bytes.len())?, bytes: bytes.into() },
+            Some((_, disk)) => {
+                let spill = || Overflow::get()?.put(&bytes, disk.charge(bytes.len())?);
+                Stored::OnDisk(spill().ok_or(Errno::NoMemory)?)
+            }
+        };
+        let encoded = Arc::new(Encoded { stored, hash, pool: self.0.clone() });
+        self.0.pages.lock().insert(hash, Arc::downgrade(&encoded));
         Ok(Names { encoded, _charge })
     }
 }
 
 impl Names {
-    pub fn decode(&self) -> Vec<(&[u8], Entry)> {
-        codec::decode(&self.encoded.bytes).expect("we encoded them")
+    /// For [`decode`].
+    pub fn load(&self) -> Result<Arc<[u8]>, Errno> {
+        self.encoded.load()
+    }
+}
+
+/// Fails only if the local disk has changed the bytes.
+pub(super) fn decode(bytes: &[u8]) -> Result<Vec<(&[u8], Entry)>, Errno> {
+    codec::decode(bytes).or(Err(Errno::Io))
+}
+
+impl Encoded {
+    fn load(&self) -> Result<Arc<[u8]>, Errno> {
+        match &self.stored {
+            Stored::InMemory { bytes, .. } => Ok(bytes.clone()),
+            Stored::OnDisk(spilled) => spilled.read().map(Arc::from).or(Err(Errno::Io)),
+        }
     }
 }
 
 impl Drop for Encoded {
     fn drop(&mut self) {
         let mut pages = self.pool.pages.lock();
-        if pages.get(&self.bytes).is_some_and(|latest| latest.strong_count() == 0) {
-            pages.remove(&self.bytes);
+        if pages.get(&self.hash).is_some_and(|latest| latest.strong_count() == 0) {
+            pages.remove(&self.hash);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::{FileId, Kind, Name};
+
+    use super::*;
+
+    #[test]
+    fn a_long_listing_goes_on_to_the_disk_where_its_equals_share_it_and_it_is_bounded_too() {
+        let page = |number: u64| {
+            let entry = Entry { file: FileId(number), kind: Kind::File };
+            let name = |at| Name::new(format!("{number}.{at:0200}")).unwrap();
+            Vec::from_iter((0..500).map(|at| Listed { name: name(at), entry, attr: None }))
+        };
+        let memory =
+            ListingMemory::overflowing(Budget::new(1 << 20), 1 << 19, Budget::new(4 << 20));
+        let list = |pages: std::ops::Range<u64>| -> Result<Vec<_>, _> {
+            let mut kept = 0;
+            pages.map(|number| memory.keep(&page(number), &mut kept)).collect()
+        };
+        let listings = [(); 3].map(|()| list(0..40).unwrap());
+        for (number, names) in (0..).zip(&listings[2]) {
+            let bytes = names.load().unwrap();
+            let (names, made) = (decode(&bytes).unwrap(), page(number));
+            assert!(names.into_iter().eq(made.iter().map(|it| (it.name.as_bytes(), it.entry))));
+        }
+        assert_eq!(list(0..60).err(), Some(Errno::NoMemory));
+        drop(listings);
+        assert!(list(100..140).is_ok());
     }
 }

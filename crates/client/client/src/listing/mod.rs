@@ -20,7 +20,7 @@ use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, St
 use tokio::sync::mpsc;
 
 pub use memory::ListingMemory;
-use memory::Names;
+use memory::{Names, decode};
 pub(crate) use recent::RecentListings;
 
 use crate::request::unpack;
@@ -50,6 +50,8 @@ pub enum Attributes {
 pub struct Listing {
     parent: FileId,
     pages: Arc<[KeptPage]>,
+    /// The encoded names of the page that was read last.
+    loaded: Arc<[u8]>,
     /// The attributes of the names before this position have been fetched.
     fetched: u64,
     /// Those of the latest round.
@@ -79,6 +81,7 @@ struct KeptPage {
 #[derive(Default)]
 struct Snapshot {
     pages: Vec<KeptPage>,
+    kept_bytes: usize,
     unfinished: Unfinished,
     /// Those of round 0.
     attrs: Attrs,
@@ -128,7 +131,8 @@ impl Client {
             ahead
         });
         let fetched = end(&pages[..done]);
-        Ok(Listing { parent, pages, fetched, attrs, ahead, unread: Default::default() })
+        let (loaded, unread) = Default::default();
+        Ok(Listing { parent, pages, loaded, fetched, attrs, ahead, unread })
     }
 
     /// A whole listing at once.
@@ -153,10 +157,14 @@ impl Listing {
     }
 
     /// Some of the names from `position` on, and none only at the end. Fails only if attributes
-    /// were asked for and cannot be had.
+    /// were asked for and cannot be had, or the local disk fails.
     pub async fn read(&mut self, position: u64) -> Result<Vec<(&[u8], Entry)>, Errno> {
         self.fetch_attrs(position).await?;
-        Ok(self.rest_of_page(position))
+        let (before, rest) =
+            self.pages.split_at(self.pages.partition_point(|it| it.end <= position));
+        let Some(page) = rest.first() else { return Ok(Vec::new()) };
+        self.loaded = page.names.load()?;
+        Ok(decode(&self.loaded)?.split_off((position - end(before)) as usize))
     }
 
     /// The names one by one. Once it has failed, it only fails.
@@ -165,12 +173,11 @@ impl Listing {
             && unread.len() == 0
         {
             let position = *position;
-            self.fetch_attrs(position).await?;
-            let names = self.rest_of_page(position).into_iter().map(|(name, entry)| Listed {
-                name: Name::new(name).expect("it was a name before it was encoded"),
-                entry,
-                attr: self.attrs.get(&entry.file).cloned(),
-            });
+            let names = self.read(position).await?.into_iter();
+            let names = names.map(|(name, entry)| Ok((Name::new(name)?, entry)));
+            let names = names.collect::<Result<Vec<_>, Errno>>()?.into_iter();
+            let attr = |entry: Entry| self.attrs.get(&entry.file).cloned();
+            let names = names.map(|(name, entry)| Listed { name, entry, attr: attr(entry) });
             let unread = Vec::from_iter(names).into_iter();
             let end = position + unread.len() as u64;
             self.unread = (unread, end);
@@ -185,13 +192,6 @@ impl Listing {
             (self.fetched, self.attrs) = ahead.recv().await.ok_or(Errno::Io)??;
         }
         Ok(())
-    }
-
-    fn rest_of_page(&self, position: u64) -> Vec<(&[u8], Entry)> {
-        let (before, rest) =
-            self.pages.split_at(self.pages.partition_point(|it| it.end <= position));
-        let Some(page) = rest.first() else { return Vec::new() };
-        page.names.decode().split_off((position - end(before)) as usize)
     }
 }
 
@@ -294,7 +294,7 @@ impl Lister {
                 None => snapshot.unfinished.remove(shard),
             };
             let (after, end) = (after.flatten(), end(&snapshot.pages) + names.len() as u64);
-            let names = self.memory.keep(names)?;
+            let names = self.memory.keep(names, &mut snapshot.kept_bytes)?;
             snapshot.pages.push(KeptPage { round, shard: *shard, after, names, end });
         }
         if round == 0 && self.wants_attrs() {
@@ -319,13 +319,19 @@ impl Lister {
         for round in pages.chunk_by(|a, b| a.round == b.round) {
             let Ok(slot) = reader.reserve().await else { return };
             let _room = self.memory.room_to_fetch(round.len()).await;
-            let names = round.iter().flat_map(|page| page.names.decode());
-            let files = names.map(|(_, entry)| entry.file).collect();
-            match self.complete(files, self.glance(round).await).await {
+            match self.attrs_of(round).await {
                 Ok(attrs) => slot.send(Ok((end(round), attrs))),
                 Err(errno) => return slot.send(Err(errno)),
             }
         }
+    }
+
+    async fn attrs_of(&self, round: &[KeptPage]) -> Result<Attrs, Errno> {
+        let mut files = Vec::new();
+        for page in round {
+            files.extend(decode(&page.names.load()?)?.into_iter().map(|(_, entry)| entry.file));
+        }
+        self.complete(files, self.glance(round).await).await
     }
 
     /// Looks at a round's pages as they are now, which brings them into the cache. What that

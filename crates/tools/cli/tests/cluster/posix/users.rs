@@ -559,6 +559,18 @@ fn a_users_directory_streams_are_bounded_and_leave_room_for_others() {
 }
 
 #[test]
+fn a_user_lists_more_names_than_their_memory_holds_as_one_snapshot() {
+    const NAMES: usize = 150_000;
+    let cluster = cluster!(mounts: 1);
+    let dir = filled_directory(&cluster, NAMES);
+    let _daemon = remount(&cluster, "listing_memory=1");
+    let stream = as_user(USER, || begun_stream(&dir).unwrap());
+    File::create(dir.join("zz")).unwrap();
+    let names = std::collections::HashSet::<_>::from_iter(stream.map(|it| it.unwrap().file_name()));
+    assert_eq!(names.len(), NAMES - 1);
+}
+
+#[test]
 fn writes_that_wait_take_only_so_much_of_the_daemons_memory_and_all_land() {
     with_own_descriptors(|| {
         const WRITERS: u64 = 900;
