@@ -53,9 +53,10 @@ async fn make(client: &Client, kind: Kind, paths: impl Iterator<Item = String>) 
     stream::iter(paths).map(make).buffer_unordered(200).collect().await
 }
 
-async fn scans_so_far(client: &Client) -> u64 {
+/// How many requests with this verb the shards have had.
+async fn so_far(client: &Client, verb: &str) -> u64 {
     let ask = async |shard| match client.query(shard, &Caller::root(), Query::Report).await {
-        Ok(Answer::Report(report)) => report.requests.get("scan").copied().unwrap_or(0),
+        Ok(Answer::Report(report)) => report.requests.get(verb).copied().unwrap_or(0),
         other => panic!("{other:?}"),
     };
     join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await.iter().sum()
@@ -132,9 +133,9 @@ fn a_user_sees_what_they_may_list_and_small_directories_share_requests() {
 
             make(client, Kind::Directory, (0..500).map(|it| format!("/top/closed/open/{it}")))
                 .await;
-            let before = scans_so_far(client).await;
+            let before = so_far(client, "scan").await;
             assert_eq!(scan(client, root, "/top", async || {}).await.len(), all.len() - 1 + 500);
-            let requests = scans_so_far(client).await - before;
+            let requests = so_far(client, "scan").await - before;
             assert!(requests < 10 * client.map().shards.len() as u64, "{requests}");
         });
     });
@@ -166,5 +167,38 @@ fn fsck_counts_the_same_objects_with_room_for_few_at_a_time() {
         let (whole, sliced) = counts.try_recv().unwrap();
         assert!(whole.0 >= 30 && whole.1 > 0 && whole.2 == 0, "{whole:?}");
         assert_eq!(sliced, whole);
+    });
+}
+
+#[test]
+fn nodes_that_list_one_directory_at_once_share_its_pages() {
+    const NODES: usize = 300;
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let maker = User::on(cluster, 0);
+        let (dir, stripes) = maker.run(cluster, async |client: &Client| {
+            let root = &Caller::root();
+            let dir = client.paths(root).mkdir("/run", 0o755).await.unwrap().file;
+            client.split(root, dir, 0).await.unwrap();
+            make(client, Kind::File, (0..100).map(|it| format!("/run/{it}"))).await;
+            (dir, client.map().shards.len())
+        });
+        let start = |node| {
+            let host = cluster.world.add_host(format!("node{node}"));
+            User::start(cluster, host)
+        };
+        let nodes = Vec::from_iter((0..NODES).map(start));
+        let before = maker.run(cluster, async |client: &Client| so_far(client, "list").await);
+
+        let list = async move |client: &Client| client.list_all(&Caller::root(), dir, false).await;
+        let listings = Vec::from_iter(nodes.iter().map(|node| node.begin(list)));
+        assert!(cluster.world.run_until(15_000, || listings.iter().all(|it| !it.is_empty())));
+        for mut listing in listings {
+            assert_eq!(listing.try_recv().unwrap().unwrap().len(), 100);
+        }
+        let pages =
+            maker.run(cluster, async |client: &Client| so_far(client, "list").await) - before;
+        assert!(pages < (NODES * stripes / 3) as u64, "{pages} of {}", NODES * stripes);
+        println!("{pages} of {}", NODES * stripes);
     });
 }
