@@ -31,6 +31,15 @@ It is bound by round trips. A listing comes in pages of 1,024 names from one sha
 Sorting mixes them. That was our whole guess, and in a first pair of runs, under the profiler, it gained nothing. The other part is that a relay lets replies linger in proportion
 to the requests that it has under way, even if all are one client's. Every checkpoint's timing rests on that rule, so we left it, and the 5 s are missed.
 
+## Unlinking in batches
+
+Since level 4 one change unlinks up to 256 names of a stripe, all or none, and a user may have 4,096 names under way. [The scan](scan.md) gives names a stripe at a time, so they are no longer sorted.
+To tell each name's outcome would have needed a new kind of stored reply. So a batch that is refused is tried name by name, and one name whose lock a silent client holds delays its batch for a lease.
+
+A checkpoint of 400,000 empty files, made by 200 clients, went in 14.1 s where it had been made in 7.6, and in 15.8 s where it had been made in 17.0. That was on three servers at a load average of over 100 on 32 cores, with a build at `opt-level` 1.
+The daemon took 4 µs a name. The servers took 110 to 150, compaction of what had just been made included. So it is not shown that removal is as fast as making, and the batches' gain by itself was not measured.
+In 21,000 small directories, 421,000 names took 29 s.
+
 ## How a shard knows that a file is not open
 
 Opens are not logged, and a client opens from its cache with no request. Every 10 s it reports what it has open.
