@@ -78,6 +78,8 @@ Each change by itself, in debug builds on a machine with a load of 30 to 120. De
 
 The order and the own lock were not timed by themselves. The slow link's differences are within the noise of that machine, where the plain checkpoint took 1.1 to 2.8 s.
 
+With five replicas, at a load of about 200, a server added 0.55 and 1.04 s, and a rack 0.80 s. Beside a flood for 150 s, at a load of 120 to 215, 13 checkpoints caused no election, eviction or standing down.
+
 ## What is left
 
 - **A death before the split** holds up every create, since a split needs all shards. The whole checkpoint then follows the failover, and the prepare is only resent every 0.25 s. We did not trace the trial that added 1.56 s.
@@ -88,6 +90,8 @@ The order and the own lock were not timed by themselves. The slow link's differe
 
 With short leases a new leader has nothing to wait for, so a planted bug that skips the wait does no harm. Half of the rounds in `old_leases.rs` therefore first pause the leader for 0.7 s, which stretches its spans.
 A new planted bug grants whole leases under short spans. Raft's own seeded tests compare each new leader's wait with every lease that an earlier one could have granted, on clocks that differ by 10%.
+
+Of 30 seeds from 9,000,000, `create-under-old-leases` fails 20, `skip-wait-for-old-leases` 24 and `outlast-the-span` 20. Without a planted bug 900 runs of seeds passed, 200 of them with five replicas.
 
 Five tests had counted on the old timing. Two had a failover last over a second, and now have lower limits. Two stories need a member that is already canvassing to win, and now run under whole leases.
 One relied on pinned seeds to keep a member away for long, and now also stages that.
