@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_client::Manner;
+use shoal_client::{Manner, WriteCall};
 use shoal_proto::Errno;
 use tokio::time::{Instant, sleep};
 
@@ -59,6 +59,7 @@ impl OpenFile {
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
     pub async fn write(
         &self,
+        call: &WriteCall,
         manner: Manner<'_>,
         offset: u64,
         bytes: &[u8],
@@ -66,7 +67,7 @@ impl OpenFile {
     ) -> Result<(), Errno> {
         let write = async {
             let place = (flags & libc::O_APPEND == 0).then_some(offset);
-            let start = self.file.write_as(manner, place, bytes).await?;
+            let start = self.file.write_for(call, manner, place, bytes).await?;
             Ok(start..start + bytes.len() as u64)
         };
         let end = offset + bytes.len() as u64;
@@ -79,29 +80,36 @@ impl OpenFile {
     }
 
     /// Ends a call that has written with these flags.
-    pub async fn end_write(&self, called: Instant, flags: i32) -> Result<(), Errno> {
+    pub async fn end_write(&self, call: &WriteCall, flags: i32) -> Result<(), Errno> {
         let must_announce = self.must_announce(flags);
         if must_announce || self.file.is_near_quota() {
-            self.file.save().await?;
+            self.file.save_for(call, Manner::Plain).await?;
         }
         if must_announce {
-            Box::pin(self.file.announce(called)).await?;
+            Box::pin(self.file.announce(call.began.unwrap_or_else(Instant::now))).await?;
         }
         Ok(())
     }
 
     /// As `fallocate`.
-    pub async fn allocate(&self, range: Range<u64>, mode: i32) -> Result<(), Errno> {
+    pub async fn allocate(
+        &self,
+        call: &WriteCall,
+        range: Range<u64>,
+        mode: i32,
+    ) -> Result<(), Errno> {
         const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         let (Range { start, end }, called) = (range.clone(), Instant::now());
         match mode {
             0 => {
                 Box::pin(self.file.check_room(range)).await?;
-                let allocate = async { self.file.allocate(end).await.and(Ok(end..end)) };
+                let allocate = async { self.file.allocate_for(call, end).await.and(Ok(end..end)) };
                 self.edit((end..end, end), None, allocate).await
             }
             PUNCH => {
-                let punch = async { self.file.punch(start, end - start).await.and(Ok(start..end)) };
+                let punch = async {
+                    self.file.punch_for(call, start, end - start).await.and(Ok(start..end))
+                };
                 self.edit((range, 0), None, punch).await
             }
             _ => Err(Errno::Unsupported),

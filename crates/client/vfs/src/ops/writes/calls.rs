@@ -44,7 +44,7 @@ pub struct Call {
 pub enum Sight {
     Seen {
         call: SeenWrite,
-        called: Instant,
+        began: Option<Instant>,
     },
     /// It may be several calls, each of which began where the last had ended.
     Unseen {
@@ -56,7 +56,7 @@ impl Call {
     /// When its first request came.
     pub fn called(&self) -> Option<Instant> {
         match self.sight {
-            Sight::Seen { called, .. } => Some(called),
+            Sight::Seen { began, .. } => began,
             Sight::Unseen { .. } => None,
         }
     }

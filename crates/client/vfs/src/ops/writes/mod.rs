@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_client::{for_author, for_call};
+use shoal_client::WriteCall;
 use shoal_proto::{Caller, Errno};
 use tokio::time::{Instant, timeout};
 
@@ -87,11 +87,12 @@ impl Writes {
         let (author, clears_bits) =
             author(sb, thread, request.is_unprivileged, open.file().id()).await?;
         let (offset, flags, bytes) = (request.offset, request.flags, bytes.as_ref());
+        let call = WriteCall { author, began: Some(called) };
         let piece =
-            Piece { sb, calls: &self.calls, open: &open, thread, called, offset, bytes, flags };
+            Piece { sb, calls: &self.calls, open: &open, thread, call, offset, bytes, flags };
         // An `async fn` holds a future that it is given twice over, so each wrapper would double this large one.
         let write = pin!(piece.serve(earlier));
-        for_author(author, self.fence.unless_fenced(thread.id, for_call(called, write))).await?;
+        self.fence.unless_fenced(thread.id, write).await?;
         // A write leaves the kernel its old mode, which a `link` would go by.
         if clears_bits {
             let caller = Caller::new(thread.uid, thread.gid);
@@ -113,11 +114,8 @@ impl Writes {
         let is_privileged =
             thread.uid == 0 && self.sb.processes.is_capable_root(thread.id, Capability::KeepSetuid);
         let (author, _) = author(&self.sb, thread, !is_privileged, open.file().id()).await?;
-        for_author(
-            author,
-            self.fence.unless_fenced(thread.id, Box::pin(open.allocate(range, mode))),
-        )
-        .await
+        let call = WriteCall { author, began: None };
+        self.fence.unless_fenced(thread.id, Box::pin(open.allocate(&call, range, mode))).await
     }
 
     /// The kernel has the inode locked alone. A call has it locked from its first request to its last, so no write

@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_client::{LongWrite, Manner};
+use shoal_client::{LongWrite, Manner, WriteCall};
 use shoal_proto::Errno;
-use tokio::time::Instant;
 
 use super::append::UnseenWrite;
 use super::calls::{Call, Calls, Sequel, Sight};
@@ -21,8 +20,7 @@ pub struct Piece<'a> {
     pub calls: &'a Arc<Calls>,
     pub open: &'a OpenFile,
     pub thread: Thread,
-    /// When the call began.
-    pub called: Instant,
+    pub call: WriteCall,
     pub offset: u64,
     pub bytes: &'a [u8],
     /// The descriptor's.
@@ -50,11 +48,11 @@ impl Piece<'_> {
             },
         };
         let Some(call) = unfinished else {
-            return self.open.end_write(self.called, self.flags).await;
+            return self.open.end_write(&self.call, self.flags).await;
         };
         // Whatever then cuts the call short, the kernel tells its caller that these bytes are written.
         if self.flags & libc::O_DSYNC != 0 {
-            self.open.file().save_pieces().await?;
+            self.open.file().save_for(&self.call, Manner::PieceOf(&call.whole)).await?;
         }
         self.calls.suspend(self.thread.id, call);
         Ok(())
@@ -100,7 +98,7 @@ impl Piece<'_> {
             .file()
             .begin_long_write(self.place(call.flags), call.end - self.offset)
             .await?;
-        self.go_on(self.begin(writer, Sight::Seen { call, called: self.called }, whole)).await
+        self.go_on(self.begin(writer, Sight::Seen { call, began: self.call.began }, whole)).await
     }
 
     async fn begin_unseen(&self) -> Result<Option<Call>, Errno> {
@@ -160,7 +158,7 @@ impl Piece<'_> {
     }
 
     async fn write(&self, manner: Manner<'_>, flags: i32) -> Result<(), Errno> {
-        self.open.write(manner, self.offset, self.bytes, flags).await
+        self.open.write(&self.call, manner, self.offset, self.bytes, flags).await
     }
 
     fn unseen(&self) -> UnseenWrite<'_> {
