@@ -151,6 +151,10 @@ impl Attributes {
             None if purpose == Purpose::Unknown => Box::pin(self.stat(&request, ino)).await?,
             None => InodeReply::uncached(self.owner(&request.caller, ino).await?),
         };
+        // An `fstat` must show no links. But if the kernel kept that, it would refuse a `link` by itself.
+        if reply.stat.links == 0 && reply.stat.kind != Kind::Directory && !sb.is_cached() {
+            sb.kernel.invalidate_attributes(ino);
+        }
         let is_outdated = sb.inodes().is_outdated(ino);
         if is_outdated && request.own.is_none() && handed().is_none() {
             Box::pin(owners::refresh(sb, request.caller.uid, ino)).await?;
