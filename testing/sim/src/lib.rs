@@ -31,6 +31,8 @@ mod linearize;
 mod losses;
 mod model;
 #[cfg(test)]
+mod mounts;
+#[cfg(test)]
 mod mtimes;
 #[cfg(test)]
 mod neighbours;

@@ -1,0 +1,108 @@
+//! The kernel makes several requests of one call, and another mount changes the names between them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use shoal_kernel_model::{Hints, ModelMount};
+use shoal_proto::Errno;
+use shoal_proto::meta::RenameMode;
+
+use super::{Stage, tell, touch};
+
+/// Runs `program` on the first node, while the second repeats `step`.
+fn beside<T: 'static>(
+    stage: &mut Stage,
+    step: impl AsyncFn(&ModelMount) + 'static,
+    program: impl AsyncFnOnce(ModelMount) -> T + 'static,
+) -> T {
+    let is_over = Rc::new(Cell::new(false));
+    let ends = is_over.clone();
+    let program = async move |mount| {
+        let outcome = program(mount).await;
+        ends.set(true);
+        outcome
+    };
+    stage.race(program, async move |mount| {
+        while !is_over.get() {
+            step(&mount).await;
+        }
+    })
+}
+
+async fn replace_source(mount: &ModelMount) {
+    touch(mount, "next").await;
+    mount.rename("next", "source", RenameMode::Replace).await.unwrap();
+}
+
+#[test]
+fn a_name_that_another_mount_keeps_replacing_can_always_be_linked_and_has_a_link() {
+    tell(|stage| {
+        let hints = stage.hints;
+        stage.run(async |mount| touch(&mount, "source").await);
+        for _ in 0..10 {
+            beside(stage, replace_source, async move |mount| {
+                for _ in 0..5 {
+                    assert_eq!(mount.link("source", "link").await, Ok(()));
+                    mount.unlink("link").await.unwrap();
+                    // Only a hint tells this call from an `fstat`, which must show that the file is gone.
+                    let links = mount.lstat("source").await.unwrap().links;
+                    assert!(links > 0 || hints == Hints::Unknown);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn the_directory_that_an_rmdir_has_missed_lives_on() {
+    tell(|stage| {
+        for round in 0..25 {
+            let (top, held) = stage.run(async move |mount| {
+                mount.mkdir(&round.to_string(), 0o755).await.unwrap();
+                let top = mount.at(&round.to_string()).await.unwrap();
+                top.mkdir("a", 0o755).await.and(top.mkdir("b", 0o755).await).unwrap();
+                let held = [top.at("a").await.unwrap(), top.at("b").await.unwrap()];
+                (top, held)
+            });
+            let names = ["a", "b"].map(|name| format!("{round}/{name}"));
+            let exchange = async move |mount: &ModelMount| {
+                let exchanged = mount.rename(&names[0], &names[1], RenameMode::Exchange).await;
+                assert!(matches!(exchanged, Ok(()) | Err(Errno::NotFound)), "{exchanged:?}");
+            };
+            let pause = std::time::Duration::from_millis(stage.rng.u64(..200));
+            beside(stage, exchange, async move |_| {
+                tokio::time::sleep(pause).await;
+                top.rmdir("a").await.unwrap();
+                let made = [held[0].mkdir("new", 0o755).await, held[1].mkdir("new", 0o755).await];
+                assert!(made.contains(&Ok(())) && made.contains(&Err(Errno::NotFound)), "{made:?}");
+            });
+        }
+    });
+}
+
+/// Without hints the kernel may count a removed name twice, and then refuses a link by itself.
+#[test]
+fn a_file_whose_other_name_its_own_mount_removes_can_be_linked() {
+    tell(|stage| {
+        let hints = stage.hints;
+        stage.run(async move |mount| {
+            touch(&mount, "file").await;
+            mount.mkdir("other", 0o755).await.unwrap();
+            let churn = async |name: &str| {
+                for _ in 0..40 {
+                    match mount.link("file", name).await {
+                        Err(Errno::NotFound) if hints == Hints::Unknown => continue,
+                        linked => assert_eq!(linked, Ok(())),
+                    }
+                    mount.unlink(name).await.unwrap();
+                }
+            };
+            let look = async {
+                for _ in 0..400 {
+                    assert!(mount.lstat("file").await.unwrap().links > 0);
+                }
+            };
+            tokio::join!(churn("one"), churn("other/two"), look);
+        });
+    });
+}
