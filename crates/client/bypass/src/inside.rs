@@ -9,8 +9,6 @@ use std::ffi::c_int;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::{mem, ptr};
 
-use crate::link;
-
 const PTHREAD_CANCEL_DISABLE: c_int = 1;
 /// The thread brings these on itself, and would be killed if they were blocked.
 const FAULTS: [c_int; 6] =
@@ -20,7 +18,7 @@ unsafe extern "C" {
     fn pthread_setcancelstate(state: c_int, before: *mut c_int) -> c_int;
 }
 
-/// The process whose memory this is, once [`load`] has been called. A child of `vfork` is another,
+/// The process whose memory this is, once [`follow_forks`] has been called. A child of `vfork` is another,
 /// and must leave its parent's links alone.
 static OWNER: AtomicI32 = AtomicI32::new(0);
 
@@ -67,9 +65,8 @@ impl Drop for Inside {
     }
 }
 
-/// Does beforehand what a signal's handler could not. The heap's own handlers for a `fork` must be
-/// registered first: a signal that arrives while they hold its lock then finds the thread inside.
-pub fn load() {
+/// A thread counts as inside during a `fork`.
+pub fn follow_forks() {
     extern "C" fn before_fork() {
         WAS_INSIDE_BEFORE_FORK.set(IS_INSIDE.replace(true));
     }
@@ -77,7 +74,6 @@ pub fn load() {
         OWNER.store(process(), Relaxed);
         IS_INSIDE.set(WAS_INSIDE_BEFORE_FORK.get());
     }
-    link::exit_key();
     OWNER.store(process(), Relaxed);
     // SAFETY: the handlers only set variables.
     unsafe { libc::pthread_atfork(Some(before_fork), Some(after_fork), Some(after_fork)) };

@@ -8,6 +8,7 @@
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
 mod answers;
+mod directories;
 mod hidden;
 mod inside;
 mod link;
@@ -23,7 +24,6 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fgetxattr, fstat, getxattr};
 use rustix::io::Errno;
 
 use inside::Inside;
-pub use inside::load;
 use link::Link;
 use message::{OpenDirectory, Removal, Reply, Request, SYNC_XATTR, Stat};
 pub use open::open;
@@ -32,6 +32,13 @@ pub use stat::Status;
 
 /// What a system call would have come to.
 pub type Outcome<T> = Result<T, Errno>;
+
+/// Does beforehand what a signal's handler could not. The heap's own handlers for a `fork` must be
+/// registered first: a signal that arrives while they hold its lock then finds the thread inside.
+pub fn load() {
+    link::exit_key();
+    inside::follow_forks();
+}
 
 /// As `stat(2)`, or `lstat(2)` unless it `follows` a symlink.
 pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {

@@ -25,12 +25,12 @@ use shoal_proto::codec;
 
 use crate::Outcome;
 use crate::answers::{Answers, now};
+use crate::directories::Directories;
 use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::message::{
     Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
 };
-use crate::open::Directories;
 use crate::places::{self, Place};
 
 /// How many directories a thread stays connected from.

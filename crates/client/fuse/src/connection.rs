@@ -8,6 +8,7 @@ use std::path::Path;
 use fuser::{Config, Filesystem, InitFlags, KernelConfig, Session, SessionACL};
 use rustix::process::{getgid, getuid};
 use shoal_process::Device;
+use shoal_process::orphans::claim_private;
 use shoal_vfs::IO_BYTES;
 
 use crate::{own_mount, watchdog};
@@ -53,8 +54,7 @@ pub fn serve_private(
     config: &Path,
 ) -> io::Result<()> {
     // The main mount warns if there can be no watchdog.
-    let (_watchdog, _claim) =
-        (watchdog::start(device), shoal_mounts::claim_private(device, config));
+    let (_watchdog, _claim) = (watchdog::start(device), claim_private(device, config));
     session.run()
 }
 

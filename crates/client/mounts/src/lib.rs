@@ -1,7 +1,5 @@
 //! The kernel's table of Shoal mounts. Reading it asks no daemon, so it works on a dead mount.
 
-mod orphans;
-
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
@@ -13,7 +11,6 @@ use std::process::Command;
 
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
-pub use orphans::{abort_orphans, claim_private};
 use rustix::fs::{
     AtFlags, CWD, FsWord, Mode, OFlags, ResolveFlags, StatxFlags, fstatfs, open, openat, openat2,
     statx,
@@ -99,9 +96,9 @@ pub fn bind_beneath(whole: &Path, part: &Path, mountpoint: &Path) -> io::Result<
 
 impl Mounted {
     /// Fails every call on it, now and for good. That also frees a killed daemon which waits for its own
-    /// answer. The mount stays in the tree, so that no program writes to the directory beneath.
+    /// answer on this mount. The mount stays in the tree, so that no program writes to the directory beneath.
     pub fn abort(&self) -> io::Result<()> {
-        abort_switch(self.device)?.write_all(b"1").and(abort_orphans(&self.config))
+        abort_switch(self.device)?.write_all(b"1")
     }
 }
 
@@ -117,7 +114,7 @@ pub fn abort_switch(device: (u32, u32)) -> io::Result<File> {
 }
 
 /// The `fusectl` file system, of which root gets a private mount if the system has none.
-fn connections() -> io::Result<OwnedFd> {
+pub fn connections() -> io::Result<OwnedFd> {
     const FUSECTL_MAGIC: FsWord = 0x6573_5543;
     match open("/sys/fs/fuse/connections", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
         Ok(folder) if fstatfs(&folder)?.f_type == FUSECTL_MAGIC => Ok(folder),

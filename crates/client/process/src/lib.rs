@@ -3,6 +3,7 @@
 //! [`Procfs`] is the port [`Processes`] for this machine. `credentials` tells who a thread is. `stack`, `syscall`,
 //! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `mount_table` and
 //! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
+//! `orphans` finds what a killed daemon still waits for.
 
 mod credentials;
 pub mod descriptors;
@@ -11,6 +12,7 @@ mod io_calls;
 mod lock_records;
 pub mod machine;
 pub mod mount_table;
+pub mod orphans;
 mod rings;
 pub mod stack;
 pub mod syscall;

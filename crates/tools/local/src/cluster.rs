@@ -315,6 +315,6 @@ fn clear(mountpoint: &Path) -> Result<(), Error> {
 fn abort(mountpoint: &Path, config: &Path) {
     let table = shoal_mounts::mounts().unwrap_or_default();
     table.iter().filter(|mount| mount.mountpoint == mountpoint).for_each(|it| _ = it.abort());
-    // Its mount may have left the table.
-    _ = shoal_mounts::abort_orphans(config);
+    // Its private mounts are in no table.
+    _ = shoal_process::orphans::abort_orphans(config);
 }

@@ -22,7 +22,9 @@ pub struct Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         let is_own = |mount: &Mounted| self.inherited.iter().all(|it| it.device != mount.device);
-        mounts().into_iter().flatten().filter(is_own).for_each(|mount| _ = mount.abort());
+        for mount in mounts().into_iter().flatten().filter(is_own) {
+            _ = mount.abort().and(shoal_process::orphans::abort_orphans(&mount.config));
+        }
     }
 }
 

@@ -12,9 +12,9 @@ use std::path::Path;
 use std::sync::Once;
 
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::libc;
+use shoal_mounts::{abort_switch, connections};
 
-use crate::{abort_switch, connections};
+use crate::fields::Fields;
 
 /// Marks the private mount of this device, until this process closes any descriptor of its abort switch.
 /// A daemon's first claim also aborts what the earlier daemons of its config have left.
@@ -51,8 +51,9 @@ fn mark(config: &Path) -> libc::flock {
 
 /// Whether its first thread has ended, or is about to by `SIGKILL`.
 fn is_dead(process: i32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    let pending = field("ShdPnd:").and_then(|it| u64::from_str_radix(it, 16).ok()).unwrap_or(0);
-    field("State:").is_some_and(|it| it.starts_with('Z')) || pending & 1 << (libc::SIGKILL - 1) != 0
+    let Ok(status) = Fields::read(format!("/proc/{process}/status")) else { return false };
+    let pending =
+        status.text("ShdPnd").and_then(|it| u64::from_str_radix(it, 16).ok()).unwrap_or(0);
+    status.text("State").is_some_and(|it| it.starts_with('Z'))
+        || pending & 1 << (libc::SIGKILL - 1) != 0
 }
