@@ -8,7 +8,7 @@ The benchmark's rank makes two requests: a create and a commit. [Real programs' 
 
 ## Each change's gain
 
-42 ranks on two real mounts write 20 files of 4 KiB each, by gfortran and the netCDF library, with three metadata servers. Each cell has the requests for a file, and in brackets a lone rank's syncs of one log. Each column adds one commit to the column before. These are single runs of dev builds on a machine with a load average of 60 to 140, so there are no times here.
+42 ranks on two real mounts write 20 files of 4 KiB each, by gfortran and the netCDF library, with three metadata servers. Each cell has the requests for a file, and in brackets a lone rank's syncs of one log. Each column adds one commit to the column before. These are single runs of dev builds on a machine with a load average of 60 to 140, so the table has no times.
 
 | | before | delegations, and a truncation that locks (b39c01d0) | opens from the cache (1b9d7fcb, 377ec284) | no lookup before a create (cfcd98eb) |
 |---|---|---|---|---|
@@ -34,6 +34,19 @@ Two more gains are counted in the simulator. A node's 21 ranks take their shared
 **A count of requests leaves one message out.** The kernel sends a close's flush while the `flock` is still held, and its release afterwards. So on a mount the commit cannot return the delegation, and a message without an answer does. A library's close returns it in the commit.
 
 **netCDF-4 stays at 1.5 times the benchmark's requests,** which is its floor. Several ranks' trial lookups could share a request, but only by waiting for each other under the directory's lock. That was not built.
+
+### At depth 9
+
+`shoal bench checkpoint --clients 200 --ranks 4200 --bytes 4096 --depth 9 --rounds 3 --pause 1`, on 4 metadata servers, gave these slowest closes, in seconds. The load average was about 140, and most rounds reported the generator as the limit. "Before" is a release build and "after" a dev build, so compare only within a row.
+
+| | `exclusive` | `netcdf4` | ratio of the medians |
+|---|---|---|---|
+| libraries, before | 0.49, 0.46, 0.51 | 0.74, 0.72, 0.70 | 1.48 |
+| libraries, after | 0.40, 0.40, 0.37 | 0.49, 0.42, 0.43 | 1.08 |
+| like mounts, before | 1.55, 1.25, 1.06 | 1.74, 1.25, 1.91 | 1.40 |
+| like mounts, after | 1.42, 1.26, 1.20 | 1.11, 0.93, 1.53 | 0.88 |
+
+A ratio under 1 is noise, so these show only that the aim of 1.3 is within reach. It has not been timed on a quiet machine.
 
 ## Delegations
 
@@ -68,4 +81,4 @@ An open to write could not be cached, because no recall told of a program that s
 
 ## Checks
 
-`testing/sim/src/delegations.rs` has the stories, and a load of six programs on three clients under killed and paused servers, paused and cut-off clients, and forced evictions. It checks that no two conflicting holds overlap, that a counter under the lock repeats no step, and that every lock is free in the end. Four planted bugs belong to it: `hand-back-no-locks`, `pass-a-delegation-on-early`, `empty-a-file-without-locking-it` and `run-beside-a-cached-open`.
+`testing/sim/src/delegations.rs` has the stories, and a load of six programs on three clients under killed and paused servers, paused and cut-off clients, and forced evictions. It checks that no two conflicting holds overlap, that a counter under the lock repeats no step, and that every lock is free in the end. Four planted bugs belong to it: `hand-back-no-locks`, `pass-a-delegation-on-early`, `empty-a-file-without-locking-it` and `run-beside-a-cached-open`. Each was switched on by itself in one build, and its story failed.
