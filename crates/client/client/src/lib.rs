@@ -37,7 +37,7 @@ use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
 use shoal_file_data::Data;
-pub use shoal_file_data::{Snapshot, Sought};
+pub use shoal_file_data::{Caching, Snapshot, Sought};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::FAILOVER_LIMIT;

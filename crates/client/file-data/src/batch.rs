@@ -14,9 +14,10 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::dirty::{ChunkId, Dirty};
-use crate::memory::{Charge, Room};
+use crate::memory::Charge;
 use crate::objects::wait_in_line;
 use crate::pack::MOST_SHARE_BYTES;
+use crate::window::Room;
 use crate::{Data, place};
 
 /// A commit may linger at its shard for one part in this many of the time that it has waited for its
@@ -183,7 +184,7 @@ impl Batch {
         let state = &mut *state.lock();
         let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
         state.dirty.stored(chunk, stored);
-        data.0.memory.sent(room);
+        data.0.memory.window.finish(room);
     }
 
     /// Waits for the uploads under way, however they end.
@@ -252,7 +253,7 @@ impl Batch {
     /// `None` once the batch has failed, as it does when the call's time is up. Later calls may hold the
     /// room for all of their own limit.
     async fn room_to_send(&self, len: usize, called: Instant) -> Option<Room> {
-        let room = self.0.data.0.memory.room_to_send(len, called);
+        let room = self.0.data.0.memory.window.room_for(len, called);
         let room = wait_in_line(room, || self.check().is_err());
         self.0.data.unless_hopeless(called, room).await.unwrap_or_else(|errno| {
             self.0.state.lock().failed.get_or_insert(errno);
@@ -279,7 +280,7 @@ impl Batch {
                 Ok(object) => state.dirty.stored(chunk, object.into()),
                 Err(errno) => state.failed = Some(errno),
             }
-            batch.data.0.memory.sent(room);
+            batch.data.0.memory.window.finish(room);
         }));
     }
 }

@@ -14,7 +14,7 @@ use shoal_proto::meta::{Commit, CommitMode, Scattered};
 
 use crate::batch::Batch;
 use crate::segments::clip;
-use crate::{Data, Link};
+use crate::{Caching, Data, Link};
 
 /// An extent of this size is left where it is.
 const LARGE_BYTES: u64 = 256 << 10;
@@ -150,7 +150,9 @@ impl Data {
         extents: &[Extent],
     ) -> Result<Batch, Errno> {
         let batch = Batch::new(self, link.capability(), layout, mode);
-        for (offset, bytes) in self.0.reader.fetch(link.capability(), extents).await? {
+        for (offset, bytes) in
+            self.0.reader.fetch(link.capability(), Caching::Direct, extents).await?
+        {
             // The batch keeps a failure, and `finish` reports it.
             let _ = batch.write(offset, &bytes, link.called()).await;
         }

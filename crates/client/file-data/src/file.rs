@@ -283,7 +283,7 @@ impl FileData {
 impl Drop for FileData {
     fn drop(&mut self) {
         if !self.state.get_mut().streams.is_empty() {
-            self.data.0.reader.forget(self.file);
+            self.data.0.reader.close(self.file);
         }
     }
 }

@@ -3,11 +3,12 @@
 //! [`FileData`] is one file's bytes as one client sees them. Its writes collect in a `batch`,
 //! which makes immutable objects of them, or a share of a `pack`; `objects` stores those where `place`
 //! says, and goes around servers that `health` doubts. One commit then makes them all visible. Reads look up
-//! `segments`, and the `reader` fetches what they point to, ahead of time for `streams`.
+//! `segments`, and the `reader` fetches what they point to into the `cache`, ahead of time for `streams`.
 //!
 //! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
 
 mod batch;
+mod cache;
 mod cluster;
 mod compact;
 mod dirty;
@@ -20,6 +21,7 @@ mod place;
 mod reader;
 mod segments;
 mod streams;
+mod window;
 
 use std::sync::Arc;
 
@@ -29,6 +31,7 @@ use shoal_proto::meta::Commit;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+pub use cache::Caching;
 pub use cluster::Cluster;
 pub use file::{FileData, Link, Snapshot, Sought};
 pub use segments::SegmentPage;

@@ -1,7 +1,4 @@
-//! Turns extents into bytes, and holds the objects that were fetched ahead of time.
-//!
-//! Objects never change, so nothing here is ever out of date. An object is dropped as soon as all
-//! of it has been read: this is a pipeline, and the cache is the kernel's.
+//! Turns extents into bytes, by way of the cache, and fetches them ahead of time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,62 +6,63 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures_util::future::{BoxFuture, Shared};
+use futures_channel::oneshot::Sender;
+use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shoal_proto::data::{BLOCK_BYTES, Extent, Object, ObjectId, Source};
-use shoal_proto::{Capability, Errno, FileId, HashMap};
+use shoal_proto::data::{BLOCK_BYTES, Extent, Object, Source};
+use shoal_proto::{Capability, Errno, FileId, HashMap, mark};
 use tokio::runtime::Handle;
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, timeout};
 
+use crate::cache::{Cache, Caching, Fetch, Origin, Piece};
 use crate::objects::Objects;
 use crate::pack;
+use crate::streams::ReadAhead;
+use crate::window::Window;
 
 /// How many ranges of objects one read fetches at a time.
 const FETCHES_AT_ONCE: usize = 32;
 /// Wanted ranges of an object with less than this between them are fetched as one.
 const BRIDGED_BYTES: u32 = 2 * BLOCK_BYTES;
-/// When memory is short, an object makes way this long after it was asked for, or last read from.
-const UNREAD_LIFE: Duration = Duration::from_secs(15);
-const PARTLY_READ_LIFE: Duration = Duration::from_secs(1);
-
-type Fetch = Shared<BoxFuture<'static, Result<Arc<[Bytes]>, Errno>>>;
+/// Read-ahead of up to this size passes the window by, so that a small file waits behind no restart.
+const SMALL_FETCH_BYTES: usize = 1 << 20;
+/// Fetches of objects that cannot be read hold their room for a minute. Others wait only this long.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
+/// A reply of up to this size may share its buffer with others, which the cache must not keep alive.
+const SHARED_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Reader {
     objects: Arc<Objects>,
-    limit_bytes: usize,
+    cache: Mutex<Cache>,
+    /// For read-ahead.
+    window: Arc<Window>,
     pool: Handle,
-    ahead: Mutex<BTreeMap<ObjectId, Ahead>>,
-}
-
-struct Ahead {
-    fetch: Fetch,
-    len: u32,
-    unread: u32,
-    expires: Instant,
 }
 
 /// Some bytes of an object, in pieces.
 struct Fetched {
     start: u32,
-    pieces: Arc<[Bytes]>,
+    pieces: Vec<Bytes>,
 }
 
 impl Reader {
     pub fn new(objects: Arc<Objects>, limit_bytes: usize, pool: Handle) -> Self {
-        Self { objects, limit_bytes, pool, ahead: Mutex::default() }
+        let (cache, window) =
+            (Mutex::new(Cache::new(limit_bytes)), Arc::new(Window::new(limit_bytes)));
+        Self { objects, cache, window, pool }
     }
 
     /// The bytes of a `range` of a file that has these `extents` there, and holes between them.
     pub async fn gather(
         &self,
         capability: Capability,
+        caching: Caching,
         range: &Range<u64>,
         extents: &[Extent],
     ) -> Result<Bytes, Errno> {
         let len = (range.end - range.start) as usize;
-        let pieces = self.fetch(capability, extents).await?;
+        let pieces = self.fetch(capability, caching, extents).await?;
         if let [(_, only)] = &pieces[..]
             && only.len() == len
         {
@@ -83,11 +81,15 @@ impl Reader {
     pub async fn fetch(
         &self,
         capability: Capability,
+        caching: Caching,
         extents: &[Extent],
     ) -> Result<Vec<(u64, Bytes)>, Errno> {
         let fetches = wanted_ranges(extents).into_iter().map(|(object, range)| async move {
-            let key = (object.id, range.start);
-            Ok::<_, Errno>((key, self.fetch_range(capability, object, range).await?))
+            let origin = Origin { file: capability.file, caching, object };
+            Ok::<_, Errno>((
+                (object.id, range.start),
+                self.fetch_range(capability, origin, range).await?,
+            ))
         });
         let fetched: BTreeMap<_, _> =
             stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
@@ -119,83 +121,88 @@ impl Reader {
         Ok(pieces)
     }
 
-    /// Starts to fetch, in order and while memory lasts, the objects of which `extents` hold much.
-    pub fn prefetch(&self, capability: Capability, extents: &[Extent]) {
-        let mut wanted: HashMap<ObjectId, u32> = HashMap::default();
-        let (mut ahead, now) = (self.ahead.lock(), Instant::now());
-        for extent in extents {
-            let Source::Object { object, len, key: None, .. } = extent.source else { continue };
-            let wanted = wanted.entry(object.id).or_default();
-            *wanted = wanted.saturating_add(len);
-            if *wanted < object.len / 4 || ahead.contains_key(&object.id) {
-                continue;
-            }
-            if !self.has_room(&ahead, object) {
-                ahead.retain(|_, held| now < held.expires);
-                if !self.has_room(&ahead, object) {
-                    return;
+    /// Starts to fetch the bytes of `extents`, in order and while the stream's memory lasts.
+    pub fn prefetch(
+        &self,
+        capability: Capability,
+        caching: Caching,
+        ahead: &ReadAhead,
+        extents: &[Extent],
+    ) {
+        let ranges = ranges_ahead(extents, ahead.is_long).into_iter();
+        let ranges = ranges
+            .map(|(object, range)| (Origin { file: capability.file, caching, object }, range));
+        let fetches = self.cache.lock().read_ahead(ahead.stream, ranges, Instant::now());
+        for (Origin { object, .. }, fetch) in fetches {
+            let (objects, window) = (self.objects.clone(), self.window.clone());
+            self.pool.spawn(async move {
+                let room = match fetch.range.len() {
+                    ..=SMALL_FETCH_BYTES => None,
+                    len => timeout(LONGEST_WAIT_FOR_ROOM, window.room_for(len, Instant::now()))
+                        .await
+                        .ok(),
+                };
+                if !fetch.pieces.iter().all(Sender::is_canceled)
+                    && deliver(&objects, capability, object, fetch, Instant::now()).await.is_ok()
+                    && let Some(room) = room
+                {
+                    window.finish(room);
                 }
-            }
-            let objects = self.objects.clone();
-            let task =
-                async move { objects.get(capability, object, 0..object.len, Instant::now()).await };
-            let task = AbortOnDropHandle::new(self.pool.spawn(task));
-            let fetch = task.map(|ended| Ok(ended.or(Err(Errno::Io))??.into()));
-            let (fetch, len) = (fetch.boxed().shared(), object.len);
-            ahead.insert(object.id, Ahead { fetch, len, unread: len, expires: now + UNREAD_LIFE });
+            });
         }
     }
 
-    pub fn forget(&self, file: FileId) {
-        self.ahead.lock().retain(|object, _| object.file != file);
-    }
-
-    /// Files share the memory evenly, so that the first readers do not starve the rest.
-    fn has_room(&self, ahead: &BTreeMap<ObjectId, Ahead>, object: Object) -> bool {
-        let (mut all, mut own, mut files, mut last) = (object.len as usize, 0, 1, object.id.file);
-        for (id, held) in ahead {
-            all += held.len as usize;
-            if id.file == object.id.file {
-                own += held.len as usize;
-            } else if std::mem::replace(&mut last, id.file) != id.file {
-                files += 1;
-            }
-        }
-        all <= self.limit_bytes && own < self.limit_bytes / files
+    pub fn close(&self, file: FileId) {
+        self.cache.lock().close(file);
     }
 
     async fn fetch_range(
         &self,
         capability: Capability,
-        object: Object,
+        origin: Origin,
         range: Range<u32>,
     ) -> Result<Fetched, Errno> {
-        let called = Instant::now();
-        let held = self.ahead.lock().get(&object.id).map(|held| held.fetch.clone());
-        if let Some(fetch) = held {
-            let whole = fetch.await;
-            self.consume(object.id, if whole.is_ok() { range.len() as u32 } else { object.len });
-            // The object as a whole may be past saving while this part of it is not.
-            if let Ok(pieces) = whole {
-                return Ok(Fetched { start: 0, pieces });
+        let (object, called) = (origin.object, Instant::now());
+        if !lies_in(object, &range) {
+            return Err(Errno::Io);
+        }
+        let (pieces, fetches) = self.cache.lock().read(origin, &range, called);
+        if fetches.is_empty() {
+            mark!("a read was served from the cache of objects");
+        }
+        let own = |fetch| deliver(&self.objects, capability, object, fetch, called).boxed();
+        try_join_all(fetches.into_iter().map(own)).await?;
+        let start = pieces.first().map_or(range.start, |first| first.range.start);
+        match try_join_all(pieces.into_iter().map(|Piece { bytes, .. }| bytes)).await {
+            Ok(pieces) => Ok(Fetched { start, pieces }),
+            // Another's fetch was cancelled, or took in a part of the object that is past saving.
+            Err(_) => {
+                let pieces = self.objects.get(capability, object, range.clone(), called).boxed();
+                Ok(Fetched { start: range.start, pieces: pieces.await? })
             }
         }
-        let start = range.start;
-        Ok(Fetched {
-            start,
-            pieces: self.objects.get(capability, object, range, called).await?.into(),
-        })
     }
+}
 
-    fn consume(&self, object: ObjectId, bytes: u32) {
-        let mut ahead = self.ahead.lock();
-        let Some(held) = ahead.get_mut(&object) else { return };
-        held.unread = held.unread.saturating_sub(bytes);
-        held.expires = Instant::now() + PARTLY_READ_LIFE;
-        if held.unread == 0 {
-            ahead.remove(&object);
-        }
+/// Fetches pieces, and hands them to the cache and to all who wait for them.
+async fn deliver(
+    objects: &Arc<Objects>,
+    capability: Capability,
+    object: Object,
+    Fetch { range, pieces }: Fetch,
+    called: Instant,
+) -> Result<(), Errno> {
+    let fetched = objects.get(capability, object, range, called).await?;
+    assert_eq!(fetched.len(), pieces.len(), "{object:?} was not fetched by its data fragments");
+    for (piece, bytes) in pieces.into_iter().zip(fetched) {
+        let is_shared = bytes.len() <= SHARED_BUFFER_BYTES;
+        let _ = piece.send(if is_shared { Bytes::copy_from_slice(&bytes) } else { bytes });
     }
+    Ok(())
+}
+
+fn lies_in(object: Object, range: &Range<u32>) -> bool {
+    object.is_well_formed() && !range.is_empty() && range.end <= object.len
 }
 
 impl Fetched {
@@ -225,5 +232,30 @@ fn wanted_ranges(extents: &[Extent]) -> Vec<(Object, Range<u32>)> {
         }
         is_near
     });
+    ranges
+}
+
+/// The ranges of objects to read ahead for `extents`, in the order in which they will be needed.
+///
+/// A long stream that wants a quarter of an object fetches all the rest of it too, since a whole object
+/// costs no more with a server down. For that reason it leaves alone an object that it has barely reached.
+fn ranges_ahead(extents: &[Extent], is_long: bool) -> Vec<(Object, Range<u32>)> {
+    let mut wanted: HashMap<Object, (usize, u64)> = HashMap::default();
+    for (nth, extent) in extents.iter().enumerate() {
+        if let Source::Object { object, .. } = extent.source {
+            wanted.entry(object).or_insert((nth, 0)).1 += extent.bytes();
+        }
+    }
+    let mut ranges = wanted_ranges(extents);
+    ranges.retain_mut(|(object, range)| {
+        let ((first, bytes), is_stream) = (wanted[object], is_long && !object.is_pack());
+        let is_whole = is_stream && bytes >= u64::from(object.len / 4);
+        let is_barely_reached = is_stream && !is_whole && first > 0 && first + 1 == extents.len();
+        if is_whole {
+            range.end = object.len;
+        }
+        lies_in(*object, range) && !is_barely_reached
+    });
+    ranges.sort_by_key(|(object, _)| wanted[object].0);
     ranges
 }

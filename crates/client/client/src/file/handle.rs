@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shoal_file_data::Caching;
 use shoal_proto::meta::Intent;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
@@ -26,6 +27,7 @@ pub struct OpenFlags {
     /// Makes [`File::write`] ignore its offset, as `O_APPEND` does.
     pub append: bool,
     pub create: Option<Create>,
+    pub caching: Caching,
 }
 
 /// `O_CREAT`, and with `exclusive` also `O_EXCL`.
@@ -42,7 +44,7 @@ impl OpenFlags {
     pub const READ_WRITE: Self = Self::new(Rights(Rights::READ.0 | Rights::WRITE.0));
 
     pub const fn new(rights: Rights) -> Self {
-        Self { rights, truncate: false, append: false, create: None }
+        Self { rights, truncate: false, append: false, create: None, caching: Caching::Cached }
     }
 
     /// Adds `O_CREAT`.

@@ -62,7 +62,11 @@ impl File {
     pub async fn read_snapshot(&self, snapshot: &mut Snapshot, len: usize) -> Result<Bytes, Errno> {
         loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
-            let bytes = binding.inode.data.read_snapshot(&binding.link(), snapshot, len).await;
+            let bytes = binding
+                .inode
+                .data
+                .read_snapshot(&binding.link(), self.flags.caching, snapshot, len)
+                .await;
             if bytes.is_ok() || !binding.has_ended() {
                 return self.check().map_err(|_| Errno::Io).and(bytes);
             }
@@ -101,7 +105,7 @@ impl File {
 
     async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
         self.look_at(due, self.readable(offset, len)?, |binding| async move {
-            binding.inode.data.read(&binding.link(), offset, len).await
+            binding.inode.data.read(&binding.link(), self.flags.caching, offset, len).await
         })
         .await
     }

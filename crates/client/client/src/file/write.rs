@@ -307,7 +307,7 @@ impl File {
                 Edit::Write { offset, bytes } => (offset, Some(bytes)),
                 Edit::Append(bytes) => (data.size(), Some(bytes)),
                 Edit::Merge { offset, len, merge } => {
-                    let old = Box::pin(data.read(&link, offset, len)).await?;
+                    let old = Box::pin(data.read(&link, self.flags.caching, offset, len)).await?;
                     merged = merge(&old, data.own_since().await)?;
                     self.check().and(Ok((offset, Some(&merged[..]))))?
                 }

@@ -10,6 +10,7 @@ use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use tokio::time::sleep;
 
 use super::{FileData, Link};
+use crate::Caching;
 use crate::segments::{self, SegmentPage};
 
 /// How many segments are fetched beyond those that a read needs.
@@ -34,14 +35,15 @@ impl FileData {
     pub async fn read_snapshot(
         &self,
         link: &impl Link,
+        caching: Caching,
         Snapshot((rest, extents)): &mut Snapshot,
         len: usize,
     ) -> Result<Bytes, Errno> {
         loop {
             let range = rest.start..rest.end.min(rest.start.saturating_add(len as u64));
-            self.read_ahead(link, &range).await;
+            self.read_ahead(link, caching, &range).await;
             let within = Vec::from_iter(segments::clip(extents, &range));
-            match self.data.0.reader.gather(link.capability(), &range, &within).await {
+            match self.data.0.reader.gather(link.capability(), caching, &range, &within).await {
                 Ok(bytes) => {
                     rest.start = range.end;
                     return Ok(bytes);
@@ -54,13 +56,19 @@ impl FileData {
     }
 
     /// Up to `len` bytes, fewer only at the end of the file.
-    pub async fn read(&self, link: &impl Link, offset: u64, len: usize) -> Result<Bytes, Errno> {
+    pub async fn read(
+        &self,
+        link: &impl Link,
+        caching: Caching,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes, Errno> {
         let wanted = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
         let (range, extents) = self.view(link, wanted.clone()).await?;
         if extents.iter().all(Extent::is_inline) {
-            return self.data.0.reader.gather(link.capability(), &range, &extents).await;
+            return self.data.0.reader.gather(link.capability(), caching, &range, &extents).await;
         }
-        Box::pin(self.read_objects(link, wanted, (range, extents))).await
+        Box::pin(self.read_objects(link, caching, wanted, (range, extents))).await
     }
 
     /// Reads what is `wanted` by this view of it. But the bytes may have moved to other objects and
@@ -68,10 +76,11 @@ impl FileData {
     async fn read_objects(
         &self,
         link: &impl Link,
+        caching: Caching,
         wanted: Range<u64>,
         (mut range, mut extents): View,
     ) -> Result<Bytes, Errno> {
-        self.read_ahead(link, &range).await;
+        self.read_ahead(link, caching, &range).await;
         let mut pause = SECOND_LOOK;
         loop {
             let moved = async {
@@ -85,7 +94,7 @@ impl FileData {
             };
             (range, extents) = tokio::select! {
                 biased;
-                read = self.data.0.reader.gather(link.capability(), &range, &extents) => match read {
+                read = self.data.0.reader.gather(link.capability(), caching, &range, &extents) => match read {
                     Ok(bytes) => return Ok(bytes),
                     Err(errno) => self.other_view(link, &wanted, &extents).await?.ok_or(errno)?,
                 },
@@ -167,10 +176,15 @@ impl FileData {
     }
 
     /// Notes a read, and if it continues earlier ones starts to fetch what comes next.
-    async fn read_ahead(&self, link: &impl Link, read: &Range<u64>) {
-        let Some(window) = self.state.lock().streams.note(read) else { return };
-        if let Ok((_, extents)) = self.view(link, window).await {
-            self.data.0.reader.prefetch(link.capability(), &extents);
+    async fn read_ahead(&self, link: &impl Link, caching: Caching, read: &Range<u64>) {
+        let Some(ahead) = self.state.lock().streams.note(read) else { return };
+        let (mut extents, end) = (Vec::new(), self.size().min(MAX_FILE_BYTES));
+        for range in ahead.ranges.iter().filter(|range| range.start < end) {
+            let Ok((_, found)) = self.view(link, range.start..range.end.min(end)).await else {
+                break;
+            };
+            extents.extend(found);
         }
+        self.data.0.reader.prefetch(link.capability(), caching, &ahead, &extents);
     }
 }

@@ -42,8 +42,8 @@ enum Progress {
 }
 
 impl Objects {
-    /// The bytes in `range` of `object`, checked against their writer's checksums, in pieces.
-    /// Its time counts from when it was `called` for.
+    /// The bytes in `range` of `object`, checked against their writer's checksums: a piece for each
+    /// data fragment that it touches. The range must lie in a well formed object. Its time counts from when it was `called` for.
     pub async fn get(
         self: &Arc<Self>,
         capability: Capability,
@@ -51,9 +51,6 @@ impl Objects {
         range: Range<u32>,
         called: Instant,
     ) -> Result<Vec<Bytes>, Errno> {
-        if !object.is_well_formed() || range.is_empty() || range.end > object.len {
-            return Err(Errno::Io);
-        }
         let rows = Row::covering(object.stored(), &range);
         let fetched =
             try_join_all(rows.iter().map(|row| self.get_row(capability, row, called))).await?;

@@ -1,5 +1,6 @@
 //! The data path on simulated time, against a shard and object servers that the tests play.
 
+mod caching;
 mod faults;
 mod model;
 mod packs;
@@ -9,7 +10,7 @@ mod shard;
 mod writing;
 
 use bytes::Bytes;
-use shoal_file_data::{Data, FileData, Settings};
+use shoal_file_data::{Caching, Data, FileData, Settings};
 use shoal_proto::Errno;
 
 use servers::Servers;
@@ -48,7 +49,7 @@ impl Handle {
     }
 
     async fn read(&self, offset: usize, len: usize) -> Result<Bytes, Errno> {
-        self.file.read(&self.shard, offset as u64, len).await
+        self.file.read(&self.shard, Caching::Cached, offset as u64, len).await
     }
 
     /// Reads to the end of the file as the kernel would, and compares.

@@ -41,7 +41,7 @@ async fn a_read_lays_no_write_over_bytes_that_were_cut_off_before_it() {
         handle.file.follow(&shard.attr()).await;
         handle.write(0, b"b").await.unwrap();
     };
-    let (read, ()) = tokio::join!(handle.file.read(&detour, 0, 100), rewrite);
+    let (read, ()) = tokio::join!(handle.file.read(&detour, Caching::Cached, 0, 100), rewrite);
     assert_eq!(read.unwrap(), "old");
 }
 
@@ -186,10 +186,11 @@ async fn a_read_across_segments_that_come_one_by_one_shows_one_version() {
     let writer = Handle::open(&servers, &shard);
     writer.save(start, b"aa").await;
     let (reader, detour) = (Handle::open(&servers, &shard), Detour(shard.clone()));
-    let (read, ()) = tokio::join!(reader.file.read(&detour, start as u64, 2), async {
-        sleep(Duration::from_millis(500)).await;
-        writer.save(start, b"bb").await;
-    });
+    let (read, ()) =
+        tokio::join!(reader.file.read(&detour, Caching::Cached, start as u64, 2), async {
+            sleep(Duration::from_millis(500)).await;
+            writer.save(start, b"bb").await;
+        });
     assert_eq!(read.unwrap(), &b"bb"[..]);
 }
 

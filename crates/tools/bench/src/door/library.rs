@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nix::errno::Errno;
 use nix::fcntl::OFlag;
 use nix::unistd::{getegid, geteuid};
-use shoal_client::{Client, Create, File, OpenFlags, Paths};
+use shoal_client::{Caching, Client, Create, File, OpenFlags, Paths};
 use shoal_config::ClientConfig;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
@@ -160,6 +160,7 @@ impl Calls for Library {
             create,
             truncate: has(OFlag::O_TRUNC),
             append: has(OFlag::O_APPEND),
+            caching: if has(OFlag::O_DIRECT) { Caching::Direct } else { Caching::Cached },
         };
         self.paths().open(path, flags).await.map_err(if create.is_some() {
             change_errno
