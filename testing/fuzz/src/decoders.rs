@@ -92,7 +92,9 @@ pub fn fragments(input: &[u8]) {
         let fragments = (0..).zip(shoal_erasure::encode(&object, &bytes, &members));
         let spare = object.placement.fragments() - object.placement.needed;
         let last = fragments.skip(spare.into()).map(|(index, fragment)| (index, fragment.bytes));
-        let mut pieces = shoal_erasure::decode(&object, &last.collect());
+        let known = last.collect();
+        let restore = |index| shoal_erasure::restore(&object, index, &known);
+        let mut pieces = Vec::from_iter((0..object.placement.needed).map(restore));
         assert!(pieces.iter().all(|piece| piece.len() == object.fragment_bytes() as usize));
         pieces.iter_mut().for_each(|piece| piece.truncate(object.piece_bytes() as usize));
         assert!(pieces.concat().starts_with(&bytes));

@@ -212,7 +212,8 @@ impl Batch {
             } else {
                 place::object_bytes(&data.objects.map(), self.0.layout)
             };
-            if logged == 0 && state.dirty.has_chunks() && !may_stay_inline {
+            let is_large = state.dirty.has_chunks() || logged + bytes.len() > MOST_SHARE_BYTES;
+            if is_large && !may_stay_inline {
                 state.dirty.reserve(limit);
             }
             let taken = bytes.len().min(limit.saturating_sub(logged));

@@ -10,6 +10,7 @@
 //!
 //! Every function here takes an object that [is well formed](Object::is_well_formed).
 
+mod restore;
 mod servers;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,9 @@ pub use servers::{Failure, Server, Servers};
 use shoal_proto::FileId;
 use shoal_proto::data::{Fragment, Member, Object};
 use twox_hash::XxHash3_64;
+
+/// How much of each fragment is encoded at a time.
+const STRIPE_BYTES: usize = 4 << 10;
 
 /// Bytes that are not what the writer wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +38,7 @@ pub fn encode(object: &Object, bytes: &Bytes, members: &[Member]) -> Vec<Fragmen
     let needed = usize::from(object.placement.needed);
     let len = object.piece_bytes() as usize;
     let mut pieces: Vec<_> = (0..needed).map(|index| padded(bytes, index * len, len)).collect();
-    pieces.extend(parity(object, &pieces));
+    pieces.extend(parity(&pieces, usize::from(object.placement.fragments()) - needed));
     let mut manifest = Vec::new();
     for member in members {
         manifest.put_u64_le(member.file.0);
@@ -79,49 +83,47 @@ pub fn rebuild(
     blocks: &Range<u32>,
     others: &BTreeMap<u8, Bytes>,
 ) -> Fragment {
-    let mut pieces = decode(object, others);
-    if usize::from(index) >= pieces.len() {
-        pieces.extend(parity(object, &pieces));
-    }
     let other = others.values().next().expect("an object needs a fragment");
     let coded = (object.piece_bytes() as usize).saturating_sub(object.block_bytes(blocks).start);
-    let (mut piece, manifest) = (pieces.swap_remove(index.into()), other.get(coded..));
+    let (mut piece, manifest) = (restore(object, index, others), other.get(coded..));
     piece.truncate(coded);
     seal(object, index, blocks.start, joined(piece, manifest.unwrap_or_default()))
 }
 
-/// The same blocks of all the data fragments, with noise in place of a manifest. `known` is as for [`rebuild`].
-pub fn decode(object: &Object, known: &BTreeMap<u8, Bytes>) -> Vec<Bytes> {
-    let needed = object.placement.needed;
-    assert!(known.len() >= needed.into(), "too few fragments of {object:?}");
-    if needed == 1 || known.range(..needed).count() == needed.into() {
-        return known.values().take(needed.into()).cloned().collect();
+/// The same blocks of fragment `index`, perhaps with noise in place of a manifest. `known` is as for [`rebuild`].
+pub fn restore(object: &Object, index: u8, known: &BTreeMap<u8, Bytes>) -> Bytes {
+    let needed = object.placement.needed.into();
+    assert!(known.len() >= needed, "too few fragments of {object:?}");
+    let inputs = Vec::from_iter(known.iter().take(needed).map(|(&index, bytes)| (index, bytes)));
+    match (known.get(&index), &inputs[..]) {
+        (Some(piece), _) | (None, &[(_, piece)]) => piece.clone(),
+        _ => restore::weighted_sum(object.placement, index, &inputs),
     }
-    let mut restored = reed_solomon_simd::decode(
-        needed.into(),
-        (object.placement.fragments() - needed).into(),
-        known.range(..needed).map(|(&index, piece)| (index.into(), piece)),
-        known.range(needed..).map(|(&index, piece)| ((index - needed).into(), piece)),
-    )
-    .expect("enough pieces of one length decode");
-    let piece = |index| {
-        let restore = || restored.remove(&usize::from(index)).map(Bytes::from);
-        known.get(&index).cloned().or_else(restore).expect("a piece is known or restored")
-    };
-    (0..needed).map(piece).collect()
 }
 
-fn parity(object: &Object, data: &[Bytes]) -> Vec<Bytes> {
-    let count = usize::from(object.placement.fragments()) - data.len();
+/// The library copies all that it encodes. A stripe at a time, those copies never leave the processor's cache.
+fn parity(data: &[Bytes], count: usize) -> Vec<Bytes> {
     if data.len() == 1 || count == 0 {
         return vec![data[0].clone(); count];
     }
-    let code = || -> Result<_, reed_solomon_simd::Error> {
-        let mut encoder = ReedSolomonEncoder::new(data.len(), count, data[0].len())?;
-        data.iter().try_for_each(|piece| encoder.add_original_shard(piece))?;
-        Ok(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice).collect())
+    let len = data[0].len();
+    let mut parity = Vec::from_iter((0..count).map(|_| Vec::with_capacity(len)));
+    let mut code = || -> Result<_, reed_solomon_simd::Error> {
+        let mut encoder = ReedSolomonEncoder::new(data.len(), count, len.min(STRIPE_BYTES))?;
+        for start in (0..len).step_by(STRIPE_BYTES) {
+            let stripe = start..len.min(start + STRIPE_BYTES);
+            encoder.reset(data.len(), count, stripe.len())?;
+            data.iter().try_for_each(|piece| encoder.add_original_shard(&piece[stripe.clone()]))?;
+            let coded = encoder.encode()?;
+            parity
+                .iter_mut()
+                .zip(coded.recovery_iter())
+                .for_each(|(all, new)| all.extend_from_slice(new));
+        }
+        Ok(())
     };
-    code().expect("pieces of one even length encode")
+    code().expect("pieces of one even length encode");
+    parity.into_iter().map(Bytes::from).collect()
 }
 
 /// `len` bytes from `start` on, with zeros past the end.
@@ -178,8 +180,20 @@ mod tests {
     }
 
     #[test]
+    fn the_parity_is_what_the_library_makes_of_whole_pieces_as_stored_objects_have_it() {
+        for (needed, count) in [(2, 3), (2, 4), (3, 5), (5, 7), (8, 10), (8, 12), (10, 12)] {
+            let (object, bytes) = sample(300_001, needed, count);
+            let all = Vec::from_iter(encode(&object, &bytes, &[]).into_iter().map(|it| it.bytes));
+            let (data, parity) = all.split_at(needed.into());
+            assert_eq!(reed_solomon_simd::encode(data.len(), parity.len(), data).unwrap(), parity);
+        }
+    }
+
+    #[test]
     fn any_two_lost_fragments_are_rebuilt_whole_or_in_part() {
-        for (needed, count) in [(1, 3), (4, 6), (7, 9), (8, 10)] {
+        for (needed, count) in
+            [(1, 3), (2, 4), (3, 5), (4, 6), (5, 7), (6, 8), (7, 9), (8, 10), (8, 12)]
+        {
             let (object, bytes) = sample(300_001, needed, count);
             let fragments = encode(&object, &bytes, &[]);
             for (lost, also_lost) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {

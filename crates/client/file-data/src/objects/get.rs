@@ -261,7 +261,8 @@ impl Row {
         let direct: Option<_> = self.wanted.clone().map(|index| got.get(&index).cloned()).collect();
         direct.or_else(|| {
             let enough = got.len() >= self.needed();
-            enough.then(|| shoal_erasure::decode(&self.object, &got)[self.wanted()].to_vec())
+            let restore = |index| shoal_erasure::restore(&self.object, index, &got);
+            enough.then(|| self.wanted.clone().map(restore).collect())
         })
     }
 }
