@@ -25,6 +25,8 @@ mod history;
 mod hot_spots;
 mod job;
 #[cfg(test)]
+mod launches;
+#[cfg(test)]
 mod leases;
 mod linearize;
 #[cfg(test)]

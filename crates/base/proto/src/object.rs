@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::{Object, ObjectId, PlacementGroupId};
 use crate::group::{Group, Incarnation};
-use crate::{Capability, FileId, SessionId, ShardId};
+use crate::{Capability, FileId, NodeId, SessionId, ShardId};
 
 /// Names one fragment of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +78,12 @@ pub enum Request {
     /// From a metadata server, for the managers: they knew this server's disk to be so
     /// [old](crate::manager::Ages). Answer: `Done`.
     Testify { age: u64 },
+    /// As `Get`, and never paced as repair. If a crowd reads the fragment, its owner may refer a session
+    /// to another server. Level 4. Answer: `Blocks` or `Referral`.
+    Read { capability: Option<Capability>, part: Part, blocks: Range<u32> },
+    /// As `Get`, after a `Referral`. The server fetches a copy from the owner, and keeps it for the next
+    /// readers. A refusal says nothing of the fragment. Level 4. Answer: `Blocks`.
+    Borrow { capability: Option<Capability>, part: Part, blocks: Range<u32> },
 }
 
 /// How sure a server must be that it has a fragment.
@@ -132,6 +138,10 @@ pub enum Answer {
     Parts {
         parts: Vec<Part>,
         next: Option<Cursor>,
+    },
+    /// The reader should `Borrow` the blocks there, and `Get` them here if that fails.
+    Referral {
+        lender: NodeId,
     },
 }
 

@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use reed_solomon_simd::ReedSolomonEncoder;
-pub use servers::{Failure, Server, Servers};
+pub use servers::{Failure, Read, Server, Servers};
 use shoal_proto::FileId;
 use shoal_proto::data::{Fragment, Member, Object};
 use twox_hash::XxHash3_64;

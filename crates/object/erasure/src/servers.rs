@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::data::{Fragment, Member, Object};
+use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
 use shoal_proto::timeouts::{DOWN_AFTER, READ_TIMEOUT, RETRY_PERIOD};
@@ -28,6 +29,13 @@ pub enum Failure {
     Stalled,
     #[error("the server is not in the map, or answered another question")]
     Confused,
+}
+
+/// What [`Server::read`] gets.
+pub enum Read {
+    Blocks(Fragment),
+    /// A crowd reads the fragment, and this server lends it out.
+    Referral(NodeId),
 }
 
 /// A connection to each object server, made when it is first needed. Every call is one attempt.
@@ -115,12 +123,35 @@ impl Server<'_> {
         blocks: Range<u32>,
     ) -> Result<Fragment, Failure> {
         let get = Request::Get { capability, part, blocks: blocks.clone() };
-        let (Answer::Blocks { sums }, bytes) = self.call(&get, Bytes::new()).await? else {
-            return Err(Failure::Confused);
-        };
-        let fragment = Fragment { bytes, sums };
-        crate::verify(&part.object, part.index, &blocks, &fragment).or(Err(Refusal::Corrupt))?;
-        Ok(fragment)
+        checked(part, &blocks, self.call(&get, Bytes::new()).await?)
+    }
+
+    /// As [`Self::get`], for a job. Only from level 4 on is a reader referred.
+    pub async fn read(
+        self,
+        capability: Option<Capability>,
+        part: Part,
+        blocks: Range<u32>,
+    ) -> Result<Read, Failure> {
+        if !self.map.has_level(Level::FOUR) {
+            return self.get(capability, part, blocks).await.map(Read::Blocks);
+        }
+        let read = Request::Read { capability, part, blocks: blocks.clone() };
+        match self.call(&read, Bytes::new()).await? {
+            (Answer::Referral { lender }, _) => Ok(Read::Referral(lender)),
+            answer => checked(part, &blocks, answer).map(Read::Blocks),
+        }
+    }
+
+    /// As [`Self::get`], from the lender of a [`Read::Referral`].
+    pub async fn borrow(
+        self,
+        capability: Option<Capability>,
+        part: Part,
+        blocks: Range<u32>,
+    ) -> Result<Fragment, Failure> {
+        let borrow = Request::Borrow { capability, part, blocks: blocks.clone() };
+        checked(part, &blocks, self.call(&borrow, Bytes::new()).await?)
     }
 
     /// Makes a request whose answer is `Done`.
@@ -170,4 +201,11 @@ impl Server<'_> {
             peer
         }))
     }
+}
+
+fn checked(part: Part, blocks: &Range<u32>, answer: (Answer, Bytes)) -> Result<Fragment, Failure> {
+    let (Answer::Blocks { sums }, bytes) = answer else { return Err(Failure::Confused) };
+    let fragment = Fragment { bytes, sums };
+    crate::verify(&part.object, part.index, blocks, &fragment).or(Err(Refusal::Corrupt))?;
+    Ok(fragment)
 }

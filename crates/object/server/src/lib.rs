@@ -10,6 +10,7 @@ mod disk;
 mod duties;
 mod exposure;
 mod handover;
+mod hot;
 mod pace;
 mod packs;
 mod repair;
@@ -133,6 +134,7 @@ pub async fn serve(
         age,
         duties: duties.clone(),
         pace: pace::Pace::default(),
+        hot: hot::Hot::default(),
         peers: Servers::following(&endpoint, move || duties.lock().map().cloned()),
         served_bytes: 0.into(),
     });
@@ -163,6 +165,7 @@ pub async fn serve(
             consult_shards(&server, &endpoint, config.into()),
             server.store.watch_disk(),
             server.age.run(),
+            server.hot.cool(),
             scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
         );
     };

@@ -10,7 +10,7 @@ use futures_util::future::ready;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
-use shoal_erasure::Servers;
+use shoal_erasure::{Read, Servers};
 use shoal_proto::data::{Fragment, Object, ObjectId, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::age::Age;
 use crate::duties::Duties;
+use crate::hot::Hot;
 use crate::pace::{Chore, Pace};
 use crate::store::{Page, READS_AT_ONCE, Store, keys_of};
 
@@ -38,6 +39,7 @@ pub struct Server {
     /// Lock order: the store's index, then this.
     pub duties: Arc<Mutex<Duties>>,
     pub pace: Pace,
+    pub hot: Hot,
     pub peers: Servers,
     pub served_bytes: AtomicU64,
 }
@@ -101,7 +103,7 @@ impl Server {
     pub async fn handle(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
         let kind = match request {
             Request::Put { .. } => "put",
-            Request::Get { .. } => "get",
+            Request::Get { .. } | Request::Read { .. } | Request::Borrow { .. } => "get",
             _ => "upkeep",
         };
         let (began, taken) = (Instant::now(), bytes.len());
@@ -113,16 +115,30 @@ impl Server {
 
     async fn answer(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
         let mut payload = Bytes::new();
+        let send = |Fragment { bytes, sums }| {
+            payload = bytes;
+            Answer::Blocks { sums }
+        };
         let reply = match (self.check(from, &request), request) {
             (Err(refusal), _) => Err(refusal),
             (_, Request::Put { epoch, part, sums, .. }) => {
                 self.put(from, epoch, part, Fragment { bytes, sums }).await
             }
             (_, Request::Get { part, blocks, .. }) => {
-                self.get(from, part, blocks).await.map(|Fragment { bytes, sums }| {
-                    payload = bytes;
-                    Answer::Blocks { sums }
-                })
+                let _job = self.take_disk(from, part.object.block_bytes(&blocks).len()).await;
+                self.get(part, blocks).await.map(send)
+            }
+            (_, Request::Read { part, blocks, .. }) => {
+                let len = part.object.block_bytes(&blocks).len();
+                if let Some(lender) = self.lender_for(from, part, len) {
+                    Ok(Answer::Referral { lender })
+                } else {
+                    let _job = self.pace.job(len as u64);
+                    self.get(part, blocks).await.map(send)
+                }
+            }
+            (_, Request::Borrow { part, blocks, .. }) => {
+                self.hot.lend(part, blocks, self.fetch_copy(part)).await.map(send)
             }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
             (_, Request::Ping) => Ok(Answer::Done),
@@ -159,7 +175,13 @@ impl Server {
                 let is_own = is_server || from == Identity::Session(session) && may_number;
                 (std::slice::from_ref(part), is_own && may(capability, part, Rights::WRITE))
             }
-            Request::Get { capability, part, .. } => {
+            Request::Get { capability, part, blocks }
+            | Request::Read { capability, part, blocks }
+            | Request::Borrow { capability, part, blocks } => {
+                if !part.is_well_formed() || blocks.is_empty() || blocks.end > part.object.blocks()
+                {
+                    return Err(Refusal::Invalid);
+                }
                 (std::slice::from_ref(part), may(capability, part, Rights(0)))
             }
             Request::Mend { capability, parts } => {
@@ -192,23 +214,29 @@ impl Server {
         duties.admit_put(part.group(), epoch).map(|()| Answer::Done)
     }
 
-    async fn get(
-        &self,
-        from: Identity,
-        part: Part,
-        blocks: Range<u32>,
-    ) -> Result<Fragment, Refusal> {
-        if blocks.is_empty() || blocks.end > part.object.blocks() {
-            return Err(Refusal::Invalid);
-        }
-        let _job = self.take_disk(from, part.object.block_bytes(&blocks).len()).await;
+    async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         self.read(part, blocks).await.map_err(|refusal| match refusal {
             Refusal::Missing => self.duties.lock().absence(&part),
             other => other,
         })
     }
 
-    /// Only repair makes a server read or write at another.
+    fn lender_for(&self, from: Identity, part: Part, bytes: usize) -> Option<NodeId> {
+        let Identity::Session(reader) = from else { return None };
+        self.hot.refer(&*self.map()?, reader, part, bytes)
+    }
+
+    /// A server is never referred, so no two lenders wait for each other.
+    async fn fetch_copy(&self, part: Part) -> Result<Fragment, Refusal> {
+        let map = self.map().ok_or(Refusal::Unsure)?;
+        let owner = map.groups.owner(part).ok_or(Refusal::Unsure)?;
+        match self.peers.at(&map, owner).read(None, part, 0..part.object.blocks()).await {
+            Ok(Read::Blocks(fragment)) => Ok(fragment),
+            _ => Err(Refusal::Unsure),
+        }
+    }
+
+    /// Only repair makes a server get or put at another.
     async fn take_disk(&self, from: Identity, bytes: usize) -> Option<crate::pace::Job<'_>> {
         if matches!(from, Identity::Server(_)) {
             self.pace.turn(Chore::Repair, bytes as u64).await;

@@ -3,21 +3,25 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use shoal_erasure::Failure;
-use shoal_proto::data::Object;
+use shoal_erasure::{Failure, Read};
+use shoal_proto::data::{Fragment, Object};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::timeouts::READ_TIMEOUT;
-use shoal_proto::{Capability, Errno};
+use shoal_proto::{Capability, Errno, NodeId, mark};
 use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::Condition;
+
+/// A reader goes around one slow lender by parity, as around a slow owner. This is for when more are silent.
+const LENDER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
 /// fragments give them all, so a whole object costs no more to read with a server down.
@@ -167,14 +171,12 @@ impl Objects {
         row: &Row,
         index: usize,
     ) -> Result<Progress, Errno> {
-        let (part, len) = (row.part(index), row.object.block_bytes(&row.blocks).len() as u64);
+        let part = row.part(index);
         let mut verdict = None;
         // One that is down may keep its caller waiting, so it comes last.
         let (up, down): (Vec<_>, Vec<_>) = map.groups.holders(part).partition(|&it| map.is_up(it));
         for server in up.into_iter().chain(down) {
-            let get =
-                || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
-            let progress = match self.call(server, len, get).await {
+            let progress = match self.get_from(map, server, capability, part, &row.blocks).await {
                 Ok(fragment) => return Ok(Progress::Got(fragment.bytes)),
                 Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt)) => Progress::Bad,
                 Err(Failure::Refused(Refusal::Denied)) => return Err(Errno::Io),
@@ -184,6 +186,35 @@ impl Objects {
             verdict = verdict.filter(|verdict| *verdict == Progress::Unknown).or(Some(progress));
         }
         Ok(verdict.unwrap_or(Progress::Unknown))
+    }
+
+    /// Asks a holder, or else the lender that it names. Only the holder's own word counts against a fragment.
+    async fn get_from(
+        &self,
+        map: &ClusterMap,
+        holder: NodeId,
+        capability: Capability,
+        part: Part,
+        blocks: &Range<u32>,
+    ) -> Result<Fragment, Failure> {
+        let (capability, len) = (Some(capability), part.object.block_bytes(blocks).len() as u64);
+        let at = |server| self.servers.at(map, server);
+        let lender = match self
+            .call(holder, len, || at(holder).read(capability, part, blocks.clone()))
+            .await?
+        {
+            Read::Blocks(fragment) => return Ok(fragment),
+            Read::Referral(lender) => lender,
+        };
+        if self.health.lock().condition(map, lender, Instant::now()) < Condition::Doubtful {
+            let borrow =
+                self.call(lender, len, || at(lender).borrow(capability, part, blocks.clone()));
+            if let Ok(Ok(fragment)) = timeout(LENDER_PATIENCE, Box::pin(borrow)).await {
+                return Ok(fragment);
+            }
+        }
+        mark!("a reader went back to the owner of a hot fragment");
+        Box::pin(self.call(holder, len, || at(holder).get(capability, part, blocks.clone()))).await
     }
 
     /// Has the owners of bad fragments mend them. A report that is lost is made up for by scrub.

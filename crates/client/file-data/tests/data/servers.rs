@@ -196,7 +196,7 @@ impl Disk {
                 self.bytes_written += payload.len();
                 self.fragments.insert(part, Fragment { bytes: payload.clone(), sums });
             }
-            Request::Get { part, blocks, .. } => {
+            Request::Get { part, blocks, .. } | Request::Read { part, blocks, .. } => {
                 let fragment = self.fragments.get(&part).ok_or(Refusal::Missing)?;
                 let sums = fragment.sums[blocks.start as usize..blocks.end as usize].to_vec();
                 let bytes = fragment.bytes.slice(part.object.block_bytes(&blocks));
