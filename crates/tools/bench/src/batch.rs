@@ -67,6 +67,7 @@ impl Files {
         match verb {
             Verb::Create => (Op::Create { path, size, seed }, Expected::Success),
             Verb::Read => (Op::Read { path }, Expected::Contents { size, seed }),
+            Verb::ReadFirst => self.op(Verb::Read, 0),
             Verb::Stat | Verb::StatFirst => (Op::Stat { path }, Expected::Size(size)),
             Verb::StatRoot => (Op::Stat { path }, Expected::Success),
             Verb::Miss => (Op::Stat { path: path + ".lock" }, Expected::Absent),
@@ -84,6 +85,8 @@ impl Files {
 pub enum Verb {
     Create,
     Read,
+    /// Whatever the index, reads file 0.
+    ReadFirst,
     Stat,
     /// Looks for a name that was never made.
     Miss,
@@ -139,6 +142,10 @@ impl Batch {
             }
         }
         let (op, expected) = self.files.op(self.verb, index);
+        // Each file is read once, so the caches of a process's many clients would only fill its memory.
+        if let (Verb::Read, Door::Library(library)) = (self.verb, door) {
+            return (op.perform(&library.direct()).await, expected);
+        }
         (door.perform_as(self.program, &op).await, expected)
     }
 

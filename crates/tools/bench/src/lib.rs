@@ -17,6 +17,7 @@ pub mod op;
 pub mod ops;
 pub mod pattern;
 pub mod program;
+pub mod reads;
 pub mod replay;
 pub mod servers;
 mod tally;

@@ -23,6 +23,7 @@ use crate::{Error, JOB_VARIABLE};
 pub struct Library {
     pub client: Client,
     pub(super) caller: Caller,
+    caching: Caching,
 }
 
 impl Library {
@@ -31,6 +32,7 @@ impl Library {
         let job = std::env::var(JOB_VARIABLE).unwrap_or_default().into();
         Ok(Self {
             client,
+            caching: Caching::Cached,
             caller: Caller { job, ..Caller::new(geteuid().as_raw(), getegid().as_raw()) },
         })
     }
@@ -38,7 +40,12 @@ impl Library {
     /// The same client, as another job uses it.
     pub(crate) fn in_job(&self, job: &str) -> Self {
         let caller = Caller { job: job.to_owned().into(), ..self.caller.clone() };
-        Self { client: self.client.clone(), caller }
+        Self { caller, ..self.clone() }
+    }
+
+    /// The same client, whose reads pass its cache of objects by.
+    pub(crate) fn direct(&self) -> Self {
+        Self { caching: Caching::Direct, ..self.clone() }
     }
 
     pub async fn disconnect(&self) {
@@ -160,7 +167,7 @@ impl Calls for Library {
             create,
             truncate: has(OFlag::O_TRUNC),
             append: has(OFlag::O_APPEND),
-            caching: if has(OFlag::O_DIRECT) { Caching::Direct } else { Caching::Cached },
+            caching: self.caching,
         };
         self.paths().open(path, flags).await.map_err(if create.is_some() {
             change_errno

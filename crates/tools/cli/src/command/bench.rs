@@ -11,7 +11,7 @@ use shoal_bench::crew::{self, Like, Part, Plan, Shape};
 use shoal_bench::program::Program;
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
-use shoal_bench::{analysis, bandwidth, checkpoint, echo, ops};
+use shoal_bench::{analysis, bandwidth, checkpoint, echo, ops, reads};
 use shoal_proto::data::SMALL_COMMIT_BYTES;
 
 use crate::output::Output;
@@ -34,6 +34,8 @@ Examples:
       --calls netcdf4 --overwrite --depth 9 --rounds 3 --pause 2
   shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
   shoal bench bandwidth --config client.toml --clients 8 --ranks 32 --bytes 1GiB
+  shoal bench restart --config client.toml --clients 8 --ranks 168 --bytes 100MiB
+  shoal bench launch --config client.toml --clients 1000 --ranks 21000 --bytes 2MiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
 
 #[derive(clap::Subcommand)]
@@ -111,6 +113,22 @@ enum Load {
         /// Only read what an earlier run with these ranks and bytes wrote there.
         #[arg(long, value_name = "DIRECTORY")]
         read: Option<String>,
+    },
+    /// After a checkpoint, every rank reads and checks a file that another client wrote.
+    Restart {
+        #[command(flatten)]
+        job: Job,
+        /// The size of each rank's file.
+        #[arg(long, default_value = "16MiB")]
+        bytes: ByteSize,
+    },
+    /// At a barrier, every rank reads and checks the same file.
+    Launch {
+        #[command(flatten)]
+        job: Job,
+        /// The size of that file.
+        #[arg(long, default_value = "2MiB")]
+        bytes: ByteSize,
     },
     /// Run a workload file, and write down what each operation got.
     Replay {
@@ -289,6 +307,14 @@ impl Load {
                 let report = plan.run(async |crew| options.conduct(crew).await).await?;
                 job.site.conclude(&report, report.errors)
             }
+            Self::Restart { job, bytes } => {
+                ensure!(
+                    job.clients.get() > 1,
+                    "a restart on other clients needs --clients 2 or more"
+                );
+                job.read(reads::Load::Restart, bytes).await
+            }
+            Self::Launch { job, bytes } => job.read(reads::Load::Launch, bytes).await,
             Self::Replay { site, workload, history, writer } => {
                 let paths = Paths { workload, history };
                 let workload = Workload::begin(&paths)?;
@@ -333,6 +359,13 @@ impl Site {
 }
 
 impl Job {
+    async fn read(&self, load: reads::Load, bytes: ByteSize) -> anyhow::Result<()> {
+        let options = reads::Options { load, parent: self.under.clone(), bytes: bytes.as_u64() };
+        let plan = Plan { has_objects: true, ..self.plan()? };
+        let report = plan.run(async |crew| options.conduct(crew).await).await?;
+        self.site.conclude(&report, report.errors)
+    }
+
     fn plan(&self) -> anyhow::Result<Plan> {
         self.site.plan(Shape { clients: self.clients.get(), ranks: self.ranks.get() })
     }

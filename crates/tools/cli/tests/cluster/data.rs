@@ -281,6 +281,17 @@ fn a_layout_is_inherited_and_honoured() {
 }
 
 #[test]
+fn every_rank_of_a_restart_and_of_a_launch_checks_its_bytes_and_a_client_fetches_them_once() {
+    let cluster = cluster!();
+    for load in ["restart", "launch"] {
+        let report = cluster.json(&format!("bench {load} --clients 3 --ranks 18 --bytes 1MiB"));
+        assert!(report["verified"] == 18 && report["errors"] == 0, "{report}");
+        // Six ranks that each fetched the launch's file would make it six times.
+        assert!(report["traffic"]["times_fetched"].as_f64().unwrap() < 3.0, "{report}");
+    }
+}
+
+#[test]
 fn the_bandwidth_benchmark_checks_what_an_earlier_run_wrote() {
     let cluster = cluster!();
     let bench = "bench bandwidth --clients 2 --ranks 4";
