@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shoal_bypass::message::{Known, MOST_REMOVALS, REPLY_BYTES, Reply, Request, Stat};
 use shoal_proto::{Errno, FileId, Kind, Name, codec};
-use shoal_vfs::{Bypass, IO_BYTES, Peer, StatAndAcl};
+use shoal_vfs::{ADVISED_IO_BYTES, Bypass, Peer, StatAndAcl};
 
 use crate::listed::Listed;
 
@@ -136,7 +136,7 @@ fn shown((stat, has_acl): StatAndAcl) -> Stat {
         links, uid, gid, device, size, blocks, accessed, modified, changed, ..
     } = stat;
     let (inode, mode, block_bytes) =
-        (stat.ino.0, type_bits(stat.kind) as u16 | stat.mode, IO_BYTES);
+        (stat.ino.0, type_bits(stat.kind) as u16 | stat.mode, ADVISED_IO_BYTES);
     Stat {
         inode,
         mode,

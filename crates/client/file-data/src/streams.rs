@@ -135,6 +135,6 @@ impl Stream {
         let is_long = earned >= LONG_RUN_BYTES;
         let ahead = if is_long { MOST_AHEAD_BYTES.min(GROWTH * in_a_row) } else { earned / 2 };
         self.due = end + if is_long { STEP_BYTES - 1 } else { in_a_row / 4 };
-        Some(ReadAhead { stream, ranges: Vec::from([read.start..end + ahead]), is_long })
+        Some(ReadAhead { stream, ranges: Vec::from_iter(Some(read.start..end + ahead)), is_long })
     }
 }

@@ -8,7 +8,7 @@ use fuser::{FileAttr, FileType, INodeNo, RenameFlags, Request, TimeOrNow};
 use shoal_proto::lock::LockMode;
 use shoal_proto::meta::{RenameMode, SetTime, XattrMode};
 use shoal_proto::{Caller, Errno, Kind, Name, Timestamp};
-use shoal_vfs::{Dentry, IO_BYTES, Ino, Stat, Thread};
+use shoal_vfs::{ADVISED_IO_BYTES, Dentry, Ino, Stat, Thread};
 
 pub fn thread(request: &Request) -> Thread {
     // The kernel may have no number for the user or the group.
@@ -107,7 +107,7 @@ pub fn attributes(stat: Stat) -> FileAttr {
         uid: stat.uid,
         gid: stat.gid,
         rdev: stat.device,
-        blksize: IO_BYTES,
+        blksize: ADVISED_IO_BYTES,
         flags: 0,
     }
 }

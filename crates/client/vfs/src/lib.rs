@@ -73,7 +73,8 @@ pub use crate::superblock::Options;
 use crate::superblock::Superblock;
 pub use crate::twin::UNUSED_TWIN_BYTES;
 pub use crate::types::{
-    Dentry, Handle, IO_BYTES, Ino, InodeReply, OpenReply, Stat, Thread, WHOLE_FILE,
+    ADVISED_IO_BYTES, Dentry, Handle, IO_BYTES, Ino, InodeReply, OpenReply, Stat, Thread,
+    WHOLE_FILE,
 };
 pub use crate::users::{USER_CONNECTIONS, User, WriteMemory};
 use crate::watches::Watches;

@@ -4,10 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_bypass::message::ALIAS;
-use shoal_client::OpenFlags;
+use shoal_client::{Caching, OpenFlags};
 use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights, Timestamp};
 
-/// The size of read and write that programs are advised to use, and the largest request.
+/// What `st_blksize` says. Python and netCDF read this much for each record, however small, and write as
+/// much at a time. `journal/object-cache.md` has the measurements.
+pub const ADVISED_IO_BYTES: u32 = 128 << 10;
+/// The largest request.
 pub const IO_BYTES: u32 = 1 << 20;
 pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 
@@ -115,7 +118,8 @@ pub(crate) fn open_flags(flags: i32) -> OpenFlags {
         libc::O_WRONLY => Rights::WRITE,
         _ => Rights::READ | Rights::WRITE,
     };
-    OpenFlags { truncate: flags & libc::O_TRUNC != 0, ..OpenFlags::new(rights) }
+    let caching = if flags & libc::O_DIRECT != 0 { Caching::Direct } else { Caching::Cached };
+    OpenFlags { truncate: flags & libc::O_TRUNC != 0, caching, ..OpenFlags::new(rights) }
 }
 
 /// `None` if the shard no longer has the inode.
