@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -25,9 +25,10 @@ fn write(path: &Path, seed: u64, size: u64) {
     file.sync_all().unwrap();
 }
 
-/// Whether every byte of the file is that of `seed`.
+/// Whether every byte of the file is that of `seed`, on the servers and not in the mount's cache.
 fn holds(path: &Path, seed: u64, size: u64) -> bool {
-    let (mut file, mut read) = (File::open(path).unwrap(), vec![0; MIB as usize]);
+    let mut file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path).unwrap();
+    let mut read = vec![0; MIB as usize];
     file.metadata().unwrap().len() == size
         && pattern::chunks(seed, 0..size).all(|(_, chunk)| {
             file.read_exact(&mut read[..chunk.len()]).unwrap();
@@ -96,6 +97,25 @@ fn a_gibibyte_spreads_over_all_servers_and_reads_back_even_without_two() {
     cluster.kill("object3");
     cluster.pause("object7");
     assert!(holds(&path, OLD, 1024 * MIB));
+}
+
+#[test]
+fn a_mount_fetches_a_file_once_for_all_its_readers_but_those_with_o_direct() {
+    let cluster = cluster!(object: 6, mounts: 2);
+    write(&cluster.mount(0).join("input"), OLD, 4 * MIB);
+    let path = cluster.mount(1).join("input");
+    let read = || assert!(fs::read(&path).unwrap() == pattern::bytes(OLD, 0..4 * MIB));
+    read();
+    let signal_all = |signal: &dyn Fn(&str)| (0..6).for_each(|nth| signal(&format!("object{nth}")));
+    signal_all(&|server| cluster.pause(server));
+    read();
+    thread::scope(|scope| {
+        let direct = scope.spawn(|| holds(&path, OLD, 4 * MIB));
+        thread::sleep(Duration::from_secs(1));
+        let has_waited = !direct.is_finished();
+        signal_all(&|server| cluster.resume(server));
+        assert!(direct.join().unwrap() && has_waited);
+    });
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use shoal_bench::pattern;
-use shoal_client::{Client, Create, File, OpenFlags};
+use shoal_client::{Caching, Client, Create, File, OpenFlags};
 use shoal_config::{ClientConfig, NodeConfig};
 use shoal_proto::{Caller, Errno};
 use shoal_testkit::{Role, TestCluster, eventually};
@@ -62,7 +62,12 @@ impl User {
     fn check(&self, number: u64, seed: u64, size: u64) -> Result<(), Errno> {
         self.runtime.block_on(async {
             let paths = self.client.paths(&self.caller);
-            let file = paths.open(format!("/{number}"), OpenFlags::READ).await?;
+            let file = paths
+                .open(
+                    format!("/{number}"),
+                    OpenFlags { caching: Caching::Direct, ..OpenFlags::READ },
+                )
+                .await?;
             for (offset, bytes) in pattern::chunks(seed, 0..size) {
                 assert!(file.read(offset, bytes.len()).await? == bytes, "/{number} at {offset}");
             }
