@@ -17,8 +17,9 @@ use shoal_proto::data::Object;
 use shoal_proto::{FileId, HashMap};
 use tokio::time::Instant;
 
-/// The share of the memory that is kept for bytes which were read more than once.
-const REREAD_SHARE: f64 = 0.5;
+/// The share of the memory that is kept for bytes which were read more than once. With a half, a stream
+/// left too little room behind it for the ranks that follow it.
+const REREAD_SHARE: f64 = 1.0 / 3.0;
 /// The share that read-ahead may pin. Only many streams together take it from the share above.
 const AHEAD_SHARE: f64 = 0.75;
 /// How many streams it takes to use that share up. So a lone stream leaves room behind it, in which

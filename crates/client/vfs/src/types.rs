@@ -7,7 +7,7 @@ use shoal_bypass::message::ALIAS;
 use shoal_client::{Caching, OpenFlags};
 use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights, Timestamp};
 
-/// What `st_blksize` says. Python and netCDF read this much for each record, however small, and write as
+/// What `st_blksize` says. Python reads this much for each record, however small, and writes as
 /// much at a time. `journal/object-cache.md` has the measurements.
 pub const ADVISED_IO_BYTES: u32 = 128 << 10;
 /// The largest request.
