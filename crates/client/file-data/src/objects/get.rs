@@ -1,16 +1,17 @@
 //! Fetching bytes of an object, from the fragments that hold them or else from any others.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use shoal_erasure::{Failure, Read};
-use shoal_proto::data::{Fragment, Object};
+use shoal_proto::data::Object;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::timeouts::READ_TIMEOUT;
@@ -19,9 +20,6 @@ use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::Condition;
-
-/// A reader goes around one slow lender by parity, as around a slow owner. This is for when more are silent.
-const LENDER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
 /// fragments give them all, so a whole object costs no more to read with a server down.
@@ -38,6 +36,10 @@ enum Progress {
     Asked(Instant),
     /// Asked, but others are asked in its stead.
     Overdue,
+    /// Its owner has named a lender, which is being asked.
+    Referred(NodeId),
+    /// The lender has failed or is slow, so the owner is to be asked again.
+    Unlent,
     Got(Bytes),
     /// Its owner could not say. It is worth asking again later.
     Unknown,
@@ -113,17 +115,39 @@ impl Objects {
         row: &Row,
         progress: &mut [Progress],
     ) -> Result<(), Errno> {
+        let ask = |index, after| async move {
+            let outcome = match after {
+                Progress::Referred(lender) => {
+                    Ok(Box::pin(self.borrow(map, capability, row, index, lender)).await)
+                }
+                _ => self.get_part(map, capability, row, index, after != Progress::Unlent).await,
+            };
+            (index, outcome)
+        };
         let mut asked = FuturesUnordered::new();
         while !row.is_met(|index| matches!(progress[index], Progress::Got(_))) {
             for index in self.next_to_ask(map, row, progress) {
-                progress[index] = Progress::Asked(Instant::now());
-                asked
-                    .push(async move { (index, self.get_part(map, capability, row, index).await) });
+                asked.push(ask(
+                    index,
+                    replace(&mut progress[index], Progress::Asked(Instant::now())),
+                ));
             }
-            match timeout(GLANCE, asked.next()).await {
-                Ok(Some((index, outcome))) => progress[index] = outcome?,
+            let (index, outcome) = match timeout(GLANCE, asked.next()).await {
+                Ok(Some(answer)) => answer,
                 Ok(None) => break,
-                Err(_) => {}
+                Err(_) => continue,
+            };
+            progress[index] = outcome?;
+            match progress[index] {
+                Progress::Referred(lender) => asked.push(ask(index, Progress::Referred(lender))),
+                Progress::Unlent => {
+                    mark!("a reader went back to the owner of a hot fragment");
+                    asked.push(ask(
+                        index,
+                        replace(&mut progress[index], Progress::Asked(Instant::now())),
+                    ));
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -140,7 +164,9 @@ impl Objects {
                 *progress = Progress::Overdue;
             }
         }
-        let is_coming = |index| matches!(progress[index], Progress::Asked(_) | Progress::Got(_));
+        let is_coming = |index| {
+            matches!(progress[index], Progress::Asked(_) | Progress::Referred(_) | Progress::Got(_))
+        };
         if row.is_met(is_coming) {
             return Vec::new();
         }
@@ -170,14 +196,23 @@ impl Objects {
         capability: Capability,
         row: &Row,
         index: usize,
+        takes_referrals: bool,
     ) -> Result<Progress, Errno> {
-        let part = row.part(index);
+        let (part, capability) = (row.part(index), Some(capability));
         let mut verdict = None;
         // One that is down may keep its caller waiting, so it comes last.
         let (up, down): (Vec<_>, Vec<_>) = map.groups.holders(part).partition(|&it| map.is_up(it));
         for server in up.into_iter().chain(down) {
-            let progress = match self.get_from(map, server, capability, part, &row.blocks).await {
-                Ok(fragment) => return Ok(Progress::Got(fragment.bytes)),
+            let get = || async move {
+                let (server, blocks) = (self.servers.at(map, server), row.blocks.clone());
+                match takes_referrals {
+                    true => server.read(capability, part, blocks).await,
+                    false => server.get(capability, part, blocks).await.map(Read::Blocks),
+                }
+            };
+            let progress = match self.call(server, row.part_bytes(), get).await {
+                Ok(Read::Blocks(fragment)) => return Ok(Progress::Got(fragment.bytes)),
+                Ok(Read::Referral(lender)) => return Ok(Progress::Referred(lender)),
                 Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt)) => Progress::Bad,
                 Err(Failure::Refused(Refusal::Denied)) => return Err(Errno::Io),
                 _ => Progress::Unknown,
@@ -188,33 +223,34 @@ impl Objects {
         Ok(verdict.unwrap_or(Progress::Unknown))
     }
 
-    /// Asks a holder, or else the lender that it names. Only the holder's own word counts against a fragment.
-    async fn get_from(
+    /// A lender is judged slow as any server is, by comparison with the others. After a fixed time, a crowd
+    /// that is slow because it is a crowd would all go back to the owner.
+    async fn borrow(
         &self,
         map: &ClusterMap,
-        holder: NodeId,
         capability: Capability,
-        part: Part,
-        blocks: &Range<u32>,
-    ) -> Result<Fragment, Failure> {
-        let (capability, len) = (Some(capability), part.object.block_bytes(blocks).len() as u64);
-        let at = |server| self.servers.at(map, server);
-        let lender = match self
-            .call(holder, len, || at(holder).read(capability, part, blocks.clone()))
-            .await?
-        {
-            Read::Blocks(fragment) => return Ok(fragment),
-            Read::Referral(lender) => lender,
+        row: &Row,
+        index: usize,
+        lender: NodeId,
+    ) -> Progress {
+        let asked = Instant::now();
+        if self.health.lock().condition(map, lender, asked) >= Condition::Doubtful {
+            return Progress::Unlent;
+        }
+        let borrow = || {
+            self.servers.at(map, lender).borrow(
+                Some(capability),
+                row.part(index),
+                row.blocks.clone(),
+            )
         };
-        if self.health.lock().condition(map, lender, Instant::now()) < Condition::Doubtful {
-            let borrow =
-                self.call(lender, len, || at(lender).borrow(capability, part, blocks.clone()));
-            if let Ok(Ok(fragment)) = timeout(LENDER_PATIENCE, Box::pin(borrow)).await {
-                return Ok(fragment);
+        let mut call = pin!(self.call(lender, row.part_bytes(), borrow));
+        while !self.health.lock().finds_slow(map, lender, asked, Instant::now()) {
+            if let Ok(outcome) = timeout(GLANCE, &mut call).await {
+                return outcome.map_or(Progress::Unlent, |fragment| Progress::Got(fragment.bytes));
             }
         }
-        mark!("a reader went back to the owner of a hot fragment");
-        Box::pin(self.call(holder, len, || at(holder).get(capability, part, blocks.clone()))).await
+        Progress::Unlent
     }
 
     /// Has the owners of bad fragments mend them. A report that is lost is made up for by scrub.
@@ -255,8 +291,11 @@ impl Row {
 
     /// About how many bytes it takes to fetch.
     fn bytes(&self) -> u64 {
-        let bytes = self.wanted.len() as u64 * self.object.block_bytes(&self.blocks).len() as u64;
-        bytes.min(self.object.len.into())
+        (self.wanted.len() as u64 * self.part_bytes()).min(self.object.len.into())
+    }
+
+    fn part_bytes(&self) -> u64 {
+        self.object.block_bytes(&self.blocks).len() as u64
     }
 
     fn first_byte(&self) -> u32 {
