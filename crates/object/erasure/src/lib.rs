@@ -24,7 +24,7 @@ use shoal_proto::data::{Fragment, Member, Object};
 use twox_hash::XxHash3_64;
 
 /// How much of each fragment is encoded at a time.
-const STRIPE_BYTES: usize = 4 << 10;
+const STRIPE_BYTES: usize = 64 << 10;
 
 /// Bytes that are not what the writer wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -182,7 +182,7 @@ mod tests {
     #[test]
     fn the_parity_is_what_the_library_makes_of_whole_pieces_as_stored_objects_have_it() {
         for (needed, count) in [(2, 3), (2, 4), (3, 5), (5, 7), (8, 10), (8, 12), (10, 12)] {
-            let (object, bytes) = sample(300_001, needed, count);
+            let (object, bytes) = sample(900_001, needed, count);
             let all = Vec::from_iter(encode(&object, &bytes, &[]).into_iter().map(|it| it.bytes));
             let (data, parity) = all.split_at(needed.into());
             assert_eq!(reed_solomon_simd::encode(data.len(), parity.len(), data).unwrap(), parity);
