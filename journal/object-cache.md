@@ -1,0 +1,55 @@
+# One cache of object ranges for each node
+
+**Problem.** By the studies of release 0.3, a node's 21 ranks fetched one input 15 to 21 times, a netCDF slice fetched 16 times its bytes, and a restart asked for all its read-ahead at once.
+The reader dropped an object as soon as it was read, "since the cache is the kernel's". But `read` has not used the kernel's cache since reads became coherent.
+
+## Decisions
+
+**An entry is a data fragment, and holds ranges of it.** Entries of one 16 KiB block would take 64 lookups for each MiB, and one hot block would keep a whole reply's buffer alive. Entries of whole objects would make a small read pay for 8 MiB.
+Neither was built. A range that is on its way is in the entry too, so sharing a fetch needs no second table. A failed or cancelled fetch is a dropped channel, so nothing has to clean up after it.
+
+**`quick_cache` evicts.** It resists scans, weighs and pins entries, has no threads or clock, and takes our fixed hasher, so the simulator replays. A stream reads each fragment in many calls, so an entry counts as used again only once more bytes were served from it than it holds.
+
+**`O_DIRECT` keeps its read-ahead,** under keys of its own that are dropped once read. Without it, each MiB of a cold benchmark would wait for a round trip.
+
+**A short run gets half its length ahead.** That bounds the waste of a slice that ends without warning. Strides are found among the starts of the last 64 runs.
+
+**Read-ahead has the window that uploads have.** On simulated servers of 2 MiB/s, twelve ranks have 24 MiB asked for, where their first objects are 96 MiB. It was not measured on capped links.
+
+## Figures
+
+Twelve object servers, on a machine with a load average of 110 to 160 on 32 cores. So trust the bytes, and take CPU as rough. "Before" is a release build, and "after" is built at opt-level 1.
+Bytes are those that the object servers read. Slices are of a file of 512 MiB, and the netCDF files have 256 MiB.
+
+| times fetched | before | after | the mount's CPU-s for a GB, before | after | by |
+|---|---|---|---|---|---|
+| 21 ranks, one file of 2, 128 or 768 MiB | 19.6 to 21.3 | 1.0 | | | the cache |
+| the same, 24 KiB | 3.5 | 1.2 | | | the cache |
+| 8 KiB records out of order, Fortran's and Python's way | 17 and 118 | 1.0 | | | the cache |
+| `ncks`, one level of 16, chunked | 16.6 | 1.33 | 15 to 31 | 4.1 to 5.4 | ranges |
+| the same, classic | 16.1 | 1.08 | 13 to 44 | 2.8 to 6.3 | ranges |
+| 4 reads of 4 KiB in each 16 MiB | 518 | 1.25 | 1,622 | 18 to 26 | ranges |
+| 2 reads of 1 MiB in each 16 MiB | 4.8 | 1.05 | 12.7 | 1.0 to 1.1 | ranges |
+| six nodes, every sixth record of 47,008 bytes | 1.35 | 1.00 | 4.2 to 5.1 | 1.3 to 4.0 | strides |
+
+The last row is ior-hard's pattern, from a Python script, since IOR was not at hand. It went from 23 requests a MiB to 1.3. Its rate was 0.16 to 0.28 of the same calls in order, and is now 0.64, 0.61, 1.30, 0.69, 0.71 and 1.07.
+The four low figures are each mount's first two passes, while its cache still grows and its CPU is three times as high. Our guess, not checked, is page faults.
+
+`ncks` on a classic file's level went from 14 to 27 MiB/s to 28 to 71. Copying all of that file ran at 104 before, and at 89 and 122 after.
+
+## `st_blksize`
+
+Python's buffer has that size. Here it reads 8 KiB records of a file of 128 MiB, with the cache, in two runs.
+
+| buffer | times fetched for 100 random records | the mount's CPU-s for a GB written in order | read in order |
+|---|---|---|---|
+| 32 KiB | 5 | 2.2 to 2.3 | 1.3 |
+| **128 KiB** | 17 | 1.3 to 1.5 | 0.9 |
+| 1 MiB | 105 to 113 | 1.9 | 0.9 to 1.0 |
+
+We expected classic netCDF to follow `st_blksize` too. It fetched 1.08 times with either size.
+
+## What failed
+
+**Ranks in step fetched a file 6.6 times,** when the file was twice as large as a cache of 48 MiB. The leader's read-ahead pinned three quarters, and old hot entries held the rest, so each object was evicted before the second rank came to it.
+Limiting one stream to a quarter gave 1.9 times. Keeping a third for hot entries, and not a half, gave 1.0. A rank that falls behind by more than about half of the cache still fetches for itself.
