@@ -34,8 +34,6 @@ pub struct Account {
     /// The relay counts a grant that we have not given back.
     is_in_debt: bool,
     exempt_until: Time,
-    /// The one small transfer that may go without credit.
-    unscheduled: Option<TransferId>,
 }
 
 impl Account {
@@ -63,16 +61,11 @@ impl Account {
         }
         let (_waker, admitted) = oneshot::channel();
         self.last.0 += 1;
-        if bytes <= 16 << 10 && self.unscheduled.is_none() && !self.is_busy() {
-            self.unscheduled = Some(self.last);
-            return Some((self.last, admitted));
-        }
         self.waiting.push_back(Waiting { id: self.last, bytes: bytes.max(1), _waker });
         Some((self.last, admitted))
     }
 
     pub fn end(&mut self, transfer: TransferId) {
-        self.unscheduled.take_if(|it| *it == transfer);
         if self.admitted.remove(&transfer).is_none() {
             self.waiting.retain(|waiting| waiting.id != transfer);
         }

@@ -30,8 +30,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 const DISKS_PER_WINDOW: usize = 4;
 /// The credit of a session whose transfers are stuck is written off after this.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(10);
-/// What a job may have under way during its head start.
-const NARROW_WINDOW: u64 = 1 << 20;
 
 /// Leave for a session to move so many bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,10 +188,7 @@ impl Credit {
         if self.is_scarce() {
             mark!("the window of credit was full");
         }
-        let job = self.jobs_with_room().find(|&job| {
-            !self.head_starts.holds_back(now, job)
-                || self.owed.get(&job).is_none_or(|&owed| owed < NARROW_WINDOW)
-        })?;
+        let job = self.jobs_with_room().find(|&job| !self.head_starts.holds_back(now, job))?;
         let session = *self.lines[&job].values().next().expect("no line is empty");
         self.lines.to_back(&job);
         let Waiter { bytes, since, heard, .. } = self.leave_line(session).expect("it is in line");
