@@ -33,7 +33,7 @@ Two more gains are counted in the simulator. A node's 21 ranks take their shared
 
 **A count of requests leaves one message out.** The kernel sends a close's flush while the `flock` is still held, and its release afterwards. So on a mount the commit cannot return the delegation, and a message without an answer does. A library's close returns it in the commit.
 
-**netCDF-4 stays at 1.5 times the benchmark's requests,** which is its floor. Several ranks' trial lookups could share a request, but only by waiting for each other under the directory's lock. That was not built.
+**netCDF-4 stays at 1.5 times the benchmark's requests,** which is its floor. Renewals and repeated lookups add 0.02 to 0.04 to both, so a check for at most 1.5 times passed in two runs of four. An overwritten netCDF-3 file takes 0.15 requests more than its three, and the cause was not found. Several ranks' trial lookups could share a request, but only by waiting for each other under the directory's lock. That was not built.
 
 ### At depth 9
 
@@ -81,4 +81,4 @@ An open to write could not be cached, because no recall told of a program that s
 
 ## Checks
 
-`testing/sim/src/delegations.rs` has the stories, and a load of six programs on three clients under killed and paused servers, paused and cut-off clients, and forced evictions. It checks that no two conflicting holds overlap, that a counter under the lock repeats no step, and that every lock is free in the end. Four planted bugs belong to it: `hand-back-no-locks`, `pass-a-delegation-on-early`, `empty-a-file-without-locking-it` and `run-beside-a-cached-open`. Each was switched on by itself in one build, and its story failed.
+`testing/sim/src/delegations.rs` has the stories, and a load of six programs on three clients under killed and paused servers, paused and cut-off clients, and forced evictions. It checks that no two conflicting holds overlap, that a counter under the lock repeats no step, and that every lock is free in the end. It passed 60 seeds, of which the suite runs 4. Four planted bugs belong to it: `hand-back-no-locks`, `pass-a-delegation-on-early`, `empty-a-file-without-locking-it` and `run-beside-a-cached-open`. Each was switched on by itself in one build, and its story failed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use shoal_client::{Client, File, LongWrite, Manner, OpenFlags};
+use shoal_client::{Client, File, LongWrite, Manner, OpenFlags, WriteCall};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Query, RenameMode, SetAttr};
@@ -484,7 +484,7 @@ fn scattered_writes_have_no_part_of_a_long_write_committed() {
 fn a_piece_of_a_long_write_can_be_saved_after_an_eviction_that_took_nothing() {
     async fn save_piece(client: &Client, file: &File, whole: &LongWrite, offset: u64) {
         file.write_as(Manner::PieceOf(whole), Some(offset), b"x").await.unwrap();
-        file.save_pieces().await.unwrap();
+        file.save_for(&WriteCall::default(), Manner::PieceOf(whole)).await.unwrap();
         assert_eq!(committed_size(client, file.id()).await, offset + 1);
     }
     tell(|cluster, victim, _| {

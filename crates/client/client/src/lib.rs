@@ -52,9 +52,7 @@ pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
 use connection::Connection;
-pub use file::{
-    Author, Create, File, Kept, LongWrite, Manner, OpenFlags, WriteCall, for_author, for_call,
-};
+pub use file::{Author, Create, File, Kept, LongWrite, Manner, OpenFlags, WriteCall};
 use file::{Losses, OpenFiles, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};

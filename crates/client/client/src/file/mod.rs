@@ -8,7 +8,6 @@
 //!    `announce` are its calls.
 
 mod allowance;
-mod ambient;
 mod announce;
 mod closed;
 mod delegation;
@@ -31,7 +30,6 @@ mod table;
 mod write;
 mod write_lock;
 
-pub use ambient::{for_author, for_call};
 pub use handle::{Create, File, OpenFlags};
 pub use long_write::LongWrite;
 pub use loss::Losses;

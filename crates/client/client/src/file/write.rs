@@ -10,7 +10,6 @@ use shoal_proto::meta::{SetAttr, SetTime};
 use shoal_proto::{Attr, Caller, Errno, SessionId};
 use tokio::time::Instant;
 
-use super::ambient::{AUTHOR, CALLED};
 use super::driver::Span;
 use super::handle::File;
 use super::long_write::LongWrite;
@@ -22,15 +21,6 @@ pub struct WriteCall {
     pub author: Author,
     /// When it began, if not just now. Its waits to store objects count from then.
     pub began: Option<Instant>,
-}
-
-impl WriteCall {
-    fn ambient() -> Self {
-        Self {
-            author: AUTHOR.try_with(Author::clone).unwrap_or_default(),
-            began: CALLED.try_get().ok(),
-        }
-    }
 }
 
 /// Is given what a range of the file holds, and the version since which only this client has changed
@@ -123,7 +113,7 @@ impl File {
         offset: Option<u64>,
         bytes: &[u8],
     ) -> Result<u64, Errno> {
-        self.write_for(&WriteCall::ambient(), manner, offset, bytes).await
+        self.write_for(&WriteCall::default(), manner, offset, bytes).await
     }
 
     /// The same, as a part of `call`.
@@ -145,7 +135,7 @@ impl File {
 
     /// Makes a hole. The size stays.
     pub async fn punch(&self, offset: u64, len: u64) -> Result<(), Errno> {
-        self.punch_for(&WriteCall::ambient(), offset, len).await
+        self.punch_for(&WriteCall::default(), offset, len).await
     }
 
     pub async fn punch_for(&self, call: &WriteCall, offset: u64, len: u64) -> Result<(), Errno> {
@@ -154,7 +144,7 @@ impl File {
 
     /// Makes the file at least `size` bytes long.
     pub async fn allocate(&self, size: u64) -> Result<(), Errno> {
-        self.allocate_for(&WriteCall::ambient(), size).await
+        self.allocate_for(&WriteCall::default(), size).await
     }
 
     pub async fn allocate_for(&self, call: &WriteCall, size: u64) -> Result<(), Errno> {
@@ -199,16 +189,7 @@ impl File {
 
     /// Makes all of this client's writes to the file durable and visible, together.
     pub async fn save(&self) -> Result<(), Errno> {
-        self.save_for(&WriteCall::ambient(), Manner::Plain).await
-    }
-
-    /// As [`Self::save`], between two pieces of a long write.
-    pub async fn save_pieces(&self) -> Result<(), Errno> {
-        let committed = match self.present() {
-            Some(inode) => inode.commit_now(WriteCall::ambient().began).await,
-            None => Ok(()),
-        };
-        self.check_synced().and(committed)
+        self.save_for(&WriteCall::default(), Manner::Plain).await
     }
 
     /// The same as a part of `call`. A piece waits for no long write, as two such would wait for each other.
