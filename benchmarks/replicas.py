@@ -96,6 +96,7 @@ def refill() -> Json:
 
 def main() -> None:
     measure = {"cost": cost, "away": away, "refill": refill}[sys.argv[3]]
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     DIR.mkdir()
     try:
         shoal("local", "up", "--meta", setting("SERVERS", 3 if measure is refill else 8), "--mounts", 0)

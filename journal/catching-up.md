@@ -29,6 +29,7 @@ A story of a member that stays full had passed with 0.6 s to spare, and now fail
 
 ## What is left
 
+- The aim that catching up slows a checkpoint by at most a quarter has no timing on an idle machine. In one run on a very busy one, closes took 1.9 to 3.2 s before the absence, and 2.3 to 3.6 s just after it.
 - The log is replayed even where the table has shrunk below it, and a copy would be cheaper.
 - raft-engine moves a kept log once when it purges, so an absence costs the others one more write of it.
 - A receiver that restarts begins its copy again.

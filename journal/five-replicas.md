@@ -37,7 +37,7 @@ Michael, Ports, Sharma and Szekeres describe this flaw of recovery without stabl
 | **Words expire** | Built. A group of four or more counts no vote or acknowledgment after 7 s. A replica that lacks an answer waits 8 s, and asks again under a new incarnation, so that no earlier answer counts. |
 
 It costs 8 s after a power cut that kills a server, and an election of five whose two syncs take over 7 s fails. It also makes durability rest on the clocks' rates, in that one case, as only reads did before.
-`a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments` fails without it. The expiry of votes has no story. Afterwards 2,000 seeds of each search in `groups/five.rs` passed.
+`a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments` fails without it. The expiry of votes has no story. Afterwards 2,750 seeds of each search in `groups/five.rs` passed, and 150 of each family of the simulator.
 
 ## The setting
 
@@ -47,6 +47,25 @@ It costs 8 s after a power cut that kills a server, and an election of five whos
 | Four servers and a count of five | Three replicas, until there is a fifth | Four survive one loss, as three do, and wait for one more sync. |
 | Adding managers | The managers' own placement follows the map, which admits two more once the count is five | With placement from each configuration, a leader with the old one would remove the newcomers. The count is the guard against a lost manager that is started under a new name. |
 | Removing managers | Never | They are small, and a removed one that returns needs the rules of [those who have left](rejoin.md#those-who-have-left), with no map to tell it. |
+
+## Three, five, or three and two logs
+
+The third design has two of five members keep the log and no rows. Such a member may have to be elected, and then only passes its entries on. It is commit f652f8c3, with `SHOAL_LOG_ONLY=1`, and the next commit removes it.
+
+`benchmarks/replicas.py cost` wrote two checkpoints of 50,000 files of 4 KiB on eight servers, in each of two turns. The build was unoptimized, and the machine's load was 130 to 250 on 32 cores.
+
+| | the servers' CPU, s | tables, MiB | slowest close of each checkpoint, s |
+|---|---|---|---|
+| Three | 51 and 52 | 1,208 | 2.6, 2.9, 5.2, 3.7 |
+| Five | 73 and 69 | 2,007 | 4.5, 3.8, 4.2, 4.1 |
+| Three and two logs | 62 and 52 | 1,208 | 4.2, 3.4, 3.2, 3.1 |
+
+**The times decide nothing.** A run on an idle machine gave no figure: its time limits were too short for 400,000 ranks, and the clusters that they left behind filled the disk. The script now cleans up when it is told to end.
+
+Three and two logs did not lose on these figures. We had guessed that it would save only disk, and it saved half or more of the extra CPU too. It was removed for what it lacks. Two lost servers can leave one table,
+with nothing to check it against. A log's member cannot send a snapshot, so a group stops if that last table's log is too far behind. Only three members can take over a lead. And the trial had one story and no seeds.
+
+Five costs 1.4 times the CPU and 1.67 times the disk. So the default stays three, and five is for sites that must survive any two servers. Three and two logs is worth finishing if that cost proves too high at full scale.
 
 ## Copysets
 
