@@ -52,17 +52,17 @@ It costs 8 s after a power cut that kills a server, and an election of five whos
 
 The third design has two of five members keep the log and no rows. Such a member may have to be elected, and then only passes its entries on. It is commit f652f8c3, with `SHOAL_LOG_ONLY=1`, and the next commit removes it.
 
-`benchmarks/replicas.py cost` wrote two checkpoints of 50,000 files of 4 KiB on eight servers, in each of two turns. The build was unoptimized, and the machine's load was 130 to 250 on 32 cores.
+`benchmarks/replicas.py cost` wrote two checkpoints of 50,000 files of 4 KiB on eight servers, in each of three turns. The build was unoptimized, and the machine's load was 130 to 250 on 32 cores.
 
 | | the servers' CPU, s | tables, MiB | slowest close of each checkpoint, s |
 |---|---|---|---|
-| Three | 51 and 52 | 1,208 | 2.6, 2.9, 5.2, 3.7 |
-| Five | 73 and 69 | 2,007 | 4.5, 3.8, 4.2, 4.1 |
-| Three and two logs | 62 and 52 | 1,208 | 4.2, 3.4, 3.2, 3.1 |
+| Three | 51, 52, 42 | 1,208 | 2.6, 2.9, 5.2, 3.7, 2.7, 2.3 |
+| Five | 73, 69, 58 | 2,010 | 4.5, 3.8, 4.2, 4.1, 2.6, 3.2 |
+| Three and two logs | 62, 52, 61 | 1,208 | 4.2, 3.4, 3.2, 3.1, 4.9, 3.6 |
 
 **The times decide nothing.** A run on an idle machine gave no figure: its time limits were too short for 400,000 ranks, and the clusters that they left behind filled the disk. The script now cleans up when it is told to end.
 
-Three and two logs did not lose on these figures. We had guessed that it would save only disk, and it saved half or more of the extra CPU too. It was removed for what it lacks. Two lost servers can leave one table,
+Three and two logs did not lose on these figures. It saves all the extra disk, and in two turns of three it saved CPU too. It was removed for what it lacks. Two lost servers can leave one table,
 with nothing to check it against. A log's member cannot send a snapshot, so a group stops if that last table's log is too far behind. Only three members can take over a lead. And the trial had one story and no seeds.
 
 Five costs 1.4 times the CPU and 1.67 times the disk. So the default stays three, and five is for sites that must survive any two servers. Three and two logs is worth finishing if that cost proves too high at full scale.
