@@ -352,7 +352,8 @@ impl OpenInode {
     ) -> Result<Answer, Errno> {
         let generation = {
             let mut state = self.state.lock();
-            (state.writers() == 1).then(|| {
+            // HDF5 has just closed a trial open, which the kernel may have yet to release.
+            (1..=2).contains(&state.writers()).then(|| {
                 state.write_lock.expect_registration();
                 state.write_lock.generation()
             })
