@@ -322,3 +322,49 @@ async fn write(paths: Paths<'_>, path: &str, byte: u8) {
 async fn read(paths: Paths<'_>, path: &str) -> Vec<u8> {
     paths.open(path, OpenFlags::READ).await.unwrap().read(0, 4096).await.unwrap().to_vec()
 }
+
+#[test]
+fn after_a_pause_a_deep_path_costs_about_as_many_round_trips_as_a_shallow_one() {
+    const DEEP: &str = "/a/b/c/d/e/f/g/h/i/j/k/l/m/n/o/p";
+    tell(2, |job| {
+        job.prepare(async |paths| {
+            for end in (2..=DEEP.len()).step_by(2) {
+                paths.mkdir(&DEEP[..end], 0o755).await.unwrap();
+            }
+        });
+        // A kernel walks so, by asking for one name after another.
+        let mut walk = || {
+            job.cluster.world.run_for(5000);
+            job.nodes[1].run(&mut job.cluster, async |client| {
+                let began = tokio::time::Instant::now();
+                client.paths(&Caller::root()).resolve(DEEP).await.unwrap();
+                began.elapsed()
+            })
+        };
+        let (first, again) = (walk(), walk());
+        assert!(4 * again < first, "{first:?} and then {again:?}");
+        assert!(job.total(&["lookup", "getattr"]) <= 2 * 16, "no guess was wasted");
+
+        job.prepare(async |paths| paths.rmdir(DEEP).await.unwrap());
+        job.cluster.world.run_for(5000);
+        assert!(job.run(async |paths, _| paths.resolve(DEEP).await).iter().all(Result::is_err));
+    });
+}
+
+#[test]
+fn ranks_that_each_enter_another_subdirectory_share_one_lookup() {
+    tell(3, |job| {
+        job.prepare(async |paths| {
+            for member in 0..RANKS_A_NODE {
+                paths.mkdir(format!("/member{member}"), 0o755).await.unwrap();
+            }
+        });
+        job.cluster.world.run_for(5000);
+        let found = job.run(async |paths, rank| {
+            paths.resolve(format!("/member{}", rank % RANKS_A_NODE)).await.unwrap().file
+        });
+        assert_eq!(shoal_proto::HashSet::from_iter(found).len() as u64, RANKS_A_NODE);
+        let requests = job.total(&["lookup"]);
+        assert!(requests <= 3, "{requests}");
+    });
+}

@@ -45,6 +45,11 @@ impl<K: Hash + Eq + Clone, V: Clone> SingleFlight<K, V> {
         Seat::Pilot(Pilot { flights: self, key: Some(key.clone()) })
     }
 
+    /// How many wait for this request, if it is under way.
+    pub fn passengers(&self, key: &K) -> Option<usize> {
+        Some(self.0.lock().get(key)?.passengers.len())
+    }
+
     /// The result of `ask`, or of somebody else's that was sent after this call began.
     ///
     /// An answer to a request that had already left may be older than a change that was
@@ -80,11 +85,6 @@ impl<K: Hash + Eq + Clone, V: Clone> SingleFlight<K, V> {
 }
 
 impl<K: Hash + Eq, V> Pilot<'_, K, V> {
-    pub fn has_passengers(&self) -> bool {
-        let flights = self.flights.0.lock();
-        self.key.iter().any(|key| !flights[key].passengers.is_empty())
-    }
-
     pub fn land(mut self, answer: &V)
     where
         V: Clone,

@@ -1,5 +1,6 @@
 //! Questions about names and inodes, answered from the cache where a lock allows it.
 
+mod ahead;
 mod question;
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use futures_util::future::try_join_all;
 pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
 use shoal_proto::level::Level;
-use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
+use shoal_proto::meta::{Answer, Found, Intent, Node, Query, Refusal};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
 };
@@ -338,11 +339,7 @@ impl Client {
         name: &Name,
         intent: Intent,
     ) -> Result<(Entry, Option<Node>), Errno> {
-        let cached = || {
-            let found = self.0.session_state.read().look_up(dir, name)?;
-            let may_search = found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE);
-            Some(may_search.map(|()| Answer::Found(found)))
-        };
+        let cached = || self.find_cached(caller, dir, name);
         let answer = match cached() {
             Some(answer) => answer,
             None => {
@@ -358,6 +355,17 @@ impl Client {
         };
         let found = unpack!(answer?, Found(found) => found)?;
         Ok((found.entry.ok_or(Errno::NotFound)?, found.node))
+    }
+
+    fn find_cached(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+    ) -> Option<Result<Answer, Errno>> {
+        let found = self.0.session_state.read().look_up(dir, name)?;
+        let may_search = found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE);
+        Some(may_search.map(|()| Answer::Found(found)))
     }
 
     pub(crate) fn node(
@@ -424,7 +432,10 @@ impl Client {
         let (Question::Name(.., intent) | Question::Inode(.., intent)) = question;
         let ask = |silent| self.ask(caller, &question, silent);
         // Boxed once it is due, as most of a node's ranks only wait for another's answer.
-        let ask = async { Box::pin(self.ask_past_silent(intent, ask)).await };
+        let ask = async {
+            self.ask_ahead(caller, &question);
+            Box::pin(self.ask_past_silent(intent, ask)).await
+        };
         // Callers that were woken along with us, as at a barrier, get to board.
         self.0.questions.share(key, cached, tokio::task::yield_now(), ask).await
     }
@@ -445,15 +456,19 @@ impl Client {
         let intent = if is_preview { Intent::Preview { is_stat } } else { asked };
         let answer = match *question {
             Question::Name(dir, ref name, _) => {
-                let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir));
-                let query = || Query::Lookup {
-                    dir,
-                    name: name.clone(),
-                    intent,
-                    with_siblings,
-                    silent: silent.clone(),
+                let silent = &silent;
+                let send = |shard| async move {
+                    // The request that went ahead of this one may have brought the answer.
+                    if let Some(answer) = self.find_cached(caller, dir, name) {
+                        return answer.map_err(Refusal::from);
+                    }
+                    let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir))
+                        || intent.is_walk() && self.is_awaited_by_others(dir).await;
+                    let (name, silent) = (name.clone(), silent.clone());
+                    let query = Query::Lookup { dir, name, intent, with_siblings, silent };
+                    self.try_query(shard, caller, query).await
                 };
-                self.at_stripe(dir, name, |shard| self.try_query(shard, caller, query())).await
+                self.at_stripe(dir, name, send).await
             }
             Question::Inode(shard, file, _) => {
                 self.query(shard, caller, Query::Inode { file, intent, silent }).await

@@ -150,6 +150,15 @@ impl Client {
         }
     }
 
+    /// Whether other requests wait for one that goes ahead in `dir`. Callers that were woken along with
+    /// ours first get their turn to.
+    pub(crate) async fn is_awaited_by_others(&self, dir: FileId) -> bool {
+        if self.0.probes.passengers(&dir) == Some(0) {
+            tokio::task::yield_now().await;
+        }
+        self.0.probes.passengers(&dir) > Some(0)
+    }
+
     /// Awaits the request that others wait for. They go on when it is answered or, should the home
     /// be dead, when another shard tells of its stripe.
     async fn go_ahead<T>(
@@ -161,7 +170,7 @@ impl Client {
         let mut request = pin!(request);
         let second_opinion = async {
             sleep(HOME_TIMEOUT).await;
-            probe.has_passengers() && Box::pin(self.ask_another_stripe(dir)).await
+            self.0.probes.passengers(&dir) > Some(0) && Box::pin(self.ask_another_stripe(dir)).await
         };
         let result = tokio::select! {
             biased;

@@ -8,6 +8,7 @@ use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, FileId, HashMap, Kind, Stripes, Time};
 
 use super::Topic;
+use super::trail::Trail;
 use crate::listing::RecentListings;
 
 /// A client roams if it asks its way into this many directories within a lease.
@@ -24,6 +25,7 @@ pub struct Hints {
     /// Since when how many lookups have found a directory.
     descents: (Time, u32),
     roams_until: Time,
+    pub trail: Trail,
     pub listings: RecentListings,
 }
 
@@ -65,6 +67,11 @@ impl Hints {
             && entry.kind == Kind::Directory
         {
             self.note_descent(now);
+        }
+        if let (Topic::Name(dir, name), Ok(Answer::Found(found) | Answer::Exists(found))) =
+            (topic, result)
+        {
+            self.trail.note(*dir, name, found.entry);
         }
         let (Topic::Name(dir, _) | Topic::Listing(dir)) = *topic else { return };
         match result {

@@ -11,6 +11,7 @@ mod lease;
 mod publisher;
 #[cfg(test)]
 mod tests;
+mod trail;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, Intent, Node, PAGE_ITEMS, Refusal};
