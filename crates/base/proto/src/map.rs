@@ -46,6 +46,13 @@ impl ClusterMap {
         self.nodes.get(&server).is_some_and(|node| node.up)
     }
 
+    /// The shards of whose replicas too few are up.
+    pub fn shards_without_quorum(&self) -> Vec<ShardId> {
+        let up = |members: &[NodeId]| members.iter().filter(|it| self.is_up(**it)).count();
+        let lacking = self.shards.iter().zip(0..).filter(|(all, _)| 2 * up(all) <= all.len());
+        lacking.map(|(_, shard)| ShardId(shard)).collect()
+    }
+
     /// Whether it is up, and not stood down.
     pub fn is_fit(&self, server: NodeId) -> bool {
         self.is_up(server) && !self.stood_down.contains(&server)

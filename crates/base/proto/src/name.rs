@@ -98,6 +98,21 @@ impl Stripes {
         }
     }
 
+    /// As near to `count` stripes of `dir` as can be had without the `avoided` shards.
+    ///
+    /// A row of stripes ends before the first of those. On a smaller ring it may begin elsewhere, or turn
+    /// back to shard 0 in time. Every release can read such a map, which is not so for one with gaps.
+    pub fn around(dir: FileId, count: u16, shards: u16, avoided: &[ShardId]) -> Self {
+        let on_ring = |ring| {
+            let others = Self::new(count, ring).shards(dir).skip(1);
+            Self::new(1 + others.take_while(|it| !avoided.contains(it)).count() as u16, ring)
+        };
+        match on_ring(shards) {
+            whole if whole == Self::new(count, shards) => whole,
+            _ => (2..=shards).map(on_ring).max_by_key(|it| it.count).unwrap_or(Self::ONE),
+        }
+    }
+
     pub fn count(self) -> u16 {
         self.count
     }
@@ -146,6 +161,22 @@ mod tests {
             names[usize::from(stripes.locate(dir, NameKey(7).hash(&name)).0)] += 1;
         }
         assert!(names.iter().all(|count| (9_500..10_500).contains(count)), "{names:?}");
+    }
+
+    #[test]
+    fn stripes_go_around_any_three_shards_and_never_meet() {
+        let mut stripes_in_all = 0;
+        for seed in 0..1000 {
+            let mut shards = Vec::from_iter((0..64).map(ShardId));
+            shards.sort_by_key(|it| NameKey(seed).hash(&Name::new(it.to_string()).unwrap()));
+            let (dir, avoided) = (FileId::new(shards[0], 9), &shards[1..4]);
+            let stripes = Stripes::around(dir, 64, 64, avoided);
+            let used = crate::HashSet::from_iter(stripes.shards(dir));
+            assert_eq!(used.len(), usize::from(stripes.count()));
+            assert!(avoided.iter().all(|it| !used.contains(it)));
+            stripes_in_all += used.len();
+        }
+        assert!(stripes_in_all > 1000 * 64 / 3, "{stripes_in_all}");
     }
 
     #[test]

@@ -152,6 +152,7 @@ impl Host {
                 name_key: config.cluster.name_key(),
                 // The manager agent tells each replica of both, perhaps only after it has begun to lead.
                 shards: 0,
+                unavailable: Vec::new(),
                 level: Default::default(),
                 may_have_old_clients: true,
                 epoch: 0,

@@ -78,6 +78,8 @@ pub struct Config {
     pub name_key: NameKey,
     /// How many shards there are, as far as is known. Zero until an [`Input::Map`] has come.
     pub shards: u16,
+    /// The shards that have no quorum, as far as is known. Only the placing of directories rests on it.
+    pub unavailable: Vec<ShardId>,
     /// The active one, as far as is known.
     pub level: Level,
     /// Whether some session may be of release 0.3, or still take level 3 to be active.
@@ -94,7 +96,7 @@ pub struct Config {
     pub seed: u64,
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients` and the fences.
+/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `Unavailable` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -118,6 +120,8 @@ pub enum Input {
     UnheardSessions,
     /// See [`Config::may_have_old_clients`].
     OldClients(bool),
+    /// See [`Config::unavailable`].
+    Unavailable(Vec<ShardId>),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -247,6 +251,7 @@ impl Machine for Shard {
                 self.config.shards = self.config.shards.max(shards);
                 self.config.level = self.config.level.max(level);
             }
+            (Input::Unavailable(shards), _) => self.config.unavailable = shards,
             (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)

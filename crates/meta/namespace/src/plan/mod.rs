@@ -44,6 +44,8 @@ pub struct Setting<'a> {
     pub shard: ShardId,
     /// How many shards there are.
     pub shards: u16,
+    /// Those that get no new directory or stripe, unless a user asks for it.
+    pub unavailable: &'a [ShardId],
     pub level: Level,
     pub name_key: NameKey,
     pub capability_key: &'a CapabilityKey,
@@ -97,7 +99,7 @@ impl Setting<'_> {
             Change::Undelegate { file, generation, locks } => {
                 planner.undelegate(session, *file, *generation, locks)
             }
-            Change::Split { dir, stripes } => planner.split(*dir, *stripes),
+            Change::Split { dir, stripes } => planner.split_by_hand(*dir, *stripes),
             Change::SetLimit(set) => {
                 require(caller.is_root(), Errno::NotPermitted)?;
                 require(self.shard == QUOTA_MASTER && set.is_valid(), Errno::Invalid)?;
@@ -108,9 +110,9 @@ impl Setting<'_> {
         })
     }
 
-    /// Spreads a directory over all shards.
-    pub fn split(&self, dir: FileId) -> Result<Plan, Halt> {
-        self.plan(&Caller::root(), |planner| planner.split(dir, 0))
+    /// Spreads a directory over up to `count` of the available shards.
+    pub fn split(&self, dir: FileId, count: u16) -> Result<Plan, Halt> {
+        self.plan(&Caller::root(), |planner| planner.split_by_itself(dir, count))
     }
 
     /// Pins all stripes of a directory at one instant.

@@ -6,7 +6,7 @@ use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
 
-use super::{Place, Planned, Planner, ask, require};
+use super::{Place, Planned, Planner, Setting, ask, require};
 use crate::{Delegate, Fact, Inode, Outcome, Probe, Step, Summary};
 
 /// `PATH_MAX`, less its NUL.
@@ -56,10 +56,13 @@ impl Planner<'_> {
         Ok(Outcome::Created { dir: place.summary.into(), attr })
     }
 
-    /// Any shard, evenly. The parent's id is mixed in since every tree has its `src` and `doc`.
+    /// Any available shard, evenly. The parent's id is mixed in since every tree has its `src` and `doc`.
     fn home_for(&self, dir: FileId, name: &Name) -> ShardId {
         let hash = NameKey(self.setting.name_key.0 ^ dir.0).hash(name);
-        ShardId((hash.0 % u64::from(self.setting.shards)) as u16)
+        let Setting { shard, shards, unavailable, .. } = *self.setting;
+        let available = || (0..shards).map(ShardId).filter(|it| !unavailable.contains(it));
+        let turn = hash.0.checked_rem(available().count() as u64);
+        turn.and_then(|turn| available().nth(turn as usize)).unwrap_or(shard)
     }
 
     fn new_access(&self, dir: &Summary, node: &NewNode) -> Access {
@@ -259,7 +262,7 @@ mod tests {
     use shoal_state_machine::MemoryStore;
 
     use super::*;
-    use crate::plan::{Heard, Setting};
+    use crate::plan::Heard;
     use crate::{Namespace, Record, View};
 
     #[test]
@@ -272,6 +275,7 @@ mod tests {
             let setting = Setting {
                 shard,
                 shards: 1,
+                unavailable: &[],
                 level: shoal_proto::level::Levels::OURS.newest,
                 name_key: NameKey(0),
                 capability_key: &CapabilityKey([0; 32]),

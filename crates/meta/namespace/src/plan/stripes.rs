@@ -11,7 +11,7 @@ use crate::{Fact, Outcome, Probe, Step};
 pub const MAX_NAMES_TO_SPLIT: u64 = 1 << 15;
 
 impl Planner<'_> {
-    pub(super) fn split(&mut self, dir: FileId, count: u16) -> Planned {
+    pub(super) fn split_by_hand(&mut self, dir: FileId, count: u16) -> Planned {
         let summary = self.own_node(dir)?;
         require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
         require(self.caller.owns(&summary.access), Errno::NotPermitted)?;
@@ -21,9 +21,19 @@ impl Planner<'_> {
         if summary.stripes.count() == stripes.count() {
             return Ok(Outcome::Done);
         }
-        require(!summary.stripes.is_split(), Errno::Exists)?;
+        self.split(dir, stripes)
+    }
 
+    pub(super) fn split_by_itself(&mut self, dir: FileId, count: u16) -> Planned {
+        self.own_node(dir)?;
+        let stripes = Stripes::around(dir, count, self.setting.shards, self.setting.unavailable);
+        require(stripes.is_split(), Errno::WouldBlock)?;
+        self.split(dir, stripes)
+    }
+
+    fn split(&mut self, dir: FileId, stripes: Stripes) -> Planned {
         let home = self.setting.view.attr(dir).ok_or(Errno::Stale)?;
+        require(!home.stripes.is_split(), Errno::Exists)?;
         require(home.size <= MAX_NAMES_TO_SPLIT, Errno::NotEmpty)?;
         let mut shares: BTreeMap<_, _> = stripes.shards(dir).map(|at| (at, Vec::new())).collect();
         for (name, entry) in self.setting.view.names(dir, None, usize::MAX) {

@@ -353,6 +353,7 @@ impl Turn<'_, '_> {
         let setting = Setting {
             shard: self.config.id,
             shards: self.config.shards.max(1),
+            unavailable: &self.config.unavailable,
             level: self.config.level,
             name_key: self.config.name_key,
             capability_key: &self.config.capability_key,
@@ -367,7 +368,7 @@ impl Turn<'_, '_> {
             Task::Request { asker, caller, change, .. } => {
                 setting.change(asker.session, caller, change)
             }
-            Task::Split(dir) => setting.split(*dir),
+            Task::Split(dir) => setting.split(*dir, self.config.shards),
             Task::Cut(dir) => setting.cut(*dir),
             Task::Reclaim(file) => setting.reclaim(*file),
         }

@@ -87,7 +87,10 @@ impl Turn<'_, '_> {
     }
 
     fn start_split(&mut self, dir: FileId) {
-        if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir) {
+        let Config { shards, ref unavailable, .. } = *self.config;
+        if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
+            && Stripes::around(dir, shards, shards, unavailable).is_split()
+        {
             mark!("a directory began to split by itself");
             splitting.insert(self.cx.now + HEAD_START);
             self.start(Task::Split(dir), self.cx.now);

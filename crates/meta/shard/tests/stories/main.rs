@@ -8,6 +8,7 @@ mod locks;
 mod names;
 mod purge;
 mod quotas;
+mod splits;
 mod times;
 mod unfenced;
 mod uses;

@@ -143,6 +143,7 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         level: level::Levels::OURS.newest,
         epoch: 1,
         may_have_old_clients: true,
+        unavailable: Vec::new(),
         fenced_until: Time(Duration::MAX),
         capability_key: CAPABILITY_KEY,
         squash_root: false,
