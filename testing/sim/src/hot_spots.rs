@@ -368,3 +368,20 @@ fn ranks_that_each_enter_another_subdirectory_share_one_lookup() {
         assert!(requests <= 3, "{requests}");
     });
 }
+
+#[test]
+fn no_create_of_a_jobs_second_checkpoint_is_redirected() {
+    tell(MANY_NODES, |job| {
+        let ranks = MANY_NODES * RANKS_A_NODE;
+        job.prepare(async |paths| _ = paths.mkdir("/step1", 0o755).await.unwrap());
+        job.run(async |paths, rank| _ = paths.open(format!("/step1/{rank}"), NEW_FILE).await);
+        let first = job.total(&["create"]);
+        assert!(first > ranks + MANY_NODES / 2, "{first}");
+
+        job.prepare(async |paths| _ = paths.mkdir("/step2", 0o755).await.unwrap());
+        job.run(async |paths, rank| {
+            paths.open(format!("/step2/{rank}"), NEW_FILE).await.unwrap();
+        });
+        assert_eq!(job.total(&["create"]) - first, ranks);
+    });
+}

@@ -610,6 +610,7 @@ pub enum Answer {
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Found {
     pub dir: DirView,
     /// `None` if the name is absent.
@@ -619,6 +620,17 @@ pub struct Found {
     /// If asked for, and the name is a subdirectory of a small directory that the caller may read:
     /// all its subdirectories, in order, under a `Subdirs` lock.
     pub siblings: Vec<(Name, FileId)>,
+    /// The name is a subdirectory that was made with these, so nobody need ask its home for them.
+    #[serde(skip)]
+    pub subdir_stripes: Option<Stripes>,
+}
+
+crate::optional_fields!(Found { subdir_stripes });
+
+impl Found {
+    pub fn new(dir: DirView, entry: Option<Entry>) -> Self {
+        Self { dir, entry, node: None, siblings: Vec::new(), subdir_stripes: None }
+    }
 }
 
 /// What a client must know of a directory to use its names.

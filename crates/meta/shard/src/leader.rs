@@ -28,6 +28,7 @@ use crate::change::{ChangeOp, DelegationRecalls, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::deadlocks::WaitGraph;
+use crate::forecast::Forecast;
 use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
@@ -96,6 +97,7 @@ pub struct Leader {
     pub wait_graph: WaitGraph,
     pub delegations: DelegationRecalls,
     pub heat: Heat,
+    pub forecast: Forecast,
     pub openers: Openers,
     pub mappers: Mappers,
     pub unlogged_mappers: UnloggedMappers,
@@ -167,6 +169,7 @@ impl Leader {
                 },
             ),
             heat: Heat::new(config.thresholds),
+            forecast: Forecast::new(config.thresholds.crowd),
             splitting: HashMap::default(),
             collector: Collector::default(),
             census: Census::new(now, namespace),

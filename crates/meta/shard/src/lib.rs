@@ -17,7 +17,7 @@
 //! | `quota` | gets allowances, and on one shard shares the limits out |
 //! | `deadlocks` | on one shard, finds cycles among the waits for `fcntl` locks |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
-//! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
+//! | `collector`, `heat`, `forecast`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
 mod alerts;
 mod atimes;
@@ -28,6 +28,7 @@ mod claims;
 mod collector;
 mod deadlocks;
 mod footprint;
+mod forecast;
 mod handover;
 mod heat;
 mod holdings;

@@ -394,7 +394,8 @@ impl Turn<'_, '_> {
         let is_subdir = entry.is_some_and(|entry| entry.kind == Kind::Directory);
         let siblings =
             if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
-        Ok(Found { dir: self.dir_view(&stripe), entry, node: None, siblings })
+        let subdir_stripes = entry.and_then(|entry| self.leader.forecast.stripes(entry.file));
+        Ok(Found { siblings, subdir_stripes, ..Found::new(self.dir_view(&stripe), entry) })
     }
 
     pub fn dir_view(&self, dir: &Attr) -> DirView {

@@ -72,6 +72,9 @@ impl Hints {
             (topic, result)
         {
             self.trail.note(*dir, name, found.entry);
+            if let Some((subdir, stripes)) = found.entry.zip(found.subdir_stripes) {
+                self.widen(subdir.file, stripes);
+            }
         }
         let (Topic::Name(dir, _) | Topic::Listing(dir)) = *topic else { return };
         match result {

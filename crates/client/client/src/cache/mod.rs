@@ -87,7 +87,7 @@ impl Cache {
         let access = self.access_at(now, shard, dir)?;
         self.leases.get_mut(&shard)?.note_use(now);
         let dir = DirView { access, stripes: self.hints.stripes(dir), is_crowded: false };
-        Some(Found { dir, entry, node: None, siblings: Vec::new() })
+        Some(Found::new(dir, entry))
     }
 
     /// Whether the name stood for anything when a shard last told of it. That may be long ago, so this is a hint.

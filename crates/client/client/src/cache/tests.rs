@@ -33,6 +33,7 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
     let attr = Attr::new(entry, Access::new(0, 0, 0o755), FileId::ROOT, Timestamp::default());
     Ok(Answer::Found(Found {
         siblings: Vec::new(),
+        subdir_stripes: None,
         dir: DirView { access: Access::new(0, 0, 0o755), stripes, is_crowded: false },
         entry: Some(Entry { file: FILE, kind: Kind::File }),
         node: Some(Node::new(attr, bytes::Bytes::new())),

@@ -57,6 +57,8 @@ pub struct Setting<'a> {
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
+    /// Whether a new directory is spread over all shards from the start.
+    pub is_made_split: bool,
     pub is_short_of_space: bool,
 }
 

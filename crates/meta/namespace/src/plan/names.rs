@@ -45,6 +45,9 @@ impl Planner<'_> {
         attr.layout = place.summary.layout;
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
 
+        if node.kind == Kind::Directory && self.setting.is_made_split {
+            self.make_split(&mut attr);
+        }
         let mut inode = Inode::new(attr.clone(), node.target.clone());
         inode.writers.creator = (is_written && node.kind == Kind::File).then_some(session);
         self.steps.push((home, Step::Make(inode)));
@@ -284,6 +287,7 @@ mod tests {
                 attempts: 1,
                 now,
                 serial,
+                is_made_split: false,
                 is_short_of_space: false,
             };
             setting.change(SessionId(1), &Caller::root(), &create).unwrap().outcome

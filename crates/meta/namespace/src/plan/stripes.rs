@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shoal_proto::{Attr, Errno, FileId, Kind, Stripes};
 
-use super::{Planned, Planner, ask, require};
+use super::{Planned, Planner, Setting, ask, require};
 use crate::{Fact, Outcome, Probe, Step};
 
 /// A split moves its names in one transaction, so it has to come while they are few.
@@ -46,6 +46,15 @@ impl Planner<'_> {
             self.steps.push((shard, Step::AddStripe { attr: attr.clone(), names }));
         }
         self.here(Step::Split { dir, version: attr.version, stripes })
+    }
+
+    /// Gives a directory that is being made its other stripes.
+    pub(super) fn make_split(&mut self, home: &mut Attr) {
+        let Setting { shards, unavailable, .. } = *self.setting;
+        home.stripes = Stripes::around(home.file, shards, shards, unavailable);
+        let stripe =
+            Step::AddStripe { attr: Attr { parent: None, ..home.clone() }, names: Vec::new() };
+        self.steps.extend(home.stripes.shards(home.file).skip(1).map(|at| (at, stripe.clone())));
     }
 
     pub(super) fn cut(&mut self, dir: FileId) -> Planned {

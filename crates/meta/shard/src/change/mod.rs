@@ -32,7 +32,9 @@ use shoal_proto::level::Level;
 use shoal_proto::lock::HeldLock;
 use shoal_proto::meta::{Change, LastWrite, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
-use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
+use shoal_proto::{
+    Caller, Errno, FileId, HashSet, Kind, Name, ShardId, Slot, Time, Timestamp, mark,
+};
 use smallvec::SmallVec;
 
 use crate::claims::{Age, ClaimSet, Subject};
@@ -73,6 +75,8 @@ pub struct ChangeOp {
     /// When its latest record was pushed.
     logged: Time,
     attempts: u32,
+    /// It makes a directory that a crowd is expected to fill.
+    expects_crowd: bool,
     /// What it stands in line for.
     line: Option<Subject>,
     /// What an equal change came to while this one stood in line.
@@ -118,6 +122,14 @@ impl Task {
             return None;
         };
         Some((*file, HeldLock { session: asker.session, lock: *lock }))
+    }
+
+    /// Where it makes a directory, if it does.
+    fn mkdir(&self) -> Option<(FileId, &Name)> {
+        let Self::Request { change: Change::Create { dir, name, node, .. }, .. } = self else {
+            return None;
+        };
+        (node.kind == Kind::Directory).then_some((*dir, name))
     }
 
     fn may_move(&self) -> bool {
@@ -179,6 +191,8 @@ impl Turn<'_, '_> {
     fn new_change(&mut self, task: Task, not_before: Time) -> ChangeOp {
         let is_create = matches!(task, Task::Request { change: Change::Create { .. }, .. });
         self.leader.last_serial += u64::from(is_create);
+        let expects_crowd =
+            task.mkdir().is_some_and(|(dir, name)| self.leader.forecast.expects_crowd(dir, name));
         ChangeOp {
             // Many wait for a split, so it goes before all.
             since: if let Task::Split(_) = task { Timestamp::default() } else { self.cx.wall },
@@ -190,6 +204,7 @@ impl Turn<'_, '_> {
             came: self.leader.last_op,
             logged: self.cx.now,
             attempts: 0,
+            expects_crowd,
             line: None,
             shared: None,
             inquiry: None,
@@ -362,6 +377,8 @@ impl Turn<'_, '_> {
             attempts: op.attempts,
             now: self.cx.wall,
             serial: op.serial,
+            // A shard that fails to vote must not keep the directory from being made.
+            is_made_split: op.expects_crowd && op.attempts == 0,
             is_short_of_space: self.cx.is_short_of_space,
         };
         match &op.task {

@@ -17,6 +17,15 @@ type Locks = SmallVec<[LockKey; 4]>;
 impl Turn<'_, '_> {
     pub(super) fn succeed(&mut self, op: &mut ChangeOp, outcome: Outcome, txn: Option<TxnId>) {
         let is_done = !matches!(outcome, Outcome::Refused(_));
+        match (op.task.mkdir(), &outcome) {
+            (Some((dir, name)), Outcome::Created { attr, .. }) => {
+                self.leader.forecast.note_made(dir, name, attr)
+            }
+            (Some((dir, name)), Outcome::Refused(Errno::Exists)) => {
+                self.leader.forecast.note_lost_race(dir, name)
+            }
+            _ => {}
+        }
         match op.task {
             Task::Split(dir) => {
                 self.leader.tally.splits += u64::from(is_done);
@@ -100,7 +109,7 @@ impl Turn<'_, '_> {
                     owes_atime: false,
                 });
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
-                (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)
+                (Ok(Answer::Found(Found { node, ..Found::new(view, entry) })), locks)
             }
             // Only a caller who may write the file can have truncated it.
             (Outcome::Updated(attr, scattered), Task::Request { asker, .. })
@@ -143,7 +152,7 @@ impl Turn<'_, '_> {
     fn existing(&self, dir: FileId, name: &Name) -> Option<Found> {
         let entry = Some(self.view().entry(dir, name)?);
         let dir = self.dir_view(&self.view().attr(dir)?);
-        Some(Found { dir, entry, node: None, siblings: Vec::new() })
+        Some(Found::new(dir, entry))
     }
 
     fn name_locks(&self, dir: FileId, name: &Name) -> Locks {

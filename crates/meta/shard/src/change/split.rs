@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_locks::Scope;
-use shoal_namespace::Step;
 use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
+use shoal_namespace::{Step, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
 use shoal_proto::{FileId, Kind, NameHash, SessionId, ShardId, Stripes, mark};
@@ -34,6 +34,9 @@ impl Turn<'_, '_> {
             }
             _ => return Ok(()),
         };
+        let stripes = || View(self.cx.store).attr(dir).map(|stripe| stripe.stripes.count());
+        let is_widest = || stripes() == Some(self.config.shards);
+        self.leader.forecast.note_adder(dir, asker.session, is_widest);
         let Some(names) = self.names_if_splittable(dir) else { return Ok(()) };
         self.leader.heat.note_adder(dir, asker.session);
         if names >= self.config.thresholds.split_names {

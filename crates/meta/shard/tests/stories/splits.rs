@@ -66,3 +66,44 @@ fn a_directory_that_has_nowhere_to_split_to_goes_on_whole() {
     assert!(stripes(&world, ROOT).is_split());
     world.assert_sound();
 }
+
+#[test]
+fn the_directory_after_a_checkpoints_is_made_split_and_no_other() {
+    let mut world = World::new(4, 1);
+    let mut make_and_fill = |text, files, sessions| {
+        let dir = world.mkdir(ROOT, text);
+        let was_made_split = stripes(&world, dir).is_split();
+        fill(&mut world, dir, 0..files, sessions);
+        was_made_split
+    };
+    assert!(!make_and_fill("step100", 1000, 200));
+    assert!(!make_and_fill("logs", 10, 1));
+    assert!(make_and_fill("step200", 1000, 200));
+    assert!(make_and_fill("step300", 10, 10), "that forecast was wrong");
+    assert!(!make_and_fill("step400", 2000, 2));
+    assert!(!make_and_fill("step500", 1000, 200), "the last was large, but not a crowd's");
+
+    let again = world.change(create(ROOT, "step500", Kind::Directory));
+    assert_eq!(again, Err(Errno::Exists.into()));
+    let dir = world.mkdir(ROOT, "step600");
+    assert!(!stripes(&world, dir).is_split(), "all ranks make these, and then stat them");
+    world.assert_sound();
+}
+
+#[test]
+fn a_directory_that_was_to_be_made_split_is_made_whole_if_a_shard_is_silent() {
+    let mut made = Vec::new();
+    for silent in 1..4 {
+        let mut world = World::new(4, 1);
+        let first = world.mkdir(ROOT, "step1");
+        fill(&mut world, first, 0..1000, 200);
+        world.deaf = Some(ShardId(silent));
+        let call = world.begin(create(ROOT, "step2", Kind::Directory));
+        world.pass(2 * timeouts::VOTE_TIMEOUT);
+        made.push(world.poll(&call).is_some());
+        world.deaf = None;
+        world.finish(&call).0.unwrap();
+        world.assert_sound();
+    }
+    assert!(made.iter().filter(|it| !**it).count() <= 1, "only its home is needed: {made:?}");
+}
