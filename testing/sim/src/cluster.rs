@@ -93,8 +93,13 @@ impl Cluster {
             keeps_marks: crate::slips::keeps_marks(seed),
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders, replicas },
             keys: ServerKeys::from_seed(seed),
-            shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
+            shards_per_server: if rng.u8(..4) == 0 || crate::WIDENING_SEEDS.contains(&seed) {
+                2
+            } else {
+                1
+            },
             strain: match seed {
+                _ if crate::WIDENING_SEEDS.contains(&seed) => Some(Strain::draw_for_widening(rng)),
                 _ if Habit::of(seed).is_some() => Some(Strain::draw_for_job(rng)),
                 _ if crate::SHARED_FILE_SEEDS.contains(&seed) => {
                     rng.bool().then(|| Strain::draw_for_job(rng))

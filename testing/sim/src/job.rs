@@ -54,7 +54,8 @@ impl Habit {
     /// `None` if the seed runs no job.
     pub fn of(seed: u64) -> Option<Self> {
         let packing = crate::PACK_SEEDS.contains(&seed).then_some(Self::PACKING);
-        packing.or(crate::JOB_SEEDS.contains(&seed).then_some(Self::PLAIN))
+        let widens = crate::WIDENING_SEEDS.contains(&seed) && seed % 2 == 1;
+        packing.or((widens || crate::JOB_SEEDS.contains(&seed)).then_some(Self::PLAIN))
     }
 
     fn contents(&self, Rank { round, number }: Rank) -> Vec<u8> {

@@ -97,6 +97,8 @@ use world::Millis;
 pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 /// From this seed on, the servers are also in bursts, and short of cache locks.
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
+/// In these of those, directories split and widen at a few names. The odd ones also run the main job.
+pub const WIDENING_SEEDS: Range<u64> = 2_800_000..3_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
 /// In these, clients also work on the same bytes of files that they keep open.

@@ -54,6 +54,19 @@ impl Strain {
             batch_records: [1, 4, shipped.batch_records][rng.usize(..3)],
             bulk_window_bytes: [1, 4000, shipped.bulk_window_bytes][rng.usize(..3)],
             credit_window_bytes: [1, 20_000, shipped.credit_window_bytes][rng.usize(..3)],
+            ..shipped
+        };
+        Self { thresholds }
+    }
+
+    /// Such that a directory of a few names takes several steps to its full width.
+    pub fn draw_for_widening(rng: &mut Rng) -> Self {
+        let thresholds = Thresholds {
+            crowd: [3, 16, 1000][rng.usize(..3)],
+            split_names: [1, 2, 4][rng.usize(..3)],
+            first_width: 2,
+            widening_factor: 2,
+            ..Self::draw_for_job(rng).thresholds
         };
         Self { thresholds }
     }

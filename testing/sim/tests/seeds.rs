@@ -7,7 +7,7 @@ use shoal_sim::{
     FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_RECOUNT,
     FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS,
     FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS,
-    Summary,
+    Summary, WIDENING_SEEDS,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -22,6 +22,8 @@ static SHARED_FILES: LazyLock<Summary> =
     LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
 static FULL_DISKS: LazyLock<Summary> =
     LazyLock::new(|| pass(FULL_DISK_SEEDS.start..FULL_DISK_SEEDS.start + 40));
+static WIDENING: LazyLock<Summary> =
+    LazyLock::new(|| pass(WIDENING_SEEDS.start..WIDENING_SEEDS.start + 40));
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -79,6 +81,12 @@ fn every_promise_is_kept_while_the_count_of_replicas_changes() {
 fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
     let total = &*JOB;
     assert!(total.checkpointed > 20_000, "it did too little: {total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_while_directories_widen() {
+    let widened = WIDENING.marks.iter().find(|(mark, _)| mark.0 == "a directory widened");
+    assert!(widened.is_some_and(|(_, runs)| *runs >= 30), "it did too little: {:?}", *WIDENING);
 }
 
 #[test]
@@ -145,7 +153,7 @@ fn an_unlock_makes_writes_as_safe_as_a_sync_does() {
 #[test]
 fn these_seeds_reach_every_mark() {
     let mut total = Summary::default();
-    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES, &FULL_DISKS]
+    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES, &FULL_DISKS, &WIDENING]
         .into_iter()
         .for_each(|family| total.add(family));
     assert_eq!(total.unreached_marks(), []);

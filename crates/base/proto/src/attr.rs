@@ -61,9 +61,12 @@ pub struct Attr {
     /// A program has chosen this directory's `modified`, and no name in this stripe has changed since.
     #[serde(skip)]
     pub is_mtime_set: bool,
+    /// No user has chosen this directory's count of stripes. Nor has one for a map that fills its ring.
+    #[serde(skip)]
+    pub has_automatic_width: bool,
 }
 
-crate::optional_fields!(Attr { is_mtime_set });
+crate::optional_fields!(Attr { is_mtime_set, has_automatic_width });
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -94,7 +97,13 @@ impl Attr {
             stripes: Stripes::ONE,
             parent: is_directory.then_some(parent),
             is_mtime_set: false,
+            has_automatic_width: false,
         }
+    }
+
+    /// Whether this split directory may get more stripes.
+    pub fn may_widen(&self) -> bool {
+        self.stripes.is_split() && (self.has_automatic_width || self.stripes.fills_ring())
     }
 
     pub fn entry(&self) -> Entry {

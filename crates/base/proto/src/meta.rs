@@ -335,7 +335,7 @@ pub enum Change {
     Commit { capability: Capability, commit: Commit, token: FencingToken, is_last: bool },
     /// Answer: `Barrier`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
-    /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.
+    /// Splits a directory by hand; zero stripes means one on every shard, and may widen it. Answer: `Done`.
     Split { dir: FileId, stripes: u16 },
     /// These objects from [`Query::Garbage`] are deleted. Answer: `Done`.
     Swept(Vec<ObjectId>),

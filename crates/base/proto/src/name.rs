@@ -78,8 +78,8 @@ impl NameKey {
 
 /// The shards that hold a directory's names: `count` in a row from its home, on a ring of `ring`.
 ///
-/// Invariant: a directory goes from [`Stripes::ONE`] to a wider map at most once, and never back.
-/// So a wide map is never out of date, and "this name has moved" is a final answer.
+/// Invariant: each map of a directory has all the shards of the one before, and more. So the map with more
+/// stripes is the later, and a name that has left the home never comes back to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(u16, u16)")]
 pub struct Stripes {
@@ -111,6 +111,19 @@ impl Stripes {
             whole if whole == Self::new(count, shards) => whole,
             _ => (2..=shards).map(on_ring).max_by_key(|it| it.count).unwrap_or(Self::ONE),
         }
+    }
+
+    /// The narrowest map of `dir` that has all our shards and at least `count`, or all `shards`.
+    pub fn widened(self, dir: FileId, count: u16, shards: u16) -> Self {
+        let (home, ring) = (u32::from(dir.shard().0), u32::from(shards.max(self.ring)));
+        let ring = ring.max(home + 1);
+        let ends = self.shards(dir).map(|it| (u32::from(it.0) + ring - home) % ring + 1);
+        Self::new(ends.fold(count, |count, end| count.max(end as u16)), ring as u16)
+    }
+
+    /// Whether it took all the shards that there were.
+    pub fn fills_ring(self) -> bool {
+        self.count == self.ring
     }
 
     pub fn count(self) -> u16 {
@@ -177,6 +190,17 @@ mod tests {
             stripes_in_all += used.len();
         }
         assert!(stripes_in_all > 1000 * 64 / 3, "{stripes_in_all}");
+    }
+
+    #[test]
+    fn a_wider_map_keeps_every_shard() {
+        for (home, ring, count) in (0..216).map(|at| (at % 6, 1 + at / 6 % 6, 1 + at / 36)) {
+            let (dir, old) = (FileId::new(ShardId(home), 9), Stripes::new(count, ring));
+            for shards in 1..10 {
+                let new = Vec::from_iter(old.widened(dir, 3, shards).shards(dir));
+                assert!(old.shards(dir).all(|it| new.contains(&it)), "{old:?} {new:?}");
+            }
+        }
     }
 
     #[test]

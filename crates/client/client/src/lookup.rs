@@ -276,9 +276,10 @@ impl Client {
                 }
             };
             // Versions only rise, so each stripe was like this between the rounds.
-            let stripes: StripeAttrs = match all().await? == first {
+            let has_widened = first.iter().any(|(_, stripe)| stripe.stripes != home.stripes);
+            let stripes: StripeAttrs = match !has_widened && all().await? == first {
                 true => first.into(),
-                false => self.cut_stripes(caller, home).await?,
+                false => self.cut_stripes(caller, dir).await?,
             };
             self.peek(|cache, _| cache.hints.listings.note_stripes(stripes.clone()));
             Ok(stripes)
@@ -287,8 +288,7 @@ impl Client {
     }
 
     /// Changes to the directory wait for a moment, as for a listing.
-    async fn cut_stripes(&self, caller: &Caller, home: &Attr) -> Result<StripeAttrs, Errno> {
-        let dir = home.file;
+    async fn cut_stripes(&self, caller: &Caller, dir: FileId) -> Result<StripeAttrs, Errno> {
         let ask = |shard, cut| async move {
             let answer = self.query(shard, caller, Query::Stripe { dir, cut }).await?;
             unpack!(answer, Stripe { cut, attr } => (cut, (shard, attr)))
@@ -296,7 +296,7 @@ impl Client {
         for _ in 0..RACES {
             let round = async {
                 let (cut, first) = ask(dir.shard(), None).await?;
-                let others = home.stripes.shards(dir).skip(1).map(|shard| ask(shard, Some(cut)));
+                let others = first.1.stripes.shards(dir).skip(1).map(|shard| ask(shard, Some(cut)));
                 let others = try_join_all(others).await?.into_iter().map(|(_, stripe)| stripe);
                 Ok([first].into_iter().chain(others).collect())
             };

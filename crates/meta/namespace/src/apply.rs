@@ -435,13 +435,16 @@ impl Writer<'_> {
             }
             Step::Undelegate(old, locks) => self.undelegate(old, &locks),
             Step::Register(writer) => self.register(writer),
-            Step::Split { dir, stripes, .. } => self.split(dir, stripes),
+            Step::Split { dir, stripes, .. } => self.restripe(dir, stripes, Vec::new()),
+            Step::Widen { dir, stripes, names, .. } => self.restripe(dir, stripes, names),
+            Step::AllowWidening(dir) => {
+                let mut inode = self.existing(dir);
+                inode.attr.has_automatic_width = true;
+                INODES.put(self.store, &dir, &inode);
+            }
             Step::AddStripe { mut attr, names } => {
                 (attr.size, attr.links) = (0, 2);
-                for (name, entry) in names {
-                    count_name(&mut attr, Some(entry), 1);
-                    NAMES.put(self.store, &(attr.file, name), &entry);
-                }
+                self.adopt(&mut attr, names);
                 self.make(Inode::new(attr, Bytes::new()));
             }
             Step::RemoveStripe(dir) => self.remove_stripe(dir),
@@ -508,15 +511,24 @@ impl Writer<'_> {
         });
     }
 
-    fn split(&mut self, dir: FileId, stripes: Stripes) {
+    /// Takes in names from a directory's other stripes.
+    fn adopt(&mut self, stripe: &mut Attr, names: Vec<(Name, Entry)>) {
+        for (name, entry) in names {
+            count_name(stripe, Some(entry), 1);
+            NAMES.put(self.store, &(stripe.file, name), &entry);
+        }
+    }
+
+    fn restripe(&mut self, dir: FileId, stripes: Stripes, arriving: Vec<(Name, Entry)>) {
         let mut inode = self.existing(dir);
-        assert!(!inode.attr.stripes.is_split(), "{dir:?} splits twice");
+        assert!(inode.attr.stripes.count() < stripes.count(), "{dir:?} gets no wider");
         for (name, entry) in self.view().names(dir, None, usize::MAX) {
             if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
                 count_name(&mut inode.attr, Some(entry), -1);
                 NAMES.delete(self.store, &(dir, name));
             }
         }
+        self.adopt(&mut inode.attr, arriving);
         inode.attr.stripes = stripes;
         inode.attr.version += 1;
         INODES.put(self.store, &dir, &inode);

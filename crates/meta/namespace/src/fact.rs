@@ -7,6 +7,7 @@ use shoal_proto::meta::DirView;
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, Stripes};
 
 use crate::View;
+use crate::plan::MAX_NAMES_TO_SPLIT;
 
 /// As on ext4.
 pub(crate) const MAX_LINKS: u32 = 65_000;
@@ -21,6 +22,8 @@ pub enum Probe {
     Parent(FileId),
     /// What kind of inode a new link would name, or why it can have none.
     Linkable(FileId),
+    /// From level 4 on. All names of this shard's stripe of a directory, which has so many stripes.
+    Stripe(FileId, u16),
 }
 
 /// The answer to the [`Probe`] of the same name.
@@ -31,6 +34,8 @@ pub enum Fact {
     Empty(bool),
     Parent(Option<FileId>),
     Linkable(Result<Kind, Errno>),
+    /// With the stripe's version. `None` if it is gone, or has too many names to move.
+    Stripe(Option<(u64, Vec<(Name, Entry)>)>),
 }
 
 /// All that the rules need to know of an inode.
@@ -68,6 +73,10 @@ impl Probe {
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
             Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),
+            Self::Stripe(dir, _) => Fact::Stripe(
+                (view.attr(*dir).filter(|attr| attr.size <= MAX_NAMES_TO_SPLIT))
+                    .map(|attr| (attr.version, view.names(*dir, None, usize::MAX))),
+            ),
             Self::Linkable(file) => Fact::Linkable(match view.attr(*file) {
                 None => Err(Errno::Stale),
                 Some(Attr { kind: Kind::Directory, .. }) => Err(Errno::NotPermitted),

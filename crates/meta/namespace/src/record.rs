@@ -10,7 +10,9 @@ use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::quota::{Account, Amount, Grace};
-use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
+use shoal_proto::{
+    Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Stripes, Term, Timestamp,
+};
 
 use crate::{Charge, FileUse, Registration, Round, Step, UseRequests, WriterChange};
 
@@ -156,6 +158,8 @@ pub enum Outcome {
     /// With the segment that a truncation has left due for compaction, if any.
     Updated(Attr, Vec<Scattered>),
     Committed(Committed),
+    /// From level 4 on. The name is on another stripe.
+    Moved(Stripes),
 }
 
 /// One attempt at a change, by one leader of its coordinator. No other leader can commit it.

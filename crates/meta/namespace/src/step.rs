@@ -114,6 +114,16 @@ pub enum Step {
     /// Ends a delegation up to this generation, and sets the locks that were held under it.
     Undelegate(Registration, Vec<FileLock>),
     Register(Registration),
+    /// From level 4 on, as is the next. On each stripe of a directory that gets more of them: drops the names
+    /// that now belong to other stripes, and takes these from them.
+    Widen {
+        dir: FileId,
+        version: u64,
+        stripes: Stripes,
+        names: Vec<(Name, Entry)>,
+    },
+    /// Sets [`Attr::has_automatic_width`].
+    AllowWidening(FileId),
 }
 
 /// Attributes to set, already judged.
@@ -205,7 +215,7 @@ impl Step {
             Self::Link(file) => holds(
                 view.inode(*file).is_some_and(|it| it.attr.links + it.reserved_links < MAX_LINKS),
             ),
-            Self::Split { dir, version, .. } => {
+            Self::Split { dir, version, .. } | Self::Widen { dir, version, .. } => {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
             }
             Self::Commit { file, session, token, commit, .. } => content::check(
@@ -242,6 +252,7 @@ impl Step {
             | Self::Renamed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }
+            | Self::AllowWidening(_)
             | Self::RemoveStripe(_)
             | Self::Inherit(_)
             | Self::Pin(_)

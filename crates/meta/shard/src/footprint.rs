@@ -46,7 +46,9 @@ impl Footprint {
             Step::Expect(Probe::Name(dir, ref name), _) => {
                 self.claims.push((Subject::Name(dir, name_key.hash(name)), Shared));
             }
-            Step::Expect(Probe::Empty(dir), _) => self.claims.push((Subject::Node(dir), Counting)),
+            Step::Expect(Probe::Empty(dir) | Probe::Stripe(dir, _), _) => {
+                self.claims.push((Subject::Node(dir), Counting))
+            }
             Step::Pin(dir) => self.claims.push((Subject::Node(dir), Exclusive)),
             Step::Bind { dir, ref name, from, .. } => {
                 let hash = name_key.hash(name);
@@ -90,6 +92,12 @@ impl Footprint {
                 self.spoils.push(Scope::NamesIn(dir));
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
+            // Its `Access` is in doubt meanwhile, so no reader goes by a map that has been replaced.
+            Step::Widen { dir, .. } => {
+                self.take_whole(dir);
+                self.spoils.extend([Scope::NamesIn(dir), Scope::One(Subdirs(dir))]);
+            }
+            Step::AllowWidening(dir) => self.claims.push((Subject::Node(dir), Exclusive)),
             Step::Watch(file) => self.spoil([Inode(file)]),
             Step::Idle { file, .. } => self.claims.push((Subject::Node(file), Exclusive)),
             // The count of stored bytes falls, on which no plan rests.

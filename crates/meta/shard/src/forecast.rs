@@ -63,7 +63,12 @@ impl Forecast {
     }
 
     /// A directory that lacks some shard may have the count that its user chooses each time.
-    pub fn note_adder(&mut self, dir: FileId, session: SessionId, is_widest: impl FnOnce() -> bool) {
+    pub fn note_adder(
+        &mut self,
+        dir: FileId,
+        session: SessionId,
+        is_widest: impl FnOnce() -> bool,
+    ) {
         if let Some(Latest { adders, .. }) = self.latest.get_mut(&dir)
             && adders.len() < self.crowd
             && is_widest()

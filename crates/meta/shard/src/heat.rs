@@ -12,7 +12,7 @@ use crate::Thresholds;
 
 const WINDOW: Duration = Duration::from_millis(250);
 
-/// What has lately been asked of each directory that has not split.
+/// What has lately been asked of each directory that could get more stripes.
 pub struct Heat {
     thresholds: Thresholds,
     demands: HashMap<FileId, Demand>,

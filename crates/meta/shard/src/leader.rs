@@ -24,7 +24,7 @@ use shoal_state_machine::{Context, VOUCH_LEAP};
 use crate::alerts::AlertOp;
 use crate::atimes::PendingAtimes;
 use crate::census::Census;
-use crate::change::{ChangeOp, DelegationRecalls, Deliveries, Lines, Task};
+use crate::change::{ChangeOp, DelegationRecalls, Deliveries, Lines, Splitting, Task, Widenings};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::deadlocks::WaitGraph;
@@ -103,8 +103,8 @@ pub struct Leader {
     pub unlogged_mappers: UnloggedMappers,
     pub changed_ranges: ChangedRanges,
     pub programs: Programs,
-    /// Directories that are being split, and until when new names wait for that.
-    pub splitting: HashMap<FileId, Time>,
+    pub splitting: HashMap<FileId, Splitting>,
+    pub widenings: Widenings,
     pub collector: Collector,
     pub census: Census,
     pub watches: Watches,
@@ -171,6 +171,7 @@ impl Leader {
             heat: Heat::new(config.thresholds),
             forecast: Forecast::new(config.thresholds.crowd),
             splitting: HashMap::default(),
+            widenings: Widenings::default(),
             collector: Collector::default(),
             census: Census::new(now, namespace),
             watches: Watches::default(),
@@ -415,6 +416,7 @@ impl Turn<'_, '_> {
             self.sweep_delegations();
         }
         self.leader.heat.pass_time(now);
+        self.leader.widenings.pass_time(now);
         self.leader.openers.pass_time(now);
         self.leader.unlogged_mappers.pass_time(now);
         self.repeat_invalidations();

@@ -97,6 +97,13 @@ pub struct Config {
     pub seed: u64,
 }
 
+impl Config {
+    /// A mount of release 0.3 follows a widening, but its `stat` could miscount the names beside one.
+    fn may_widen(&self) -> bool {
+        self.level >= Level::FOUR && !self.may_have_old_clients
+    }
+}
+
 /// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `Unavailable` and the fences.
 #[derive(Debug)]
 pub enum Input {

@@ -51,6 +51,8 @@ pub struct ProbeOp {
     asker: OpId,
     probes: Vec<Probe>,
     horizon: Ticket,
+    /// The end of the log when it came.
+    log_end: u64,
 }
 
 impl Part {
@@ -73,7 +75,13 @@ impl Part {
 impl Turn<'_, '_> {
     pub fn on_probe(&mut self, from: ShardId, asker: OpId, probes: Vec<Probe>) {
         let (id, horizon) = (self.new_op(), self.namespace.last_ticket());
-        self.run(id, Box::new(Op::Probe(ProbeOp { from, asker, probes, horizon })));
+        for probe in &probes {
+            if let Probe::Stripe(dir, count) = *probe {
+                self.pause_stripe(dir, count);
+            }
+        }
+        let log_end = self.leader.log.end();
+        self.run(id, Box::new(Op::Probe(ProbeOp { from, asker, probes, horizon, log_end })));
     }
 
     /// A fact in doubt would do no harm, but would likely waste the asker an attempt.
@@ -83,6 +91,10 @@ impl Turn<'_, '_> {
                 Probe::Name(dir, ref name) => LockKey::Name(dir, self.config.name_key.hash(name)),
                 Probe::Node(file) | Probe::Linkable(file) => LockKey::Access(file),
                 Probe::Empty(dir) | Probe::Parent(dir) => LockKey::Inode(dir),
+                Probe::Stripe(dir, _) => {
+                    self.await_stillness(id, dir, op.log_end)?;
+                    continue;
+                }
             };
             self.await_outcome(id, key, op.horizon)?;
         }
@@ -162,6 +174,10 @@ impl Turn<'_, '_> {
         if self.cx.now < self.leader.changes_from {
             return Err(self.block_until(id, self.leader.changes_from));
         }
+        // Were it to wait, its claims on other stripes would keep the widening waiting in turn.
+        if self.leader.widenings.pause_of(&part.steps).is_some() {
+            return self.vote_against(part);
+        }
         self.revoke(id, &mut part.holdings, &part.footprint.spoils, None)?;
         let (age, claims) = (part.age, &part.footprint.claims);
         if part.holdings.claimed.is_none() {
@@ -216,6 +232,7 @@ impl Turn<'_, '_> {
             (Stage::Resolving { committed }, Applied::Noted) => {
                 self.end_part(part);
                 if committed.is_some() {
+                    self.end_pause(&part.steps);
                     self.acknowledge(txn, &part.moved, part.session);
                 }
                 Ok(())

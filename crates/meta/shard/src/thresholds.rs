@@ -14,6 +14,10 @@ pub struct Thresholds {
     pub split_additions: usize,
     /// A directory with this many names splits, however slowly they came.
     pub split_names: u64,
+    /// How many stripes it then gets, unless a crowd uses it.
+    pub first_width: u16,
+    /// How many times as many it gets whenever its home has a quarter of those names again.
+    pub widening_factor: u16,
     /// With this many operations under way, a leader turns clients away.
     pub most_ops: usize,
     /// The most operations that one turn wakes, so that a crowd does not hold up Raft's heartbeats.
@@ -38,6 +42,8 @@ impl Thresholds {
         crowd: 32,
         split_additions: 128,
         split_names: 1024,
+        first_width: 16,
+        widening_factor: 4,
         most_ops: 1 << 18,
         wakes_per_turn: 8192,
         batch_records: 1024,
@@ -50,6 +56,11 @@ impl Thresholds {
     pub(crate) fn new_names_to_split(&self, sessions: usize, shards: u16) -> usize {
         let for_a_crowd = self.split_additions * usize::from(shards.div_ceil(16));
         if sessions < self.crowd { self.split_names as usize } else { for_a_crowd }
+    }
+
+    /// To list so many names costs a shard about as much as to be asked at all.
+    pub(crate) const fn stripe_names_to_widen(&self) -> u64 {
+        self.split_names / 4
     }
 
     /// If a shard that is down delays a split, the directory may grow to this many names.

@@ -18,7 +18,7 @@ const ROAMING_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Hints {
-    /// Never out of date, and so never dropped.
+    /// The widest that we have heard of. Never dropped.
     split: HashMap<FileId, Stripes>,
     /// When a directory's home last served one of its names.
     whole: HashMap<FileId, Time>,
@@ -106,7 +106,7 @@ impl Hints {
     }
 
     fn widen(&mut self, dir: FileId, stripes: Stripes) {
-        if stripes.is_split() {
+        if stripes.count() > self.stripes(dir).count() {
             self.split.insert(dir, stripes);
         }
     }

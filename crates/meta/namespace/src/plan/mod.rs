@@ -17,7 +17,7 @@ use shoal_proto::{
     Caller, CapabilityKey, Entry, Errno, FileId, HashMap, Kind, Name, NameKey, Rights, SessionId,
     ShardId, Stripes, Timestamp,
 };
-pub use stripes::MAX_NAMES_TO_SPLIT;
+pub use stripes::{MAX_NAMES_TO_SPLIT, is_small_enough_to_widen};
 
 use crate::{Fact, Outcome, Probe, Step, Summary, View};
 
@@ -57,6 +57,8 @@ pub struct Setting<'a> {
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
+    /// Whether a split directory may get more stripes now.
+    pub may_widen: bool,
     /// Whether a new directory is spread over all shards from the start.
     pub is_made_split: bool,
     pub is_short_of_space: bool,
@@ -231,13 +233,21 @@ impl Planner<'_> {
     /// A name on whichever shard, looked for first where `hint` has it.
     fn any_place<'n>(&mut self, dir: FileId, name: &'n Name, hint: Stripes) -> Planned<Place<'n>> {
         let hash = self.setting.name_key.hash(name);
-        match self.place(hint.locate(dir, hash), dir, name) {
-            Err(Stop::Halt(Halt::Moved(stripes))) => {
-                // A wide map never changes, so the plan need not rest on this shard's word for it.
-                self.steps.pop();
-                self.place(stripes.locate(dir, hash), dir, name)
+        let (first_step, mut shard, mut tried) = (self.steps.len(), hint.locate(dir, hash), vec![]);
+        loop {
+            let detour = first_step..self.steps.len();
+            match self.place(shard, dir, name) {
+                Err(Stop::Halt(Halt::Moved(stripes))) => {
+                    tried.push(std::mem::replace(&mut shard, stripes.locate(dir, hash)));
+                    // Maps from before and after a widening cannot both hold, so nobody is told.
+                    require(!tried.contains(&shard), Errno::Stale)?;
+                }
+                // The stripe that has the name vouches for that by itself.
+                found => {
+                    self.steps.drain(detour);
+                    return found;
+                }
             }
-            found => found,
         }
     }
 

@@ -287,6 +287,7 @@ mod tests {
                 attempts: 1,
                 now,
                 serial,
+                may_widen: false,
                 is_made_split: false,
                 is_short_of_space: false,
             };

@@ -1,14 +1,25 @@
 //! The rules that concern all stripes of a directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_proto::{Attr, Errno, FileId, Kind, Stripes};
+use shoal_proto::level::Level;
+use shoal_proto::{Attr, Entry, Errno, FileId, Kind, Name, ShardId, Stripes};
 
 use super::{Planned, Planner, Setting, ask, require};
 use crate::{Fact, Outcome, Probe, Step};
 
 /// A split moves its names in one transaction, so it has to come while they are few.
 pub const MAX_NAMES_TO_SPLIT: u64 = 1 << 15;
+/// All of a widening's names pass through the home's leader.
+const MAX_NAMES_TO_WIDEN: u64 = 1 << 17;
+
+type Arrivals = BTreeMap<ShardId, Vec<(Name, Entry)>>;
+
+/// Judges by the home's stripe. The others may be somewhat larger.
+pub fn is_small_enough_to_widen(home: &Attr) -> bool {
+    home.size <= MAX_NAMES_TO_SPLIT * 3 / 4
+        && home.size * u64::from(home.stripes.count()) <= MAX_NAMES_TO_WIDEN
+}
 
 impl Planner<'_> {
     pub(super) fn split_by_hand(&mut self, dir: FileId, count: u16) -> Planned {
@@ -21,40 +32,102 @@ impl Planner<'_> {
         if summary.stripes.count() == stripes.count() {
             return Ok(Outcome::Done);
         }
-        self.split(dir, stripes)
+        match summary.stripes.is_split() {
+            true if count == 0 => self.widen(dir, shards),
+            true => Err(Errno::Exists.into()),
+            false => self.split(dir, stripes),
+        }
     }
 
     pub(super) fn split_by_itself(&mut self, dir: FileId, count: u16) -> Planned {
-        self.own_node(dir)?;
+        if self.own_node(dir)?.stripes.is_split() {
+            return self.widen(dir, count);
+        }
         let stripes = Stripes::around(dir, count, self.setting.shards, self.setting.unavailable);
         require(stripes.is_split(), Errno::WouldBlock)?;
-        self.split(dir, stripes)
+        self.split(dir, stripes)?;
+        if self.needs_leave_to_widen(stripes) {
+            self.here(Step::AllowWidening(dir))?;
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn needs_leave_to_widen(&self, stripes: Stripes) -> bool {
+        !stripes.fills_ring() && self.setting.level >= Level::FOUR
     }
 
     fn split(&mut self, dir: FileId, stripes: Stripes) -> Planned {
         let home = self.setting.view.attr(dir).ok_or(Errno::Stale)?;
-        require(!home.stripes.is_split(), Errno::Exists)?;
         require(home.size <= MAX_NAMES_TO_SPLIT, Errno::NotEmpty)?;
-        let mut shares: BTreeMap<_, _> = stripes.shards(dir).map(|at| (at, Vec::new())).collect();
-        for (name, entry) in self.setting.view.names(dir, None, usize::MAX) {
-            let shard = stripes.locate(dir, self.setting.name_key.hash(&name));
-            shares.entry(shard).or_default().push((name, entry));
+        let mut arrivals = Arrivals::new();
+        let names = self.setting.view.names(dir, None, usize::MAX);
+        self.deal(dir, stripes, (dir.shard(), &names), &mut arrivals);
+        self.add_stripes(&home, stripes, arrivals);
+        self.here(Step::Split { dir, version: home.version, stripes })
+    }
+
+    /// Moves names between all stripes in one transaction. Each step rests on its stripe's version.
+    fn widen(&mut self, dir: FileId, count: u16) -> Planned {
+        let Setting { shard: own, shards, unavailable, may_widen, view, heard, .. } = *self.setting;
+        let home = view.attr(dir).ok_or(Errno::Stale)?;
+        let (old, stripes) = (home.stripes, home.stripes.widened(dir, count, shards));
+        let is_possible = may_widen && home.may_widen() && is_small_enough_to_widen(&home);
+        let is_available = stripes.shards(dir).all(|shard| !unavailable.contains(&shard));
+        require(is_possible && is_available && stripes.count() > old.count(), Errno::Exists)?;
+
+        let probe = Probe::Stripe(dir, old.count());
+        self.gather(old.shards(dir).map(|shard| (shard, probe.clone())))?;
+        let (own_names, mut versions, mut arrivals) = (probe.read(view), vec![], Arrivals::new());
+        for shard in old.shards(dir) {
+            let fact = if shard == own { &own_names } else { &heard[&(shard, probe.clone())] };
+            let Fact::Stripe(Some((version, names))) = fact else {
+                return Err(Errno::Exists.into());
+            };
+            self.deal(dir, stripes, (shard, names), &mut arrivals);
+            versions.push((shard, *version));
         }
-        shares.remove(&dir.shard());
-        let attr = Attr { stripes, parent: None, ..home };
-        for (shard, names) in shares {
-            self.steps.push((shard, Step::AddStripe { attr: attr.clone(), names }));
+        let fits = |names: &Vec<_>| names.len() as u64 <= MAX_NAMES_TO_SPLIT;
+        require(arrivals.values().all(fits), Errno::Exists)?;
+        for (shard, version) in versions {
+            let names = arrivals.remove(&shard).unwrap_or_default();
+            self.steps.push((shard, Step::Widen { dir, version, stripes, names }));
         }
-        self.here(Step::Split { dir, version: attr.version, stripes })
+        self.add_stripes(&home, stripes, arrivals);
+        self.here(Step::AllowWidening(dir))
+    }
+
+    /// Sorts the names that leave one stripe by the shard that they go to.
+    fn deal(
+        &self,
+        dir: FileId,
+        stripes: Stripes,
+        (from, names): (ShardId, &[(Name, Entry)]),
+        arrivals: &mut Arrivals,
+    ) {
+        for (name, entry) in names {
+            let to = stripes.locate(dir, self.setting.name_key.hash(name));
+            if to != from {
+                arrivals.entry(to).or_default().push((name.clone(), *entry));
+            }
+        }
+    }
+
+    /// Makes those of `stripes` that the directory of `home` lacks.
+    fn add_stripes(&mut self, home: &Attr, stripes: Stripes, mut arrivals: Arrivals) {
+        let old = BTreeSet::from_iter(home.stripes.shards(home.file));
+        for shard in stripes.shards(home.file).filter(|shard| !old.contains(shard)) {
+            let attr = Attr { stripes, parent: None, ..home.clone() };
+            let names = arrivals.remove(&shard).unwrap_or_default();
+            self.steps.push((shard, Step::AddStripe { attr, names }));
+        }
     }
 
     /// Gives a directory that is being made its other stripes.
     pub(super) fn make_split(&mut self, home: &mut Attr) {
         let Setting { shards, unavailable, .. } = *self.setting;
-        home.stripes = Stripes::around(home.file, shards, shards, unavailable);
-        let stripe =
-            Step::AddStripe { attr: Attr { parent: None, ..home.clone() }, names: Vec::new() };
-        self.steps.extend(home.stripes.shards(home.file).skip(1).map(|at| (at, stripe.clone())));
+        let stripes = Stripes::around(home.file, shards, shards, unavailable);
+        self.add_stripes(home, stripes, Arrivals::new());
+        (home.stripes, home.has_automatic_width) = (stripes, self.needs_leave_to_widen(stripes));
     }
 
     pub(super) fn cut(&mut self, dir: FileId) -> Planned {

@@ -16,6 +16,7 @@ mod lines;
 mod reply;
 mod rewrite;
 mod split;
+mod widen;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +37,9 @@ use shoal_proto::{
     Caller, Errno, FileId, HashSet, Kind, Name, ShardId, Slot, Time, Timestamp, mark,
 };
 use smallvec::SmallVec;
+pub use split::Splitting;
+use widen::WIDENING_TIME;
+pub use widen::Widenings;
 
 use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
@@ -55,6 +59,7 @@ pub enum Task {
         caller: Caller,
         change: Change,
     },
+    /// Or a widening.
     Split(FileId),
     /// A snapshot for listings.
     Cut(FileId),
@@ -289,13 +294,7 @@ impl Turn<'_, '_> {
                 self.await_equals(id, op)?;
                 return Err(self.fetch(id, op, probes));
             }
-            // This needs no record. Any copy of the request that was logged before the split has
-            // left its outcome, which we looked for above, and none can apply after it.
-            Err(Halt::Moved(stripes)) => {
-                mark!("a change came to a directory that had split");
-                self.finish(op, Err(Refusal::Moved(stripes)), SmallVec::new());
-                return Ok(());
-            }
+            Err(Halt::Moved(stripes)) => return self.redirect(id, op, stripes),
         };
         let (mut here, mut elsewhere) =
             (Vec::with_capacity(steps.len()), BTreeMap::<_, Vec<_>>::new());
@@ -304,6 +303,7 @@ impl Turn<'_, '_> {
                 .push(step);
         }
 
+        self.await_pause(id, &here).inspect_err(|_| self.let_go(&mut op.holdings))?;
         self.screen_rewrite(&mut here);
         self.screen_delegation(&mut here);
         if let Some(file) = here.iter().find_map(truncated_by)
@@ -348,7 +348,8 @@ impl Turn<'_, '_> {
         }
         let age = self.claim(id, op, footprint.claims)?;
         // A split carries the names with it, so creates already in the log must land first.
-        if split.is_some() && !self.leader.log.has_applied(op.claimed_at) {
+        let carries_names = |step: &Step| matches!(step, Step::Split { .. } | Step::Widen { .. });
+        if here.iter().any(carries_names) && !self.leader.log.has_applied(op.claimed_at) {
             mark!("a split waited for creates that were in the log");
             return Err(self.block_on(id, Event::Applied));
         }
@@ -377,6 +378,7 @@ impl Turn<'_, '_> {
             attempts: op.attempts,
             now: self.cx.wall,
             serial: op.serial,
+            may_widen: self.config.may_widen() && self.cx.now < op.began + WIDENING_TIME,
             // A shard that fails to vote must not keep the directory from being made.
             is_made_split: op.expects_crowd && op.attempts == 0,
             is_short_of_space: self.cx.is_short_of_space,
@@ -385,7 +387,7 @@ impl Turn<'_, '_> {
             Task::Request { asker, caller, change, .. } => {
                 setting.change(asker.session, caller, change)
             }
-            Task::Split(dir) => setting.split(*dir, self.config.shards),
+            Task::Split(dir) => setting.split(*dir, self.leader.splitting[dir].width),
             Task::Cut(dir) => setting.cut(*dir),
             Task::Reclaim(file) => setting.reclaim(*file),
         }

@@ -16,7 +16,7 @@ type Locks = SmallVec<[LockKey; 4]>;
 
 impl Turn<'_, '_> {
     pub(super) fn succeed(&mut self, op: &mut ChangeOp, outcome: Outcome, txn: Option<TxnId>) {
-        let is_done = !matches!(outcome, Outcome::Refused(_));
+        let is_done = !matches!(outcome, Outcome::Refused(_) | Outcome::Moved(_));
         match (op.task.mkdir(), &outcome) {
             (Some((dir, name)), Outcome::Created { attr, .. }) => {
                 self.leader.forecast.note_made(dir, name, attr)
@@ -31,6 +31,9 @@ impl Turn<'_, '_> {
                 self.leader.tally.splits += u64::from(is_done);
                 self.leader.tally.note_wait(WaitKind::Split, self.cx.now - op.began);
                 self.leader.splitting.remove(&dir);
+                if !is_done {
+                    self.leader.widenings.note_failure(self.cx.now, dir);
+                }
                 self.leader.waits.signal(Event::Split(dir));
             }
             Task::Cut(dir) => {
@@ -89,6 +92,7 @@ impl Turn<'_, '_> {
                 (Ok(Answer::Exists(found)), self.name_locks(*dir, name))
             }
             (Outcome::Refused(errno), _) => (Err(errno.into()), smallvec![]),
+            (Outcome::Moved(stripes), _) => (Err(Refusal::Moved(stripes)), smallvec![]),
             (
                 Outcome::Created { dir: view, attr },
                 Task::Request {

@@ -9,7 +9,7 @@ use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
 use shoal_namespace::{Step, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
-use shoal_proto::{FileId, Kind, NameHash, SessionId, ShardId, Stripes, mark};
+use shoal_proto::{Attr, FileId, Kind, NameHash, SessionId, ShardId, Stripes, Time, mark};
 
 use super::{ChangeOp, Task};
 use crate::Config;
@@ -21,6 +21,13 @@ const RECALL_TIME: Duration = Duration::from_millis(50);
 /// Creates and misses wait this long for a split. Each one answered would bring all its client's
 /// other requests here.
 const HEAD_START: Duration = Duration::from_secs(5);
+
+/// A split or a widening that the home has begun.
+pub struct Splitting {
+    /// How many stripes the next attempt asks for.
+    pub width: u16,
+    head_start_ends: Time,
+}
 
 impl Turn<'_, '_> {
     /// Splits the directory that this change adds a name to, if it is time.
@@ -37,14 +44,15 @@ impl Turn<'_, '_> {
         let stripes = || View(self.cx.store).attr(dir).map(|stripe| stripe.stripes.count());
         let is_widest = || stripes() == Some(self.config.shards);
         self.leader.forecast.note_adder(dir, asker.session, is_widest);
-        let Some(names) = self.names_if_splittable(dir) else { return Ok(()) };
+        let Some(home) = self.home_with_room(dir) else { return Ok(()) };
         self.leader.heat.note_adder(dir, asker.session);
-        if names >= self.config.thresholds.split_names {
-            self.start_split(dir);
+        self.spread_if_large(&home);
+        if home.stripes.is_split() {
+            return Ok(());
         }
         let mut progress = self.want_new_name(id, dir, self.config.name_key.hash(name));
         if progress.is_ok() && self.leader.splitting.contains_key(&dir) {
-            if names < self.config.thresholds.names_before_split() {
+            if home.size < self.config.thresholds.names_before_split() {
                 mark!("a name was let in ahead of a delayed split");
             } else {
                 progress = Err(self.block_on(id, Event::Split(dir)));
@@ -55,7 +63,7 @@ impl Turn<'_, '_> {
 
     /// Splits the directory in which a lookup has missed, if it is time.
     pub fn watch_miss(&mut self, id: OpId, dir: FileId, name: NameHash) -> Result<(), Blocked> {
-        match self.names_if_splittable(dir) {
+        match self.home_with_room(dir) {
             Some(_) => self.want_new_name(id, dir, name),
             None => Ok(()),
         }
@@ -64,10 +72,10 @@ impl Turn<'_, '_> {
     /// Counts a name towards the directory's split, and gives a split its head start.
     fn want_new_name(&mut self, id: OpId, dir: FileId, name: NameHash) -> Result<(), Blocked> {
         if self.leader.heat.note_new_name(dir, name, self.config.shards) {
-            self.start_split(dir);
+            self.start_split(dir, self.config.thresholds.first_width);
         }
         match self.leader.splitting.get(&dir) {
-            Some(&until) if self.cx.now < until => {
+            Some(&Splitting { head_start_ends: until, .. }) if self.cx.now < until => {
                 self.leader.waits.wake_at(id, until);
                 Err(self.block_on(id, Event::Split(dir)))
             }
@@ -76,27 +84,45 @@ impl Turn<'_, '_> {
     }
 
     pub fn split_if_large(&mut self, dir: FileId) {
-        if self.names_if_splittable(dir) >= Some(self.config.thresholds.split_names) {
-            self.start_split(dir);
+        self.home_with_room(dir).into_iter().for_each(|home| self.spread_if_large(&home));
+    }
+
+    fn spread_if_large(&mut self, home: &Attr) {
+        if home.stripes.is_split() {
+            self.widen_if_due(home);
+        } else if home.size >= self.config.thresholds.split_names {
+            self.start_split(home.file, self.config.thresholds.first_width);
         }
     }
 
-    fn names_if_splittable(&self, dir: FileId) -> Option<u64> {
+    /// A directory of which we are the home, if it can get more stripes.
+    fn home_with_room(&self, dir: FileId) -> Option<Attr> {
         let Config { id, shards, .. } = *self.config;
-        let is_ours = dir.shard() == id && id.0 < shards && shards > 1;
-        let attr = is_ours.then(|| self.view().attr(dir))??;
-        let is_whole = attr.kind == Kind::Directory && !attr.stripes.is_split();
-        (is_whole && attr.size <= MAX_NAMES_TO_SPLIT).then_some(attr.size)
+        let home = (dir.shard() == id && id.0 < shards).then(|| self.view().attr(dir))??;
+        let has_room = match home.stripes.is_split() {
+            true => home.may_widen() && self.config.may_widen(),
+            false => home.kind == Kind::Directory && home.size <= MAX_NAMES_TO_SPLIT,
+        };
+        (has_room && home.stripes.count() < shards).then_some(home)
     }
 
-    fn start_split(&mut self, dir: FileId) {
+    /// A crowd's directory gets all shards whatever the `width`, as does one that could not widen later.
+    pub(super) fn start_split(&mut self, dir: FileId, width: u16) {
         let Config { shards, ref unavailable, .. } = *self.config;
-        if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
-            && Stripes::around(dir, shards, shards, unavailable).is_split()
-        {
-            mark!("a directory began to split by itself");
-            splitting.insert(self.cx.now + HEAD_START);
-            self.start(Task::Split(dir), self.cx.now);
+        let needs_all = self.leader.heat.is_crowded(dir) || !self.config.may_widen();
+        let width = if needs_all { shards } else { width };
+        match self.leader.splitting.entry(dir) {
+            Entry::Occupied(mut splitting) => {
+                splitting.get_mut().width = width.max(splitting.get().width)
+            }
+            Entry::Vacant(splitting)
+                if Stripes::around(dir, width, shards, unavailable).is_split() =>
+            {
+                mark!("a directory began to split by itself");
+                splitting.insert(Splitting { width, head_start_ends: self.cx.now + HEAD_START });
+                self.start(Task::Split(dir), self.cx.now);
+            }
+            Entry::Vacant(_) => {}
         }
     }
 

@@ -72,6 +72,7 @@ fn the_directory_after_a_checkpoints_is_made_split_and_no_other() {
     let mut world = World::new(4, 1);
     let mut make_and_fill = |text, files, sessions| {
         let dir = world.mkdir(ROOT, text);
+        world.pass(timeouts::RESEND_PERIOD);
         let was_made_split = stripes(&world, dir).is_split();
         fill(&mut world, dir, 0..files, sessions);
         was_made_split
@@ -86,6 +87,7 @@ fn the_directory_after_a_checkpoints_is_made_split_and_no_other() {
     let again = world.change(create(ROOT, "step500", Kind::Directory));
     assert_eq!(again, Err(Errno::Exists.into()));
     let dir = world.mkdir(ROOT, "step600");
+    world.pass(timeouts::RESEND_PERIOD);
     assert!(!stripes(&world, dir).is_split(), "all ranks make these, and then stat them");
     world.assert_sound();
 }
@@ -106,4 +108,113 @@ fn a_directory_that_was_to_be_made_split_is_made_whole_if_a_shard_is_silent() {
         world.assert_sound();
     }
     assert!(made.iter().filter(|it| !**it).count() <= 1, "only its home is needed: {made:?}");
+}
+
+fn without_old_clients(shards: u16, seed: u64) -> World {
+    let mut world = World::new(shards, seed);
+    tell_all(&mut world, || Input::OldClients(false));
+    world
+}
+
+/// A directory with so many names on four shards, of a cluster that then grows to eight.
+fn outgrown(seed: u64, names: u64) -> (World, FileId) {
+    let mut world = without_old_clients(4, seed);
+    let dir = world.split_dir(ROOT, "old");
+    fill(&mut world, dir, 0..names, 1);
+    (4..8).for_each(|_| _ = world.add_shard());
+    world.shards().for_each(|shard| world.tell_of_shards(shard, 8));
+    tell_all(&mut world, || Input::OldClients(false));
+    world.pass(2 * timeouts::LEASE);
+    (world, dir)
+}
+
+#[test]
+fn a_directory_widens_in_steps_as_it_grows_and_a_crowds_in_one() {
+    let mut world = without_old_clients(128, 1);
+    let (slow, crowded) = (world.mkdir(ROOT, "slow"), world.mkdir(ROOT, "crowded"));
+    let mut widths = Vec::new();
+    for first in (0..24_000).step_by(1000) {
+        fill(&mut world, slow, first..first + 1000, 1);
+        widths.push(stripes(&world, slow).count());
+    }
+    assert_eq!(widths[2], 16, "{widths:?}");
+    widths.dedup();
+    assert_eq!(widths, [1, 16, 64, 128]);
+    assert_eq!(world.list(slow).len(), 24_000);
+
+    fill(&mut world, crowded, 0..2000, 100);
+    assert_eq!(stripes(&world, crowded).count(), 128);
+}
+
+#[test]
+fn a_count_that_a_user_chose_stays_and_nothing_widens_beside_mounts_of_release_0_3() {
+    let (mut world, old) = outgrown(1, 0);
+    let chosen = world.mkdir(ROOT, "chosen");
+    world.change(Change::Split { dir: chosen, stripes: 2 }).unwrap();
+    fill(&mut world, chosen, 0..2000, 50);
+    tell_all(&mut world, || Input::OldClients(true));
+    fill(&mut world, old, 0..2000, 50);
+    assert_eq!([chosen, old].map(|dir| stripes(&world, dir).count()), [2, 4]);
+}
+
+#[test]
+fn an_old_directory_widens_onto_new_shards_amid_a_crowds_creates() {
+    for seed in 0..5 {
+        let (mut world, dir) = outgrown(seed, 1500);
+        world.unreliability = 0.02 * seed as f64;
+        fill(&mut world, dir, 1500..3000, 50);
+        world.assert_sound();
+        assert!(seed > 0 || stripes(&world, dir).count() == 8);
+        assert_eq!(world.list(dir).len(), 3000);
+    }
+}
+
+#[test]
+fn a_widening_is_all_or_nothing_whenever_any_shard_fails_over() {
+    let mut widths = HashSet::default();
+    for seed in 0..96 {
+        let (mut world, dir) = outgrown(seed, 40);
+        let call = world.begin(Change::Split { dir, stripes: 0 });
+        for _ in 0..seed / 8 {
+            world.answer_recalls();
+            world.tick();
+        }
+        world.fail_over(ShardId(seed as u16 % 8));
+        let is_done = world.finish(&call).0.is_ok();
+        world.pass(3 * timeouts::LEASE);
+        assert_eq!(stripes(&world, dir).count(), if is_done { 8 } else { 4 }, "seed {seed}");
+        assert_eq!(world.list(dir).len(), 40, "seed {seed}");
+        world.pass(3 * timeouts::LEASE);
+        widths.insert(stripes(&world, dir).count());
+    }
+    assert!(widths.contains(&8));
+}
+
+#[test]
+fn a_widening_that_meets_a_silent_shard_holds_creates_up_only_once() {
+    let (mut world, dir) = outgrown(1, 1500);
+    (world.deaf, world.session) = (Some(ShardId(7)), SessionId(1));
+    let began = world.now;
+    (1500..1600).for_each(|number| fill(&mut world, dir, number..number + 1, 1));
+    assert!(world.now - began < 2 * timeouts::VOTE_TIMEOUT, "{:?}", world.now - began);
+    assert_eq!(stripes(&world, dir).count(), 4);
+}
+
+#[test]
+fn a_create_that_was_redirected_never_applies_though_a_widening_brings_its_name_there() {
+    let (mut world, dir) = outgrown(1, 0);
+    let (narrow, wide) = (stripes(&world, dir), Stripes::new(8, 8));
+    let moves = (0..).map(|at: u32| at.to_string()).find_map(|text| {
+        let [from, to] = [narrow, wide].map(|it| it.locate(dir, NAME_KEY.hash(&name(&text))));
+        (from != to && to != dir.shard() && to.0 < 4).then_some((text, to))
+    });
+    let (text, to) = moves.unwrap();
+    let early = world.send(to, Body::Change(Slot(9999), create(dir, &text, Kind::File)));
+    assert_eq!(world.finish(&early).0, Err(Refusal::Moved(narrow)));
+
+    world.change(Change::Split { dir, stripes: 0 }).unwrap();
+    world.pass(timeouts::LEASE);
+    world.resend(&early);
+    assert_eq!(world.finish(&early).0, Err(Refusal::Moved(narrow)));
+    assert_eq!(world.lookup(dir, &text), None);
 }

@@ -15,7 +15,7 @@ use shoal_shard::{Config, Input, Output, Shard, Thresholds};
 use shoal_state_machine::{Context, Machine, MemoryStore, Read, Store, Visitor};
 
 pub const ROOT: FileId = FileId::ROOT;
-const NAME_KEY: NameKey = NameKey(11);
+pub const NAME_KEY: NameKey = NameKey(11);
 pub const CAPABILITY_KEY: CapabilityKey = CapabilityKey([1; 32]);
 /// No message between servers can be longer.
 pub const FRAME_BYTES: usize = 20 << 20;
