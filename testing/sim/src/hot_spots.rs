@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags, Paths};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
-use shoal_proto::{Caller, Errno, ShardId};
+use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -332,18 +332,25 @@ fn after_a_pause_a_deep_path_costs_about_as_many_round_trips_as_a_shallow_one() 
                 paths.mkdir(&DEEP[..end], 0o755).await.unwrap();
             }
         });
-        // A kernel walks so, by asking for one name after another.
-        let mut walk = || {
+        // A kernel asks for each directory's mode first.
+        let mut walk = |is_kernel: bool| {
             job.cluster.world.run_for(5000);
-            job.nodes[1].run(&mut job.cluster, async |client| {
-                let began = tokio::time::Instant::now();
-                client.paths(&Caller::root()).resolve(DEEP).await.unwrap();
+            job.nodes[1].run(&mut job.cluster, async move |client| {
+                let (began, root) = (tokio::time::Instant::now(), Caller::root());
+                let mut dir = FileId::ROOT;
+                for name in DEEP.split('/').skip(1) {
+                    if is_kernel {
+                        client.directory_access(&root, dir).await.unwrap();
+                    }
+                    dir = client.lookup(&root, dir, &Name::new(name).unwrap()).await.unwrap().file;
+                }
                 began.elapsed()
             })
         };
-        let (first, again) = (walk(), walk());
-        assert!(4 * again < first, "{first:?} and then {again:?}");
-        assert!(job.total(&["lookup", "getattr"]) <= 2 * 16, "no guess was wasted");
+        let (first, again) = (walk(false), [walk(false), walk(true)]);
+        assert!(again.iter().all(|it| 4 * *it < first), "{first:?} and then {again:?}");
+        let asked = job.requests(&["lookup", "getattr"]);
+        assert!(asked.iter().sum::<u64>() <= 16 + 2 * asked.len() as u64, "{asked:?}");
 
         job.prepare(async |paths| paths.rmdir(DEEP).await.unwrap());
         job.cluster.world.run_for(5000);

@@ -184,6 +184,9 @@ impl Client {
         if let Some(access) = self.peek(|cache, now| cache.access(now, dir)) {
             return Ok(access);
         }
+        if let Some(access) = Box::pin(self.access_ahead(caller, dir)).await {
+            return Ok(access);
+        }
         // Each client has a stripe of its own to ask, or at a barrier all would ask the home.
         let mut shards = self.peek(|cache, _| cache.hints.stripes(dir)).shards(dir);
         let turn = self.session().id().0 as usize % shards.len();
@@ -433,7 +436,9 @@ impl Client {
         let ask = |silent| self.ask(caller, &question, silent);
         // Boxed once it is due, as most of a node's ranks only wait for another's answer.
         let ask = async {
-            self.ask_ahead(caller, &question);
+            if let Question::Name(dir, name, _) = &question {
+                self.ask_beyond(caller, *dir, name);
+            }
             Box::pin(self.ask_past_silent(intent, ask)).await
         };
         // Callers that were woken along with us, as at a barrier, get to board.

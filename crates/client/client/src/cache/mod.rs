@@ -115,9 +115,13 @@ impl Cache {
     /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
     /// lease has lapsed: that happens when the shard is overloaded, and they cost it a scan.
     pub fn wants_subdirs(&self, now: Time, dir: FileId) -> bool {
-        let (shard, key) = (dir.shard(), LockKey::Subdirs(dir));
+        self.hints.is_roaming(now) && !self.has_lock(dir.shard(), LockKey::Subdirs(dir))
+    }
+
+    /// Whether or not its lease has lapsed.
+    fn has_lock(&self, shard: ShardId, key: LockKey) -> bool {
         let held = self.leases.get(&shard).zip(self.stamp(shard, key));
-        self.hints.is_roaming(now) && !held.is_some_and(|(lease, stamp)| lease.covers(stamp))
+        held.is_some_and(|(lease, stamp)| lease.covers(stamp))
     }
 
     fn subdir(&mut self, now: Time, shard: ShardId, dir: FileId, name: &Name) -> Option<Entry> {

@@ -1,6 +1,11 @@
 //! The way that walks last took through each directory, so that a path can be asked for all at once.
 
-use shoal_proto::{Entry, FileId, HashMap, Kind, Name};
+use std::iter::successors;
+
+use shoal_proto::lock::LockKey;
+use shoal_proto::{Entry, FileId, HashMap, Kind, Name, ShardId, Time};
+
+use super::Cache;
 
 const MOST_DIRECTORIES: usize = 4096;
 const MOST_STEPS: usize = 32;
@@ -32,22 +37,45 @@ impl Trail {
         }
     }
 
-    /// The directories that a walk from `dir` will likely pass, with the name that it will want in each.
-    /// The last has no name if walks part ways there.
-    pub fn from(&self, dir: FileId) -> Vec<(FileId, Option<Name>)> {
-        let (mut steps, mut next) = (Vec::new(), Some(dir));
-        while let Some((dir, step)) = next.and_then(|dir| self.0.get_key_value(&dir))
-            && steps.len() < MOST_STEPS
-        {
-            steps.push((*dir, (!step.is_fork).then(|| step.name.clone())));
-            next = (!step.is_fork).then_some(step.subdir);
-        }
-        steps
+    /// The name that a walk will likely want in `dir`.
+    pub fn next(&self, dir: FileId) -> Option<&Name> {
+        self.0.get(&dir).filter(|step| !step.is_fork).map(|step| &step.name)
     }
 
-    /// The same for a walk that has entered `name` in `dir`.
-    pub fn after(&self, dir: FileId, name: &Name) -> Vec<(FileId, Option<Name>)> {
-        let step = self.0.get(&dir).filter(|step| step.name == *name);
-        step.map_or_else(Vec::new, |step| self.from(step.subdir))
+    /// Where `name` led, if it was the last that was entered in `dir`.
+    pub fn subdir(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        self.0.get(&dir).filter(|step| step.name == *name).map(|step| step.subdir)
+    }
+
+    /// The steps from `dir` on, up to the first fork, which has no name.
+    fn steps(&self, dir: FileId) -> Vec<(FileId, Option<Name>)> {
+        let below = |dir: &FileId| self.subdir(*dir, self.next(*dir)?);
+        let dirs = successors(Some(dir), below).take(MOST_STEPS);
+        let entered = dirs.filter(|dir| self.0.contains_key(dir));
+        entered.map(|dir| (dir, self.next(dir).cloned())).collect()
+    }
+}
+
+impl Cache {
+    /// What a walk will likely have to ask from `dir` on, beside a request to `asked`: names, and at a fork
+    /// only the directory's mode. Where only a lease has lapsed, one request to its shard is enough.
+    pub fn guess_walk(
+        &mut self,
+        now: Time,
+        dir: FileId,
+        asked: ShardId,
+    ) -> Vec<(FileId, Option<Name>)> {
+        let (mut steps, mut renewed) = (self.hints.trail.steps(dir), vec![asked]);
+        steps.retain(|(dir, name)| {
+            let (is_known, (shard, key)) = match name {
+                Some(name) => (self.lookup(now, *dir, name).is_some(), self.locate(*dir, name)),
+                None => (self.access(now, *dir).is_some(), (dir.shard(), LockKey::Access(*dir))),
+            };
+            let is_renewed = self.has_lock(shard, key) && renewed.contains(&shard);
+            let is_asked = !is_known && !is_renewed;
+            renewed.extend(is_asked.then_some(shard));
+            is_asked
+        });
+        steps
     }
 }

@@ -1,47 +1,55 @@
 //! Asks for the rest of a path along with its first name.
 //!
 //! After a pause every lease has lapsed, and a walk would take a round trip for each name. A kernel does
-//! not even tell the next name before it has the last. This only fills the cache, so nobody waits for a
-//! wrong guess.
+//! not even tell the next name before it has the last. This only fills the cache, so a wrong guess
+//! gives no wrong answer.
 
 use futures_util::future::{join_all, ready};
 use shoal_proto::meta::Intent;
-use shoal_proto::{Caller, Errno};
+use shoal_proto::timeouts::RESEND_PERIOD;
+use shoal_proto::{Access, Caller, Errno, FileId, Name};
+use tokio::time::timeout;
 
 use super::Question;
 use crate::Client;
 
 impl Client {
-    /// Asks what followed `question` in the last walk, as far as the cache cannot answer that.
-    pub(super) fn ask_ahead(&self, caller: &Caller, question: &Question) {
-        let guesses = self.peek(|cache, now| {
-            let steps = match *question {
-                Question::Name(dir, ref name, _) => cache.hints.trail.after(dir, name),
-                // A kernel asks for a directory's mode before it looks a name up there.
-                Question::Inode(_, dir, Intent::Walk) if cache.access(now, dir).is_none() => {
-                    cache.hints.trail.from(dir)
-                }
-                Question::Inode(..) => Vec::new(),
-            };
-            let unknown =
-                steps.into_iter().filter_map(|(dir, name)| match name {
-                    Some(name) => (cache.lookup(now, dir, &name).is_none())
-                        .then_some(Question::Name(dir, name, Intent::Walk)),
-                    None => (cache.access(now, dir).is_none()).then_some(Question::Inode(
-                        dir.shard(),
-                        dir,
-                        Intent::Walk,
-                    )),
-                });
-            Vec::from_iter(unknown)
+    /// For a lookup of `name` that is about to be sent. Asks for the names that followed it last time.
+    pub(super) fn ask_beyond(&self, caller: &Caller, dir: FileId, name: &Name) {
+        let steps = self.peek(|cache, now| {
+            let (subdir, asked) = (cache.hints.trail.subdir(dir, name)?, cache.locate(dir, name).0);
+            Some(cache.guess_walk(now, subdir, asked))
         });
-        if guesses.is_empty() {
-            return;
+        self.guess(caller, steps.into_iter().flatten().filter(|(_, name)| name.is_some()));
+    }
+
+    /// A kernel asks for a directory's mode before it looks a name up there. Any lookup brings the mode, so
+    /// this asks for the names that followed last time, or waits for the first if that is under way.
+    pub(super) async fn access_ahead(&self, caller: &Caller, dir: FileId) -> Option<Access> {
+        let (name, steps) = self.peek(|cache, now| {
+            let trail = &cache.hints.trail;
+            let name = trail.next(dir).filter(|_| !cache.hints.stripes(dir).is_split())?.clone();
+            let subdir = trail.subdir(dir, &name)?;
+            Some((name, cache.guess_walk(now, subdir, dir.shard())))
+        })?;
+        self.guess(caller, steps.into_iter());
+        // The name may be in doubt for long, which the directory is not.
+        let first = Question::Name(dir, name, Intent::Walk);
+        timeout(RESEND_PERIOD, self.ask_once(caller, &first)).await.ok()?;
+        self.peek(|cache, now| cache.access(now, dir))
+    }
+
+    fn guess(&self, caller: &Caller, steps: impl Iterator<Item = (FileId, Option<Name>)>) {
+        let guesses = Vec::from_iter(steps.map(|(dir, name)| match name {
+            Some(name) => Question::Name(dir, name, Intent::Walk),
+            None => Question::Inode(dir.shard(), dir, Intent::Walk),
+        }));
+        if !guesses.is_empty() {
+            let (client, caller) = (self.clone(), caller.clone());
+            self.0.runtime.spawn(async move {
+                join_all(guesses.iter().map(|guess| client.ask_once(&caller, guess))).await;
+            });
         }
-        let (client, caller) = (self.clone(), caller.clone());
-        self.0.runtime.spawn(async move {
-            join_all(guesses.iter().map(|guess| client.ask_once(&caller, guess))).await;
-        });
     }
 
     /// Sends `question` unless it is under way.
