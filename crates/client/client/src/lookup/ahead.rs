@@ -6,7 +6,7 @@
 
 use futures_util::future::{join_all, ready};
 use shoal_proto::meta::Intent;
-use shoal_proto::timeouts::RESEND_PERIOD;
+use shoal_proto::timeouts::SHORT_LEASE;
 use shoal_proto::{Access, Caller, Errno, FileId, Name};
 use tokio::time::timeout;
 
@@ -33,9 +33,9 @@ impl Client {
             Some((name, cache.guess_walk(now, subdir, dir.shard())))
         })?;
         self.guess(caller, steps.into_iter());
-        // The name may be in doubt for long, which the directory is not.
+        // The name may be in doubt for long, which the directory is not. A later answer brings no lease.
         let first = Question::Name(dir, name, Intent::Walk);
-        timeout(RESEND_PERIOD, self.ask_once(caller, &first)).await.ok()?;
+        timeout(SHORT_LEASE, self.ask_once(caller, &first)).await.ok()?;
         self.peek(|cache, now| cache.access(now, dir))
     }
 
