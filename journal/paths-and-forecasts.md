@@ -1,0 +1,41 @@
+# The round trips before a checkpoint's first create
+
+**Problem.** After a pause every lease has lapsed, and a client walked its path one name at a time. It then sent one create to find out whether the directory had split, and waited for the split. The studies of release 0.3 put the walk at 0.04 to 0.14 s of the slowest create at depth 9, and the split at 40% of it.
+
+**All counts here are from dev builds on a machine of 32 cores with a load of 110 to 240.** Times there varied by a factor of two between rounds and showed nothing, so no gain in time is claimed. The command is `bench checkpoint --clients 400 --ranks 8400 --bytes 0 --rounds 4 --pause 2` on four metadata servers, and the figures are of rounds 2 to 4.
+
+## The remembered path
+
+A client notes the subdirectory that it last entered in each directory. A request that has to be sent takes the rest of that trail along. In the simulator a walk of 16 names after a pause takes under a quarter of the first walk's time, for a library and for a kernel.
+
+| requests for lookups and attributes at depth 9 | libraries | like mounts |
+|---|---|---|
+| One name at a time | 1,873 to 2,084 | 1,946 to 2,223 |
+| Every step at once | 2,915 to 3,143 | 3,777 to 5,789 |
+MEASURED
+
+**Our first form nearly doubled a mount's requests.** A serial walk asks each *shard* once, since that renews all its locks, and we asked for each name. A kernel also wants each directory's mode, which we fetched beside the lookup that brings it. Now the mode waits for that lookup.
+
+- That wait first ended after 250 ms. On a busy machine this cost an extra request. It now ends with the lease that the answer would bring.
+- The trail stops at a *fork*, where the last two walks went different ways. Otherwise each client would lock the name of the last checkpoint, which is about to be deleted.
+- A library knows its whole path, and could ask for the name at the fork in the first round trip too. That is not built.
+
+## Siblings
+
+A lookup that others wait for, as it finds out whether the directory has split, asks for the subdirectories too. In the simulator, 21 ranks that each enter another subdirectory send one lookup a node, where each sent its own.
+
+## Splitting before the burst
+
+| option | verdict |
+|---|---|
+| Split when a crowd visits an empty directory | Rejected on paper. Such crowds `stat` the directory, which then costs a request for each stripe, and a crowd that only looks for a few libraries would split it too. |
+| **Split in the `mkdir`, if a crowd filled the last directory of that series** | Built. The parent's shard has a stripe of that one, so it needs no message to know. Its lookups also tell the stripes. |
+
+| creates that were sent, for 8,400 ranks at depth 1 | libraries | like mounts |
+|---|---|---|
+| Split by the burst | 10,576 to 10,869 | 8,746 to 8,756 |
+| Made split | 8,400 | 8,400 |
+
+So each of a mount's 21 creates is one round trip, and none waits for a split. By the code, a library at depth *d* had up to *d* + 2 round trips in series and the split, and has 3.
+
+The forecast is in the leader's memory. It misses a job's first checkpoint, one after a failover, and those whose parent is new each time or has split. It is withheld if several clients made the last directory, as Python's `makedirs` goes on to `stat` it in every rank.

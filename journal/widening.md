@@ -1,0 +1,31 @@
+# A directory's width: around dead shards, in steps, and onto new servers
+
+**Problem.** A directory [split once, over all shards](splitting.md). So one shard without a quorum stopped every checkpoint, a directory of 2,000 names had 256 stripes on 128 servers, and an old one never used new servers.
+
+## The map keeps its format
+
+| option | verdict |
+|---|---|
+| A map with gaps, as in the studies of release 0.3 | Rejected on paper. It keeps nearly all the width. But a mount of 0.3 may connect at any time, would look for names in the gaps, and would be told that they are absent. |
+| Consistent hashing, so that a widening moves fewer names | Rejected for the same reason. |
+| **A row of shards on a ring, as before, with the ring chosen to avoid the dead** | Built. It works at level 3 too. |
+
+The price is width. With three of 64 shards dead a directory gets over a third of them on average, and at worst it stays whole. With 3 of 24 shards dead, a job made its 20,000 files in 2 s on a busy machine. An older directory with a stripe on a dead shard still cannot be listed.
+
+## One transaction
+
+Nearly all names change stripes in a widening. Moving them a page at a time would need two maps in force at once, which no mount of 0.3 can follow. So the home gathers all names, and one transaction moves them. **That limits widening to about 131,000 names,** and a checkpoint's directory has more.
+
+A vote could have carried each stripe's names, but a stripe that also receives names would then prepare twice. In place of that a stripe pauses when it is asked, and the transaction checks its version. So safety rests on the version alone.
+
+Three things had rested on a map being final:
+
+- **A redirect was not logged.** A name can now move *to* a stripe that redirected its create, where a late copy of that request would apply. Such redirects are now logged. The home never gains names, so a checkpoint's redirects stay free.
+- **A rename followed one redirect** for its target. Maps from before and after a widening can point at each other, so it follows until a shard repeats, and then has those facts checked.
+- **A `stat` asked the stripes that the home had named.** It now starts again if any has another map.
+
+## When
+
+The first width is 16, so up to eight servers nothing changes. On 128 shards a directory has 16 stripes at 3,000 names, then 64, and then 128. Its listing and `stat` so take as many requests as on eight servers; we did not time them there. A crowd's directory gets all shards at once. After a cluster grew from three servers to six, a directory of 20,000 names widened from 6 shards to 12 under its next checkpoints.
+
+**Cost.** Inodes stay where they were made. So the names that a directory had at its last widening take two requests to `stat`, and a transaction to remove. That was 1,024 names, and is now up to 4,096 on 64 shards and 16,384 on 256. Changes in the directory wait while it widens, and for about 3 s at worst if a shard dies meanwhile.
