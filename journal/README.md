@@ -11,7 +11,7 @@ Each page records one design decision: the problem, the options that were tried,
 | Starting points | [Prior art](prior-art.md), [the baseline](baseline.md), [four settings](sizing.md), [corner cases](corner-cases.md) | |
 | A checkpoint's creates | [Splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md) | |
 | A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
-| Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
+| Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
 | Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
 | Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
 | The mount | [Decisions over two ports](vfs.md), [the preload library](preload.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [departures in names](departures.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |

@@ -1,0 +1,63 @@
+# Who goes first, and what a rank costs
+
+**The problem.** A job's data waited while any of its creates were under way, for up to 3.6 s. That left the disks idle behind creates that were already queued, and stopped ranks that write several files once for each file.
+The aims were to halve a checkpoint's slowest close and a rank's CPU. **Both are missed,** and the rule that was chosen has not been timed on an idle machine.
+
+## The roofline
+
+The studies of release 0.3 put a 4 KiB rank at 16 µs of CPU and 13 KB of log. For 100,800 ranks on one machine that is 1.3 GB, or 0.65 s of [its one disk](one-disk.md#the-disks-floor), which is already more than half of the 1.05 s that libraries took.
+Like mounts, servers and generator together used about 50 s of CPU, which is 1.6 s of 32 cores. So libraries can gain by overlapping their data with their creates, and mounts only by less work.
+
+`perf` on a busy machine, in µs of all servers' CPU for a rank:
+
+| | leaders | network | log | afterwards: followers, idling | saving, flushing, compacting |
+|---|---|---|---|---|---|
+| libraries, 4 KiB, 4 servers | 42 | 34 | 11 | 40 | 58, half of it the kernel, mostly for fresh pages |
+| like mounts, empty, 8 servers | 100, with some followers' work | 72 | 23 | 41 | 19 |
+
+A mount's creates come a few at a time, so what it pays for is packets, entries and wake-ups, and not records.
+
+## Trials on 32 idle cores
+
+Release builds of about b2ce1b05 with switches, 8 metadata servers on one disk, 4,800 clients of 21 ranks and 4 KiB. Each cell is two rounds on a new cluster, and the first row four. The host was noisy, most in the starred runs, so a tenth means nothing.
+
+| s | libraries: create | close | like mounts: create | close |
+|---|---|---|---|---|
+| release 0.3's rule | 0.37 to 0.56 | 1.10 to 1.37 | 1.25 to 1.58 | 2.02 to 2.29 |
+| no head start | 0.65, 0.70 | **0.85, 0.91** | 2.02, 2.09 | 2.02, 2.11 |
+| 4 MiB may flow during it | 0.50, 0.58 | 1.00, 1.03 | 1.99, 2.52 | 2.00, 2.53 |
+| 1 MiB may (d0643078)\* | 0.59, 0.62 | 1.05, 1.12 | 2.80, 3.05 | 2.80, 3.06 |
+| that, with a shard's window of 512 KiB | | | 1.65, 2.01 | 1.67, 2.02 |
+| one small transfer needs no credit (d0643078)\* | 0.50, 0.98 | 1.27, 1.98 | 1.39, 1.72 | 2.05, 2.61 |
+| windows four times as wide | 0.37, 0.45 | 1.19, 1.25 | | |
+| disks on tmpfs | 0.35, 0.47 | 0.89, 1.00 | 1.17, 1.24 | 1.78, 1.85 |
+| leaders log no data (unsafe; bounds the gain of a late third copy) | 0.35, 0.44 | 0.90, 1.01 | | |
+| **two network threads, not four** | 0.32, 0.35 | 1.06, 1.08 | 1.02, 1.20 | 1.74, 2.00 |
+
+We had expected a narrow window to serve both kinds. But a mount's data costs least when it waits and then goes in one packet, and each create that meets data is one of 21 in a row.
+
+## The rule
+
+**A job's data waits while its first files are being made one by one, at a rate that keeps the servers busy** (`relay::head_start`, dfc76cb9). Libraries thus get no head start, and mounts keep theirs but for the stragglers.
+A session that has committed holds back nothing, and asks for no credit. Relays no longer watch each other's creates.
+
+With it came two savings. Records gather for up to 5 ms while four or more are in the log (20735ea7), and a leader applies the records that it proposed without decoding them (eefcc77d).
+
+These are release builds on 4 servers and 1,200 clients, in turn, **at load averages of 150 to 240**:
+
+| | without the rule and the gathering | with |
+|---|---|---|
+| Each client writes 12 files in a row: all, s (six runs) | 5.71 to 7.42 | **3.65 to 5.78**, 22 to 36% less in each pair |
+| Libraries, 25,200 ranks: slowest close, s (12 rounds; four of those without did gather) | 1.98 (0.80 to 3.10) | 2.31 (1.05 to 3.51) |
+| their slowest create | 1.15 (0.38 to 1.94) | 1.57 (0.93 to 2.55) |
+
+**A library's slowest create pays,** and where the cores are the limit its close gains nothing. We took that for the idle machine's quarter, since a job resumes at its last close.
+The gathering by itself, like mounts: 290 to 307 µs a rank against 300 to 402, in four rounds each. Not decoding showed no gain above the noise; by the profile it is worth about 3 µs.
+
+## Not built, or not settled
+
+- **Two network threads** took 12 to 15% off the servers' CPU on the idle machine. On a server of its own they might cap the packets, which one machine cannot show, so four stay.
+- **A nap of 250 µs before a busy network thread sleeps,** to take packets in batches: 249 to 358 µs a rank against 290 to 307, on the busy machine.
+- **Small files on the object servers** were [tried before](packs.md#4-kib-stays-inline), and saved the metadata servers 15%.
+- **Bytes kept out of RocksDB** would save most of the 58 µs and half of the disk's writes, but all after the burst. It needs a new format on disk, with its own reclaiming, scrub and snapshots.
+- **Analysis** at 50,000 operations a second had a p99 of 169 to 194 ms beside libraries, and 510 to 636 ms beside mounts. The generator's own delay had a p99 of 76 to 603 ms, so that machine cannot judge the shards. Shorter lingers, entries and windows changed nothing. Floods were not measured.
