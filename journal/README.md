@@ -9,7 +9,7 @@ Each page records one design decision: the problem, the options that were tried,
 | subject | in force | replaced |
 |---|---|---|
 | Starting points | [Prior art](prior-art.md), [the baseline](baseline.md), [four settings](sizing.md), [corner cases](corner-cases.md) | |
-| A checkpoint's creates | [Splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md) | |
+| A checkpoint's creates | [Splitting a directory](splitting.md), [widening](widening.md), [paths and forecasts](paths-and-forecasts.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md) | |
 | A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
 | Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
 | Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |

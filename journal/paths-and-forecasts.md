@@ -12,7 +12,7 @@ A client notes the subdirectory that it last entered in each directory. A reques
 |---|---|---|
 | One name at a time | 1,873 to 2,084 | 1,946 to 2,223 |
 | Every step at once | 2,915 to 3,143 | 3,777 to 5,789 |
-MEASURED
+| **Each lapsed shard at once** | 1,842 to 2,341 | 1,526 to 2,465 |
 
 **Our first form nearly doubled a mount's requests.** A serial walk asks each *shard* once, since that renews all its locks, and we asked for each name. A kernel also wants each directory's mode, which we fetched beside the lookup that brings it. Now the mode waits for that lookup.
 

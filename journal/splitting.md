@@ -5,7 +5,7 @@ second. It has to reach every server in the first few milliseconds of that. But 
 hold a few dozen names, and for those a split is pure cost.
 
 **Chosen.** A directory splits once, over all shards: when two or more sessions add 128 names within
-250 ms, or when it has 1,024. [Hot spots](hot-spots.md) later changed the first of these.
+250 ms, or when it has 1,024. [Hot spots](hot-spots.md) later changed the first of these, and directories now [widen](widening.md).
 
 ## How we got there
 

@@ -10,7 +10,7 @@ use crate::reach::{self, Place};
 /// Spread a directory's names over several shards, making the directory if there is none.
 ///
 /// This is seldom needed: a directory spreads itself when it grows, or when many clients write to
-/// it. It splits only once, so a count that is set here is for good.
+/// it. A count that is set here is for good. Without one, a split directory widens onto all shards.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
