@@ -25,6 +25,8 @@ Heat is counted in bytes, and a lender copies the whole fragment. So a mapped pr
 The fixed time was the storm of [slow-servers.md](slow-servers.md) again: a crowd that was slow because it was a crowd went back to the owners. Of the remaining 0.38, the lenders' copies explain about 0.02.
 Our guess for the rest is hedged reads by clients that have no history yet, and wait for their first connections.
 
+`shoal bench launch` with 150 clients on 42 servers gave 2.05 times the mean, and 1.28 times the bytes. With one of those servers killed and another stopped, all 150 clients still read the right bytes.
+
 For a file of 24 KiB the busiest server sent 13 times the mean, which was 3 MB: its owner sends each of 117 lenders a copy. Lenders that fetch from each other would cure that, and were not built.
 
 ## Costs

@@ -33,7 +33,9 @@ Bytes are those that the object servers read. Slices are of a file of 512 MiB, a
 | six nodes, every sixth record of 47,008 bytes | 1.35 | 1.00 | 4.2 to 5.1 | 1.3 to 4.0 | strides |
 
 The last row is ior-hard's pattern, from a Python script, since IOR was not at hand. It went from 23 requests a MiB to 1.3. Its rate was 0.16 to 0.28 of the same calls in order, and is now 0.64, 0.61, 1.30, 0.69, 0.71 and 1.07.
-The four low figures are each mount's first two passes, while its cache still grows and its CPU is three times as high. Our guess, not checked, is page faults.
+The four low figures are each mount's first two passes, while its cache still grows and its CPU is three times as high. Our guess is page faults: with the caches full beforehand, its CPU was 1.2 to 1.7 s a GB against 1.2 to 1.5 in order. The rates of that run, 0.64, 1.3 and 2.6, say only that the machine was busy.
+
+Python, run from a mount with five of its packages there, made 135 requests of the object servers at its first start, and none at its second and third.
 
 `ncks` on a classic file's level went from 14 to 27 MiB/s to 28 to 71. Copying all of that file ran at 104 before, and at 89 and 122 after.
 
@@ -53,3 +55,7 @@ We expected classic netCDF to follow `st_blksize` too. It fetched 1.08 times wit
 
 **Ranks in step fetched a file 6.6 times,** when the file was twice as large as a cache of 48 MiB. The leader's read-ahead pinned three quarters, and old hot entries held the rest, so each object was evicted before the second rank came to it.
 Limiting one stream to a quarter gave 1.9 times. Keeping a third for hot entries, and not a half, gave 1.0. A rank that falls behind by more than about half of the cache still fetches for itself.
+
+**A mount grew by 340 MiB under a setting of 256.** A reply is a little over 1 MiB, and we take it that the allocator's next size, 1.25 MiB, is all resident in huge pages. The cache now holds four fifths of the setting, and the default is 320 MiB, so it holds what it held for the figures above.
+
+**A setting of 48 MiB is still too small for ranks in step.** It holds 38 MiB, under five objects, and they fetch a large file 1.7 times. Cutting hot entries to a quarter changed nothing, and the cause is not known. The test keeps its cache of 48 MiB, by a setting of 60.

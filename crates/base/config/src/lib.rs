@@ -174,13 +174,13 @@ pub struct DataSettings {
     /// Bounds written bytes that are not yet on the object servers. Parity comes on top, as does
     /// up to `inline_bytes` for each file.
     pub write_memory_bytes: usize,
-    /// Bounds bytes that are fetched before they are asked for.
+    /// Bounds the cache of file data, which includes read-ahead.
     pub read_memory_bytes: usize,
 }
 
 impl Default for DataSettings {
     fn default() -> Self {
-        Self { inline_bytes: None, write_memory_bytes: 512 << 20, read_memory_bytes: 256 << 20 }
+        Self { inline_bytes: None, write_memory_bytes: 512 << 20, read_memory_bytes: 320 << 20 }
     }
 }
 

@@ -112,10 +112,13 @@ impl Lifecycle<Key, Entry> for Policy {
 }
 
 impl Cache {
+    /// A fifth of the limit is left for the allocator, which rounds a reply of just over 1 MiB up by a quarter.
     pub fn new(limit_bytes: usize) -> Self {
         let mut options = OptionsBuilder::new();
-        let options =
-            options.weight_capacity(limit_bytes as u64).hot_allocation(REREAD_SHARE).build();
+        let options = options
+            .weight_capacity((limit_bytes / 5 * 4) as u64)
+            .hot_allocation(REREAD_SHARE)
+            .build();
         let entries = unsync::Cache::with_options(
             options.expect("the capacity is set"),
             Policy,

@@ -38,7 +38,7 @@ async fn ranks_that_share_a_file_fetch_it_once_even_if_it_is_larger_than_the_cac
         let servers = Servers::start(12);
         let (shard, bytes) = new_file(&servers, 1, len).await;
         servers.set_speed(100);
-        let handle = Handle::of(&client_with(&servers, 48 * MIB), &shard);
+        let handle = Handle::of(&client_with(&servers, 60 * MIB), &shard);
         let ranks = join_all((0..21).map(|_| handle.assert_holds(&bytes)));
         let fetched = fetched_by(&servers, ranks).await;
         assert!(fetched <= len + KIB, "{fetched} bytes for {len}");
