@@ -14,6 +14,9 @@ use shoal_proto::NodeId;
 type Server<'a> = (NodeId, &'a str);
 
 /// The members of `rounds` shards for each server, with the leader first.
+///
+/// The servers lead in the same order in every round. A directory's stripes are on consecutive
+/// shards, so they get as many different leaders as there can be.
 pub fn lay_out(servers: &[Server<'_>], size: usize, rounds: u16) -> Vec<Vec<NodeId>> {
     let mut order = servers.to_vec();
     order.sort_by_cached_key(|&(id, domain)| {
@@ -28,7 +31,8 @@ pub fn lay_out(servers: &[Server<'_>], size: usize, rounds: u16) -> Vec<Vec<Node
     for _ in 0..rounds {
         while deal.improve() {}
         let groups = deal.copysets.iter().flat_map(|copyset| deal.groups(copyset));
-        let groups = Vec::from_iter(groups.map(|it| Vec::from_iter(it.iter().map(|it| it.0))));
+        let mut groups = Vec::from_iter(groups.map(|it| Vec::from_iter(it.iter().map(|it| it.0))));
+        groups.sort();
         deal.heirs.extend(groups.iter().flat_map(|it| it[1..].iter().map(|&heir| (it[0], heir))));
         shards.extend(groups);
     }

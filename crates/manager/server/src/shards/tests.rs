@@ -108,6 +108,19 @@ fn a_new_layout_is_exactly_even() {
 }
 
 #[test]
+fn consecutive_shards_have_different_leaders() {
+    for (servers, domains) in (1..=16).map(|n| (n, n)).chain([(6, 3), (8, 4), (32, 4)]) {
+        for replicas in [ReplicaCount::Three, ReplicaCount::Five] {
+            let site = Site::with(replicas, servers, domains);
+            let leaders = Vec::from_iter(site.shards.iter().map(|it| it.members[0])).repeat(2);
+            for run in leaders.windows(servers as usize) {
+                assert_eq!(BTreeSet::from_iter(run).len(), run.len(), "{servers} in {domains}");
+            }
+        }
+    }
+}
+
+#[test]
 fn no_server_inherits_two_leads_from_one_that_dies() {
     for servers in [8, 16, 32] {
         let site = Site::new(servers, servers);
