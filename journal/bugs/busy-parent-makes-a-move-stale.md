@@ -35,5 +35,12 @@ Reading the code showed one more hole. A second move that applied during a watch
 Also `walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_from_its_lock`, and
 `a_directory_follows_its_move_while_creates_queue_for_its_old_parent`. `a_directory_follows_its_move_while_renames_between_other_directories_queue` passes without the fix too.
 
+**The first test of the long queue was wrongly staged.** It stopped and resumed the three metadata servers in turn, meaning to leave them a twentieth of the time, and failed 5 of 8 runs at a load near 200.
+The test's `pause` waits up to 50 ms for each server, so the first was stopped for longest. In two failures the manager stood that one down, and the wait ended with the handover of its shards. A third run lasted 36 s, which fits the limit of 30 s, but its `rename` was not timed.
+The test now delays each sync of the logs by 120 ms under a queue of 50, and asserts that the `rename` outlasted four leases. At a load of 270 the `rename` took 7.9 s in each of three runs. The code before 566577f2 failed both of its runs, after 1.3 s and 1.5 s.
+
+Those failures showed a real limit, which the manual had left out: **a change of leader at the directory's home ends the wait.** Watches are not in the log, so the new leader answers the repeated `rename` once the old leases have run out.
+To cure that, a watcher would have to tell the new leader of its debt within that time, and a repeated change would have to wait again. That was not built.
+
 **Cost.** No request, and one read of a shared list for each step of a path. While a gate is closed each step reads its thread's stack once more, and those that it stops wait for the calls that had queued before them.
 On a busy machine `getcwd` and a relative `open` were right within 0.1 s of the rename, beside 20 ranks and beside 128. Each recall of a watch costs one more message. A `rename` of a watched directory waits for the watcher's queue, and two that cross wait about 3 s where they waited 1.1 s.

@@ -1,18 +1,20 @@
 //! A directory that another mount moves while calls on this one queue for the kernel's locks.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal_proto::FileId;
-use shoal_proto::timeouts::WATCHER_LIMIT;
+use shoal_proto::timeouts::{LEASE, WATCHER_LIMIT};
 use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
 
 use super::moves::idle_in;
+use crate::posix::Daemon;
 
 const RANKS: usize = 20;
 
@@ -108,29 +110,33 @@ fn walks_through_the_old_parent_go_on_while_a_shard_that_is_down_keeps_a_move_fr
     assert!(quickest < Duration::from_secs(3), "each walk has waited out the gate's limit");
 }
 
-fn pause_shards_for(cluster: &TestCluster, span: Duration) {
-    cluster.names(Role::Meta).iter().for_each(|server| cluster.pause(server));
-    thread::sleep(span);
-    cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
+/// Holds up each sync of a metadata server's log, and nothing else that the server does.
+fn delay_syncs(cluster: &TestCluster, server: &str, by: Duration) -> Daemon {
+    let pid = cluster.local().pid(cluster.node(server)).unwrap();
+    let mut tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let status = |task: &DirEntry| fs::read_to_string(task.path().join("status"));
+    let log = tasks.find(|it| status(it).is_ok_and(|it| it.starts_with("Name:\tlog\n"))).unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-qq", "-o", "/dev/null", "--trace=fdatasync", "-p"]).arg(log.file_name());
+    strace.arg(format!("--inject=fdatasync:delay_enter={}ms", by.as_millis()));
+    let strace = Daemon(strace.spawn().unwrap());
+    let is_traced = || !status(&log).unwrap().contains("TracerPid:\t0\n");
+    eventually("the log's thread is traced", Duration::from_secs(60), is_traced);
+    strace
 }
 
-/// The shards run for a moment in each 20 ms, and a create needs several such moments. So the queue takes
-/// many leases to pass, though no call is slow.
+/// Each create keeps the parent's lock for a slow sync. So the queue takes six leases to pass, though no call is slow.
 #[test]
 fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_had_to_pass() {
-    const QUEUE: usize = 200;
+    const QUEUE: u32 = 50;
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = &[0, 1].map(|it| cluster.mount(it));
     ["runs/job", "done"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
     let (_idle, link) = idle_in(&here.join("runs/job"));
-    let (is_over, all_at_work) = (&AtomicBool::new(false), &Barrier::new(QUEUE + 1));
-    let told = thread::scope(|threads| {
-        threads.spawn(|| {
-            while !is_over.load(Relaxed) {
-                pause_shards_for(&cluster, Duration::from_millis(20));
-                thread::sleep(Duration::from_millis(1));
-            }
-        });
+    let slow_down = |server| delay_syncs(&cluster, server, 6 * LEASE / QUEUE);
+    let brakes = Vec::from_iter(cluster.names(Role::Meta).into_iter().map(slow_down));
+    let (is_over, all_at_work) = (&AtomicBool::new(false), &Barrier::new(QUEUE as usize + 1));
+    let (told, took) = thread::scope(|threads| {
         for rank in 0..QUEUE {
             threads.spawn(move || {
                 all_at_work.wait();
@@ -142,12 +148,16 @@ fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_
         all_at_work.wait();
         let has_begun = || fs::read_dir(there.join("runs")).unwrap().count() > 5;
         eventually("the queue has formed", Duration::from_secs(60), has_begun);
+        let began = Instant::now();
         let renamed = fs::rename(there.join("runs/job"), there.join("done/job"));
         let told = renamed.and_then(|()| fs::read_link(&link));
+        let took = began.elapsed();
         is_over.store(true, Relaxed);
-        told
+        drop(brakes);
+        (told, took)
     });
-    assert_eq!(told.unwrap(), here.join("done/job"));
+    assert_eq!(told.unwrap(), here.join("done/job"), "after a rename of {took:?}");
+    assert!(took > 4 * LEASE, "the queue has passed in {took:?}, which tests no long wait");
 }
 
 /// One move needs a shard that is away, and the other waits for its turn behind that one. The kernel tries a walk
