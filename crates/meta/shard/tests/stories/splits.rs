@@ -218,3 +218,24 @@ fn a_create_that_was_redirected_never_applies_though_a_widening_brings_its_name_
     assert_eq!(world.finish(&early).0, Err(Refusal::Moved(narrow)));
     assert_eq!(world.lookup(dir, &text), None);
 }
+
+#[test]
+fn names_that_a_stripe_takes_after_it_was_asked_survive_the_widening() {
+    let (mut world, dir) = outgrown(1, 40);
+    let shards = Vec::from_iter(stripes(&world, dir).shards(dir));
+    let (forgetful, slow) = (shards[1], shards[2]);
+    world.deaf = Some(slow);
+    let widening = world.begin(Change::Split { dir, stripes: 0 });
+    (0..4).for_each(|_| world.tick());
+    // Its next leader knows of no pause.
+    world.fail_over(forgetful);
+    let texts = (0..100).map(|at| format!("late{at}"));
+    let texts = Vec::from_iter(texts.filter(|it| world.locate(dir, &name(it)) == forgetful));
+    let calls = Vec::from_iter(texts.iter().map(|it| world.begin(create(dir, it, Kind::File))));
+    calls.iter().for_each(|call| _ = world.finish(call).0.unwrap());
+    world.deaf = None;
+
+    world.finish(&widening).0.unwrap();
+    world.assert_sound();
+    assert_eq!((stripes(&world, dir).count(), world.list(dir).len()), (8, 40 + texts.len()));
+}
