@@ -29,3 +29,7 @@ Three things had rested on a map being final:
 The first width is 16, so up to eight servers nothing changes. On 128 shards a directory has 16 stripes at 3,000 names, then 64, and then 128. Its listing and `stat` so take as many requests as on eight servers; we did not time them there. A crowd's directory gets all shards at once. After a cluster grew from three servers to six, a directory of 20,000 names widened from 6 shards to 12 under its next checkpoints.
 
 **Cost.** Inodes stay where they were made. So the names that a directory had at its last widening take two requests to `stat`, and a transaction to remove. That was 1,024 names, and is now up to 4,096 on 64 shards and 16,384 on 256. Changes in the directory wait while it widens, and for about 3 s at worst if a shard dies meanwhile.
+
+## Can the checks fail?
+
+A widening that recalls no locks fails some of the first hundred widening seeds. One that ignores the stripes' versions passed 40 of them, since the pause hides it. So a story fails a stripe over after it was asked, and that loses names without the check.
