@@ -203,6 +203,17 @@ impl MemoryDisk {
         (head.base.index, entries.keys().last().map_or(head.base.index, |last| *last))
     }
 
+    /// The entry that a group's synced log begins after.
+    pub fn base(&self, group: GroupId) -> Position {
+        self.group(group).head.base
+    }
+
+    /// Whether a group's synced log has a committed entry, or has had it.
+    pub fn has_logged(&self, group: GroupId, Position { term, index }: Position) -> bool {
+        let Group { head, entries, .. } = &*self.group(group);
+        index <= head.base.index || entries.get(&index).is_some_and(|entry| entry.term == term)
+    }
+
     fn group(&self, group: GroupId) -> MappedMutexGuard<'_, Group> {
         MutexGuard::map(self.0.lock(), |contents| contents.groups.entry(group).or_default())
     }

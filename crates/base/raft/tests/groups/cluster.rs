@@ -259,6 +259,11 @@ impl Cluster {
         self.nodes[node].disk.logged(GROUP)
     }
 
+    /// Whether `node` has the entry that the log of `other` begins after, or has left it behind.
+    pub fn has_base_of(&self, node: usize, other: usize) -> bool {
+        self.nodes[node].disk.has_logged(GROUP, self.nodes[other].disk.base(GROUP))
+    }
+
     pub fn saved_lines(&self, node: usize) -> usize {
         ledger::lines(&self.nodes[node].disk.saved(GROUP).1).len()
     }

@@ -199,16 +199,15 @@ fn lose_tables_beside_old_disks(spare_log_bytes: usize) -> bool {
             let disk = cluster.copy_disk(forgetful);
             let [before, apart, after] = [3000, 2000, 3000].map(|most| cluster.rng.u64(..most));
             cluster.run(before);
-            // An absent leader logs on, so the end of its log would not show what it lacks.
-            let is_follower = cluster.leader().is_some_and(|(leader, _)| leader != absent);
-            let apart = apart + longer * u64::from(is_follower);
+            let apart = apart + longer;
             cluster.isolate(absent);
             cluster.run(apart);
             cluster.lose_table(tableless);
             let latest = cluster.nodes[forgetful].disk.clone();
             cluster.restart_on(forgetful, disk);
-            let base = cluster.logged(tableless).0;
-            let is_last_copy = [forgetful, absent].iter().all(|&it| cluster.logged(it).1 < base);
+            // An absent leader logs on, so the end of its log would not show what it lacks.
+            let is_last_copy =
+                ![forgetful, absent].iter().any(|&it| cluster.has_base_of(it, tableless));
             cluster.run(after);
             let node = cluster.rng.usize(..3);
             cluster.crash(node);
