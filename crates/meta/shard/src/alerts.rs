@@ -62,9 +62,18 @@ impl Turn<'_, '_> {
         Alert(scopes.map(|scope| (scope, locks.recall(self.cx.now, scope, spared))).collect())
     }
 
+    /// Before these directories are moved. A watcher comes to a new leader only once it has seen its lease
+    /// end, which is about when that leader is elected.
+    pub fn await_returning_watchers(&mut self, id: OpId, moved: &[FileId]) -> Result<(), Blocked> {
+        if !moved.is_empty() && self.cx.now < self.leader.watchers_from {
+            return Err(self.block_until(id, self.leader.watchers_from));
+        }
+        Ok(())
+    }
+
     pub fn await_watchers(&mut self, id: OpId, Alert(recalls): &Alert) -> Result<(), Blocked> {
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from));
+        if self.cx.now < self.leader.watchers_from {
+            return Err(self.block_until(id, self.leader.watchers_from));
         }
         let locks = &self.leader.cache_locks;
         match recalls.iter().find(|(scope, round)| !locks.is_clear(*scope, *round)) {

@@ -48,6 +48,7 @@ impl Turn<'_, '_> {
         if Term(term.0 + 1) == leader.term() {
             mark!("a new leader was told of the last one's locks");
             leader.unlogged_mappers.known_from = self.cx.now;
+            leader.watchers_from = self.cx.now;
             let until = std::mem::replace(&mut leader.changes_from, self.cx.now);
             leader.cache_locks.take_over(locks, until);
         }

@@ -17,7 +17,7 @@ use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
     ToShard,
 };
-use shoal_proto::timeouts::LEASE;
+use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
 use shoal_state_machine::{Context, VOUCH_LEAP};
 
@@ -72,6 +72,8 @@ pub struct Leader {
     pub last_serial: u64,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
     pub changes_from: Time,
+    /// Until then the last leader's watchers may be on their way to this one.
+    pub watchers_from: Time,
     pub jitter: fastrand::Rng,
 
     pub ops: HashMap<OpId, Box<Op>>,
@@ -140,6 +142,10 @@ impl Leader {
             last_op: OpId::default(),
             last_serial: namespace.last_serial().max(skipped_serials(term)),
             changes_from,
+            watchers_from: match namespace.is_formatted() {
+                true => vacant_since + LEASE_WITH_DRIFT,
+                false => vacant_since,
+            },
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
             cold: HashMap::default(),

@@ -178,6 +178,7 @@ impl Turn<'_, '_> {
         if self.leader.widenings.pause_of(&part.steps).is_some() {
             return self.vote_against(part);
         }
+        self.await_returning_watchers(id, &self.moved_by(&part.steps))?;
         self.revoke(id, &mut part.holdings, &part.footprint.spoils, None)?;
         let (age, claims) = (part.age, &part.footprint.claims);
         if part.holdings.claimed.is_none() {

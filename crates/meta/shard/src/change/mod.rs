@@ -253,8 +253,9 @@ impl Turn<'_, '_> {
     fn attempt(&mut self, id: OpId, op: &mut ChangeOp, is_admitted: bool) -> Result<(), Blocked> {
         let request = op.task.request_id();
         if let Some(past) = request.and_then(|id| self.namespace.past_outcome(self.cx.store, id)) {
-            let until = self.leader.cache_locks.watches_handed_over_until();
-            if let Some(until) = until.filter(|it| op.task.may_move() && self.cx.now < *it) {
+            let handed_over = self.leader.cache_locks.watches_handed_over_until();
+            let until = handed_over.unwrap_or(self.leader.watchers_from);
+            if op.task.may_move() && self.cx.now < until {
                 return Err(self.block_until(id, until));
             }
             return self.on_change_applied(id, op, past);
@@ -314,6 +315,8 @@ impl Turn<'_, '_> {
             return Err(self.log_change(id, op, Vec::new(), Outcome::Refused(errno), None));
         }
         (op.moved, op.watched) = (self.moved_by(&here), Vec::new());
+        self.await_returning_watchers(id, &op.moved)
+            .inspect_err(|_| self.let_go(&mut op.holdings))?;
 
         let ledger = self.namespace.ledger();
         let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);

@@ -83,3 +83,30 @@ fn a_look_from_before_a_second_move_does_not_answer_for_it() {
     world.pass(LEASE / 10);
     assert!([first, second].iter().all(|call| world.poll(call).is_some()));
 }
+
+/// A watcher asks the new leader only once it has seen its lease end, and may need another relay for that.
+#[test]
+fn a_move_just_after_a_failover_waits_for_the_last_leaders_watchers_to_come_back() {
+    for is_home_apart in [false, true] {
+        let mut world = world_with_watcher(is_home_apart);
+        let dir = world.view(ROOT.shard()).entry(ROOT, &name("old")).unwrap().file;
+        world.make(ROOT, "file", Kind::File);
+        world.pass(2 * LEASE);
+        world.fail_over_after_short_leases(dir.shard());
+        let of_file = world.begin(rename(ROOT, "file", ROOT, "renamed"));
+        world.pass(LEASE / 10);
+        assert!(world.poll(&of_file).is_some(), "{is_home_apart}");
+        let call = world.begin(rename(ROOT, "old", ROOT, "new"));
+        let alert = world.send(dir.shard(), Body::Query(Query::Alert(dir)));
+        world.pass(LEASE / 2);
+        assert!(world.poll(&call).is_none() && world.poll(&alert).is_none(), "{is_home_apart}");
+
+        let others = std::mem::replace(&mut world.session, WATCHER);
+        world.query(dir.shard(), Query::Watch(dir)).unwrap();
+        world.session = others;
+        follow_for(&mut world, 3 * LEASE);
+        assert!(world.poll(&call).is_none() && world.poll(&alert).is_some(), "{is_home_apart}");
+        assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+        world.assert_sound();
+    }
+}
