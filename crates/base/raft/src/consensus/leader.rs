@@ -335,7 +335,8 @@ impl Consensus {
             leadership.next_heartbeat = now + timing::HEARTBEAT;
             leadership.review(now, self.me, membership, self.raft.raft_log.committed);
             let confirmed = leadership.of_majority(now, self.me, membership, |it| it.confirmed);
-            let span = self.leases.next_span(now, now - confirmed.unwrap_or(leadership.elected));
+            let age = now - confirmed.unwrap_or(leadership.elected);
+            let span = self.leases.next_span(now, age, leadership.span_end);
             leadership.span_end = leadership.span_end.max(now + or_full(span));
             self.send_heartbeats(now, span);
             self.pace_catching_up(now);

@@ -72,14 +72,15 @@ impl Leases {
     }
 
     /// The span for a heartbeat, from a leader whose last that a majority has echoed is of this `age`.
-    /// It covers the inherited leases too, since the next election's voters may be new members.
-    pub fn next_span(&mut self, now: Time, age: Duration) -> Option<Duration> {
+    /// It covers the inherited leases and its `earlier` spans too, since the members that heard of those may
+    /// be removed before the next election.
+    pub fn next_span(&mut self, now: Time, age: Duration, earlier: Time) -> Option<Duration> {
         if age >= self.worst.0 || now >= self.worst.1 + STRAIN_MEMORY {
             self.worst = (age, now);
         }
         let stretched = LEASE + 2 * self.worst.0.saturating_sub(STRAIN);
-        let span =
-            self.may_be_short.then(|| stretched.max(self.inherited_until - now).min(FULL_SPAN));
+        let owed = self.inherited_until.max(earlier) - now;
+        let span = self.may_be_short.then(|| stretched.max(owed).min(FULL_SPAN));
         self.hear_heartbeat(now, span);
         span
     }
@@ -109,7 +110,8 @@ mod tests {
 
     fn spans(ages: &[(u64, u64)]) -> Vec<u128> {
         let mut leases = Leases { may_be_short: true, ..Leases::new(at(0)) };
-        let span = |&(now, age): &_| leases.next_span(at(now), at(age).0).unwrap().as_millis();
+        let span =
+            |&(now, age): &_| leases.next_span(at(now), at(age).0, at(0)).unwrap().as_millis();
         ages.iter().map(span).collect()
     }
 
@@ -117,6 +119,13 @@ mod tests {
     fn late_echoes_stretch_the_span_for_a_while() {
         let ages = [(0, 100), (100, 300), (200, 500), (10_100, 100), (10_200, 100), (10_300, 5000)];
         assert_eq!(spans(&ages), [800, 800, 1200, 1200, 800, 1800]);
+    }
+
+    #[test]
+    fn a_span_ends_no_sooner_than_the_ones_before_it() {
+        let mut leases = Leases { may_be_short: true, ..Leases::new(at(0)) };
+        let span = |now| leases.next_span(at(now), at(100).0, at(1800)).unwrap().as_millis();
+        assert_eq!([100, 900, 1100].map(span), [1700, 900, 800]);
     }
 
     #[test]
