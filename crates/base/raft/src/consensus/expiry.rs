@@ -2,7 +2,8 @@
 //!
 //! A silent leader or candidate may still hold what a replica told it before a restart. Of five voters,
 //! that and a later word from one of the replica's witnesses would be a quorum, of which the witness's
-//! answer said nothing. Of three there is no such third party, as a quorum is two.
+//! answer said nothing. Of three there is no such third party, as a quorum is two. But a silent
+//! learner may have become a fourth voter, unknown to the witnesses, and be that candidate.
 //!
 //! Invariant: in a large group, no quorum is made with a word that is older than [`timing::EXPIRY`]. A
 //! replica that cannot hear all members uses only answers that were given later than that after its start.
@@ -13,9 +14,17 @@ use super::{Consensus, raft_id, timing};
 use crate::Wait;
 use crate::message::Incarnation;
 
-/// Whether the group has five voters, or may have after one more change.
-pub fn is_large(membership: &Membership) -> bool {
-    membership.voters.len() >= 4
+/// With so many voters, a quorum is three.
+const LARGE: usize = 4;
+
+fn is_large(membership: &Membership) -> bool {
+    membership.voters.len() >= LARGE
+}
+
+/// Whether one of the `silent` members may be counting words in a large group.
+pub fn may_hold_words(membership: &Membership, silent: &[NodeId]) -> bool {
+    let promoted = silent.iter().filter(|node| membership.learners.contains(node)).count();
+    !silent.is_empty() && membership.voters.len() + promoted >= LARGE
 }
 
 impl Consensus {
@@ -45,7 +54,7 @@ impl Consensus {
         let Some(inquiry) = self.inquiry.as_ref().filter(|it| it.is_due_afresh(now)) else {
             return;
         };
-        if inquiry.knows_of_a_large_group(&self.standing())
+        if inquiry.fears_old_words(&self.standing())
             && matches!(self.verdict(), Some(Err(Wait::Answers(_))))
         {
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.begin_afresh());

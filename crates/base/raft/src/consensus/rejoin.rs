@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::{Membership, NodeId, Position, Time};
 
-use super::expiry::is_large;
+use super::expiry::may_hold_words;
 use super::timing;
 use crate::group::{Placement, quorum};
 use crate::message::Standing;
@@ -53,8 +53,9 @@ impl Inquiry {
         self.words_expire.is_some_and(|due| now >= due)
     }
 
-    pub fn knows_of_a_large_group(&self, own: &Standing) -> bool {
-        self.answers.values().chain([own]).any(|standing| is_large(&standing.membership))
+    pub fn fears_old_words(&self, own: &Standing) -> bool {
+        let mut known = self.answers.values().chain([own]).map(|standing| &standing.membership);
+        known.any(|membership| may_hold_words(membership, &self.silent(membership.members())))
     }
 
     pub fn begin_afresh(&mut self) {
@@ -104,7 +105,7 @@ impl Inquiry {
                 return Err(Wait::Answers(self.silent(witnesses)));
             }
             let silent = self.silent(membership.members());
-            if is_large(&membership) && self.words_expire.is_some() && !silent.is_empty() {
+            if self.words_expire.is_some() && may_hold_words(&membership, &silent) {
                 return Err(Wait::Answers(silent));
             }
             // A sole voter has no witness. Only the placement can say that the group has grown.

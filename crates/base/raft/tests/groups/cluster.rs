@@ -67,6 +67,8 @@ pub struct Cluster {
     pub mischief: f64,
     /// What every message takes at least.
     pub latency: Duration,
+    /// Pairs of a sender and a receiver between which everything waits.
+    pub jams: BTreeSet<(usize, usize)>,
     /// The chance that a message has a byte changed. Unless it is zero, answers are not checked.
     pub garbling: f64,
     /// Whether the nodes are in a surge at a time.
@@ -114,6 +116,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             mischief: 0.0,
             latency: Duration::ZERO,
+            jams: BTreeSet::new(),
             garbling: 0.0,
             is_in_surge: |_| false,
             in_flight: Vec::new(),
@@ -223,6 +226,10 @@ impl Cluster {
         let others = (0..self.nodes.len()).filter(|node| !side.contains(node));
         let pairs = others.flat_map(|other| side.iter().map(move |&node| (node, other)));
         self.cuts = pairs.flat_map(|(node, other)| [(node, other), (other, node)]).collect();
+    }
+
+    pub fn lose_in_flight(&mut self, sender: usize, receiver: usize) {
+        self.in_flight.retain(|(_, from, to, _)| (*from, *to) != (sender, receiver));
     }
 
     pub fn vouch(&mut self, node: usize) {
@@ -340,8 +347,9 @@ impl Cluster {
             return;
         }
         node.disk.set_in_surge((self.is_in_surge)(self.now));
-        let arrived =
-            self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
+        let arrived = self.in_flight.extract_if(.., |(due, from, to, _)| {
+            *to == index && *due <= self.now && !self.jams.contains(&(*from, *to))
+        });
         let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };
         replica.hear_witness(self.witness);
         for (_, from, _, mut bytes) in arrived {

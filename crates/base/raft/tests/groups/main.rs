@@ -5,6 +5,7 @@ mod catch_up;
 mod cluster;
 mod damage;
 mod divergence;
+mod expiry;
 mod failover;
 mod five;
 mod full;
