@@ -28,6 +28,8 @@ impl Horizon {
     const LEAST_MARKS: usize = 16;
     /// However much room there is. A restart reads all of the log.
     const MOST_MARKS: usize = 1024;
+    /// However small they are. Each takes about 50 bytes of memory, in the log's index.
+    const MOST_ENTRIES: u64 = 1 << 20;
 
     pub fn new(least_bytes: usize) -> Self {
         let bytes_per_mark = (least_bytes / Self::LEAST_MARKS).max(1);
@@ -46,7 +48,9 @@ impl Horizon {
     /// The last entry that need not be kept, on a disk that can spare so many bytes.
     pub fn index(&self, spare_bytes: usize) -> u64 {
         let kept = (spare_bytes / self.bytes_per_mark).clamp(Self::LEAST_MARKS, Self::MOST_MARKS);
-        self.marks.len().checked_sub(kept).map_or(0, |at| self.marks[at])
+        let by_bytes = self.marks.len().checked_sub(kept).map_or(0, |at| self.marks[at]);
+        let by_count = self.marks.back().map_or(0, |last| last.saturating_sub(Self::MOST_ENTRIES));
+        by_bytes.max(by_count)
     }
 }
 
@@ -82,4 +86,13 @@ impl Consensus {
         let (base, is_short) = (self.raft.store().base().index, self.disk.is_short_of_space());
         self.common_snapshot.take_if(|it| is_short || it.applied.position.index < base);
     }
+}
+
+#[test]
+fn a_large_disk_keeps_no_more_than_about_a_million_small_entries() {
+    let (mut horizon, last) = (Horizon::new(64 << 20), 5_000_000);
+    let data = Bytes::from_static(&[0; 200]);
+    (1..=last)
+        .for_each(|index| horizon.pass(&Entry { index, data: data.clone(), ..Entry::default() }));
+    assert!((1_000_000..1_100_000).contains(&(last - horizon.index(usize::MAX))));
 }
