@@ -1,7 +1,7 @@
 # Who goes first, and what a rank costs
 
 **The problem.** A job's data waited while any of its creates were under way, for up to 3.6 s. That left the disks idle behind creates that were already queued, and stopped ranks that write several files once for each file.
-The aims were to halve a checkpoint's slowest close and a rank's CPU. **Both are missed,** and the rule that was chosen has not been timed on an idle machine.
+The aims were to halve a checkpoint's slowest close and a rank's CPU. **Both are missed.**
 
 ## The roofline
 
@@ -53,6 +53,23 @@ These are release builds on 4 servers and 1,200 clients, in turn, **at load aver
 
 **A library's slowest create pays,** and where the cores are the limit its close gains nothing. We took that for the idle machine's quarter, since a job resumes at its last close.
 The gathering by itself, like mounts: 290 to 307 µs a rank against 300 to 402, in four rounds each. Not decoding showed no gain above the noise; by the profile it is worth about 3 µs.
+
+## Against release 0.3, on an idle machine
+
+Release builds of ebdbdef6 and 379d0fb6 ran in three turns on 32 idle cores, each with its own generator: 8 metadata servers on one disk, 4,800 clients of 21 ranks, 4 KiB, and two rounds on a new cluster. Each cell has the median and the range of the six rounds.
+The later commit has every change since level 4, so this shows no change by itself.
+
+| s | release 0.3 | 379d0fb6 |
+|---|---|---|
+| Libraries: slowest close | 0.94 (0.88 to 1.13) | **0.86** (0.77 to 0.89) |
+| slowest create | 0.33 (0.28 to 0.48) | 0.42 (0.34 to 0.57) |
+| the metadata servers' CPU for a whole run | 60 (59 to 72) | 55 (52 to 56) |
+| Like mounts: slowest close | 1.68 (1.65 to 1.83) | 1.73 (1.65 to 1.96) |
+| slowest create | 1.02 (0.98 to 1.09) | 1.08 (1.01 to 1.21) |
+| the metadata servers' CPU | 90 (82 to 92) | 84 (80 to 94) |
+| Like mounts, `--calls netcdf4 --depth 9`: slowest close | | 3.08 (2.92 to 3.36) |
+
+So libraries gain 9%, and mounts nothing. The netCDF-4 ranks sent 5.2 requests each, where a small run sends 3.04.
 
 ## Not built, or not settled
 
