@@ -76,6 +76,21 @@ The daemon now has the kernel discard such a reply. That was not staged on a rea
 
 The model has no twin, no `..`, no symlinks and no refused moves. So mappings and `getcwd`, where the latest bugs were, still run only on real mounts. The port `TwinPages` is where a model of mappings would go.
 
+## An independent check
+
+A reviewer read the new code beside the old: every request's entry, names, attributes, extended attributes, the fence, credentials, the bypass, writes, sizes and the table of inodes. No dropped check of permissions, of the fence or of a read-only mount was found, and no inverted order of locks.
+
+| found | how | cure |
+|---|---|---|
+| An `open` that waited 22 s for its shard returned to a mount that counted as idle. Its file was never watched, so after a `chown` elsewhere the new owner's `fchmod` gave `EPERM`. The code before the rewrite was right. | Staged on real mounts | The end of an open counts as use. |
+| One search decided for good. A process that forked and exited in its midst, or a pause of the daemon's just after a `chdir`, could leave a working directory unwatched for as long as the mount was idle. | Read; only the rule has tests | `watches/searches.rs` counts time in searches, and makes several after a directory has gone. |
+| The port had narrowed `a_stat_walks_again_though_an_rmdir_before_it_has_had_a_second_try` to one predicate. | Read | It asserts the `ESTALE` and the second answer again. |
+
+**Left as it is.** A walk's `ESTALE` is not noted, so `enter_directory` may ask for a retry that is spent. By our knowledge of Linux, which was not staged, that affects only the `open` of a directory: other calls have one retry for the walk and another for the rest.
+It needs a move that the kernel has refused for 10 s. To note the retry would take theirs from `link` and `stat`, and let that `open` have an inode whose `flock` excludes nobody.
+
+**Not tried.** Kernels before 6.18, the block mount, the tripwire, the private mounts' set-up, and idleness with `kernel_cache`.
+
 ## Circles
 
 The mount's five crates have no circle of imports by any reading. Elsewhere under `crates/client` the test lets a module use the modules that it is a part of, since `Client` and `Session` have methods in many files.

@@ -105,13 +105,13 @@ impl Vfs {
         let sb = Arc::new(Superblock::new(client, kernel, processes, options));
         let (fence, moves) = (Arc::new(Fence::new(sb.clone())), Arc::new(Moves::new(sb.clone())));
         let watches = Arc::new(Watches::new(sb.clone(), moves.clone()));
-        let files = Arc::new(Files::new(sb.clone(), fence.clone()));
+        let files = Arc::new(Files::new(sb.clone(), fence.clone(), watches.clone()));
         let writes = Arc::new(Writes::new(sb.clone(), fence.clone()));
         Self {
             names: Names::new(sb.clone(), fence.clone(), watches.clone()),
             attributes: Attributes::new(sb.clone(), fence.clone(), moves.clone(), watches.clone()),
             xattrs: Xattrs::new(sb.clone(), fence.clone(), files.clone()),
-            directories: Directories::new(sb.clone(), moves),
+            directories: Directories::new(sb.clone(), moves, watches.clone()),
             reads: Reads::new(sb.clone()),
             locks: Locks::new(sb.clone(), fence.clone()),
             mappings: Mappings::new(sb.clone(), fence.clone(), writes.clone()),

@@ -94,6 +94,11 @@ impl Lookups {
         Errno::Stale
     }
 
+    /// The same, unless the call is on its second try.
+    pub fn retry_once(&self, thread: u32, lookups: &RecentLookups) -> Result<(), Errno> {
+        if lookups.is_second_try() { Ok(()) } else { Err(self.retry(thread, Retry::Plain)) }
+    }
+
     /// For a `link` whose source has gone: what its second try has looked up, or else the error to give.
     pub fn relink<'a>(
         &self,
@@ -208,13 +213,12 @@ mod tests {
     #[test]
     fn a_stat_walks_again_though_an_rmdir_before_it_has_had_a_second_try() {
         let (all, thread, name) = (Lookups::default(), 17, Name::new("dir").unwrap());
-        let is_second_try = |why| {
-            all.retry(thread, why);
+        all.retry(thread, Retry::Displace(name.clone()));
+        for answer in [Err(Errno::Stale), Ok(())] {
             let mut recent = all.take(thread);
             recent.extend(FileId::ROOT, &name, found(FileId(7)));
-            recent.is_second_try()
-        };
-        assert_eq!([Retry::Displace(name.clone()), Retry::Plain].map(is_second_try), [false, true]);
+            assert_eq!(all.retry_once(thread, &recent), answer);
+        }
     }
 
     #[test]

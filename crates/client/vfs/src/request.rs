@@ -66,9 +66,10 @@ impl<'a> Request<'a> {
     /// The same for an inode that has no name any more. The first time that is `ESTALE`. On its second try, a
     /// call's lookups note all that it may ask.
     pub async fn had_a_name(&self, ino: Ino) -> Result<bool, Errno> {
-        match self.is_by_name(ino).await {
-            true if !self.lookups.is_second_try() => Err(self.retry(Retry::Plain)),
-            is_by_name => Ok(is_by_name),
+        let is_by_name = self.is_by_name(ino).await;
+        if is_by_name {
+            self.sb.lookups.retry_once(self.thread.id, &self.lookups)?;
         }
+        Ok(is_by_name)
     }
 }

@@ -14,10 +14,12 @@ use crate::moves::Moves;
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Handle, Ino, Thread, unless_gone};
+use crate::watches::Watches;
 
 pub struct Directories {
     sb: Arc<Superblock>,
     moves: Arc<Moves>,
+    watches: Arc<Watches>,
     open: Handles<OpenDirectory>,
 }
 
@@ -32,8 +34,8 @@ struct OpenDirectory {
 }
 
 impl Directories {
-    pub(crate) fn new(sb: Arc<Superblock>, moves: Arc<Moves>) -> Self {
-        Self { sb, moves, open: Handles::default() }
+    pub(crate) fn new(sb: Arc<Superblock>, moves: Arc<Moves>, watches: Arc<Watches>) -> Self {
+        Self { sb, moves, watches, open: Handles::default() }
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino) -> Result<Handle, Errno> {
@@ -47,6 +49,7 @@ impl Directories {
         unless_gone(self.sb.client.access(&opener, dir, Rights::READ).await)?;
         let (listing, scan) = Default::default();
         let directory = OpenDirectory { dir, opener, memory, listing, scan, _charge };
+        self.watches.note_use();
         Ok(self.open.insert(|_| directory.into()))
     }
 

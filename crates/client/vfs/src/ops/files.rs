@@ -18,6 +18,7 @@ use crate::open::{OpenFile, Opening};
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Dentry, Handle, Ino, InodeReply, OpenReply, Thread, WHOLE_FILE, open_flags};
+use crate::watches::Watches;
 use crate::{prefetch, replies};
 
 /// Beyond so many unsaved files, only the log names them.
@@ -26,13 +27,14 @@ const MOST_NAMED: usize = 100;
 pub struct Files {
     sb: Arc<Superblock>,
     fence: Arc<Fence>,
+    watches: Arc<Watches>,
     /// The files that have lost writes of which no `close` has told.
     unsaved: Mutex<BTreeSet<FileId>>,
 }
 
 impl Files {
-    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>) -> Self {
-        Self { sb, fence, unsaved: Mutex::default() }
+    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>, watches: Arc<Watches>) -> Self {
+        Self { sb, fence, watches, unsaved: Mutex::default() }
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino, flags: i32) -> Result<OpenReply, Errno> {
@@ -202,6 +204,7 @@ impl Files {
         let twin = inode.twin().map(|it| it.id());
         let opening = Opening { file, thread, flags, is_fenced, charge, run };
         let handle = sb.files.insert(|handle| OpenFile::new(handle, inode, opening));
+        self.watches.note_use();
         Ok(OpenReply { handle, is_direct: flags & libc::O_DIRECT != 0 || !sb.is_cached(), twin })
     }
 

@@ -14,7 +14,7 @@ use shoal_bench::op::Op;
 use shoal_bench::program::Program;
 use shoal_client::Client;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster};
+use shoal_testkit::{TestCluster, cluster, open};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
@@ -123,6 +123,29 @@ async fn stdio_calls_cost_what_libcs_do_for_a_new_file_and_an_old_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one() {
     costs_what_the_real_program_does(Program::Netcdf4).await;
+}
+
+/// The kernel tells of the close of HDF5's trial open some time later. Until then it counts as open, as this handle does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_netcdf4_overwrite_asks_for_no_lock_though_its_trial_open_is_released_late() {
+    let cluster = cluster!(mounts: 1);
+    let (observer, mut rank) =
+        (cluster.client().await, Rank::real(&cluster, Program::Netcdf4).await);
+    let requests = loop {
+        rank.write("/file").await;
+        sleep(LEASE * 2).await;
+        let (before, began) = (Counts::take(&observer).await, Instant::now());
+        let _trial = open(cluster.mount(0).join("file"));
+        rank.write("/file").await;
+        if began.elapsed() < LEASE / 2 {
+            break caused_since(&observer, &before).await;
+        }
+    };
+    assert!(
+        ["lock", "pages", "write"].iter().all(|it| !requests.contains_key(*it)),
+        "{requests:?}"
+    );
+    assert_eq!(requests["commit"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

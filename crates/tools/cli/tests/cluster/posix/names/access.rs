@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of, run};
+use shoal_client::LOOK_PERIOD;
+use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, known_bug, open, path_of, run};
 use xattr::FileExt as _;
 
 use super::assert_at_once;
@@ -92,6 +93,27 @@ fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descr
         };
         assert_at_once(&cluster, give, may_change);
     }
+}
+
+/// The mount has had no other request for so long that it counts as idle when the open returns.
+#[test]
+fn a_new_owner_may_change_the_mode_through_a_descriptor_whose_open_has_waited_for_long() {
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], servers) = (on_both(&cluster, "file"), cluster.names(Role::Meta));
+    open(&there).set_permissions(Permissions::from_mode(0o666)).unwrap();
+    // The cache then answers all that comes before the open.
+    as_user(1000, || fs::metadata(&here)).unwrap();
+    servers.iter().for_each(|server| cluster.pause(server));
+    let held = thread::scope(|threads| {
+        let opener = threads.spawn(|| as_user(1000, || open(&here)));
+        thread::sleep(4 * LOOK_PERIOD + Duration::from_secs(1));
+        servers.iter().for_each(|server| cluster.resume(server));
+        opener.join().unwrap()
+    });
+    chown(there, Some(1000), None).unwrap();
+    let may_change =
+        || as_user(1000, || held.set_permissions(Permissions::from_mode(0o600))).is_ok();
+    eventually("the kernel has the new owner", Duration::from_secs(60), may_change);
 }
 
 /// No descriptor is watched in its first second, and none of root's.

@@ -4,6 +4,8 @@
 //! The mount watches those inodes, and the directories above them. Whoever moves one or gives it away waits
 //! until the kernel has been told.
 
+mod searches;
+
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -18,9 +20,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::searches::Searches;
 use crate::moves::Moves;
 use crate::owners;
-use crate::ports::Search;
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::Ino;
@@ -41,7 +43,7 @@ pub(crate) struct Watches {
     all: Mutex<HashMap<FileId, Watch>>,
     /// No watch begins unless [`Self::tend`] is there to end it.
     is_tended: AtomicBool,
-    /// A program has had an inode checked since the last search for working directories.
+    /// A program has had an inode checked or opened since the last search for working directories.
     is_used: AtomicBool,
     first_use: Notify,
 }
@@ -89,7 +91,7 @@ impl Watches {
         }
     }
 
-    /// For each request about attributes. No thread enters a directory or opens a file without one.
+    /// For each request about attributes, without which no thread enters a directory, and at the end of each open.
     pub fn note_use(&self) {
         if !self.is_used.load(SeqCst) && !self.is_used.swap(true, SeqCst) {
             self.first_use.notify_one();
@@ -130,21 +132,13 @@ impl Watches {
     /// Nothing tells when a process leaves a directory, so each is looked for. Only a mount that is in use searches
     /// the whole node. Returns once the mount is idle and watches nothing.
     async fn follow_working_directories(self: &Arc<Self>) {
-        let mut last_use = Instant::now();
+        let mut searches = Searches::new(LIFETIME + self.sb.options.kernel_cache);
         loop {
-            if self.is_used.swap(false, SeqCst) {
-                last_use = Instant::now();
-            }
-            // A thread with a directory of its own has entered that, or shared it, and so has a watch.
-            let is_watching = !self.all.lock().is_empty();
-            let search =
-                match (last_use.elapsed() < LIFETIME + self.sb.options.kernel_cache, is_watching) {
-                    (true, true) => Search::Threads,
-                    (true, false) => Search::Processes,
-                    (false, true) => Search::Known,
-                    (false, false) => return,
-                };
+            let (is_used, is_watching) =
+                (self.is_used.swap(false, SeqCst), !self.all.lock().is_empty());
+            let Some(search) = searches.next(is_used, is_watching) else { return };
             let Some(found) = self.sb.processes.working_directories(search).await else { return };
+            searches.note_found(found.len());
             for ino in found {
                 self.watch(&Caller::root(), self.sb.file(ino), usize::MAX);
             }
