@@ -53,3 +53,6 @@ To overwrite and sync 64 MiB that another node had mapped writable and read took
 With the fourth fix, to overwrite and sync a mapped file took 0.6 and 1.1 s for 64 MiB (0.6 s before), 3.4 and 4.5 s for 320 MiB (6.2 s before), and 1.1 s for every fourth word of 4 MiB (0.7 s before, by dropping most pages).
 Those are single runs of development builds on a busy machine. A writer can wait for as long as it takes to compare every page that the mapper has stored into.
 A load that races with a patch may see a part of it, as beside a `write` on ext4.
+
+**An independent check** of the fourth fix read it, and found no fault. For 40 s one mount stored 17,694 words through a mapping, while another wrote 949 words between them, and lengthened and cut the file within the mapping's last page. No word was lost, and no call failed.
+It did not try an outage during a patch, the limit of 10 s, or a pinned page that was filled after its copy had gone.
