@@ -64,3 +64,19 @@ The daemon and the command take about 1 µs a name each, and the daemon's peak w
 
 **The mark of 500,000 names a second is missed wherever inodes are needed.** Each is a point read, which costs ten times what its name does. `fsck` reads the same inodes in order at a fifth of that.
 The next step is to read a page's inodes from a snapshot on other threads, and by one iterator where their ids lie close.
+
+## An independent check
+
+It found no fault in the scan, in `UnlinkAll`, in listings without a cut or in the fences.
+
+| tried | outcome |
+|---|---|
+| `find`, `du`, `purge` and `rm -r` as root and two users, with closed, search-only and sticky directories, an ACL, hard links, a covering mount, and names that are not text | They showed and removed only what the user may. A directory that may be read but not searched is an error, where GNU `find` prints its names. |
+| 2,207 listings and 335 scans of a split directory of 5,001 names, through 233 renames and five killed servers | Each listing had the moving name once and up to date. Each scan had every other name once. |
+| `UnlinkAll` in the simulator, eight seeds: linked files, a sticky directory, another client's locks, every server killed in turn | Each name went once, and the use of inodes was exact. |
+| Scans and `UnlinkAll` while a directory widens, twelve seeds | No name was missed or told twice. |
+| 60 sessions' ends at level 3, with one metadata server of this release and two of 0.3 | No replica's digest differed. |
+
+Two tests of `shoal rm` had been changed to wait for a name in another directory. They stop the command at the same stage as before, and assert the same.
+
+Only read: listings that go on to the disk, and `fsck` on a damaged tree. `UnlinkAll` is still not among the calls whose histories the simulator linearizes.

@@ -1,7 +1,7 @@
 //! A scan tells once of every name that stays, whatever happens around it.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::rc::Rc;
@@ -14,9 +14,11 @@ use shoal_client::{Client, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, NewNode, Query, RenameMode, SetAttr};
 use shoal_proto::object::Depth;
-use shoal_proto::{Caller, FileId, Kind, ShardId};
+use shoal_proto::quota::Account;
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId};
 use shoal_scan::{Item, Options, Scan};
 
+use crate::WIDENING_SEEDS;
 use crate::user::{User, tell_of, users};
 
 /// The inode of each path below `top`, or `None` below one that cannot be read.
@@ -139,6 +141,115 @@ fn a_user_sees_what_they_may_list_and_small_directories_share_requests() {
             assert!(requests < 10 * client.map().shards.len() as u64, "{requests}");
         });
     });
+}
+
+/// Makes 150 files of `owner`'s in `/tmp`. Each has two names, and so many an inode is not where a name is.
+async fn make_linked(client: &Client, owner: &Caller, dir: FileId) -> Vec<Name> {
+    let make = async |number| {
+        let names = ["a", "b"].map(|it| Name::new(format!("{}.{number}{it}", owner.uid)).unwrap());
+        let made = client.make(owner, dir, &names[0], NewNode::new(Kind::File, 0o644)).await;
+        client.link(owner, made.unwrap().file, dir, &names[1]).await.unwrap();
+        names
+    };
+    join_all((0..150).map(make)).await.concat()
+}
+
+#[test]
+fn names_that_are_unlinked_together_go_once_and_only_by_right_whatever_fails_over() {
+    tell_of(0..8, |cluster| {
+        cluster.world.run_for(15_000);
+        let mut rng = cluster.world.rng.fork();
+        let [remover, reader]: [User; 2] = users(cluster);
+        let (is_sticky, is_split) = (rng.bool(), rng.u8(..4) > 0);
+        let (dir, own, others) = remover.run(cluster, async move |client: &Client| {
+            let root = &Caller::root();
+            let dir = client.paths(root).mkdir("/tmp", 0o755).await.unwrap().file;
+            let mode = Some(if is_sticky { 0o1777 } else { 0o777 });
+            client.set_attr(root, dir, SetAttr { mode, ..SetAttr::default() }).await.unwrap();
+            if is_split {
+                client.split(root, dir, 0).await.unwrap();
+            }
+            let own = make_linked(client, &Caller::new(1000, 1000), dir).await;
+            (dir, own, make_linked(client, &Caller::new(1001, 1001), dir).await)
+        });
+        // One name is another user's, whose file keeps its second name.
+        let names = [own, others[..1].to_vec()].concat();
+        let look_up = |names: Vec<Name>| {
+            async move |client: &Client| {
+                let root = &Caller::root();
+                let links = async |name| client.stat_at(root, dir, name).await.map(|it| it.links);
+                join_all(names.iter().map(links)).await
+            }
+        };
+        let watched = [&names, &others[1..2]].concat();
+        assert_eq!(reader.run(cluster, look_up(watched.clone())), [Ok(2); 302]);
+
+        let mut outcomes = remover.begin(async move |client: &Client| {
+            client.unlink_all(&Caller::new(1000, 1000), dir, &names).await
+        });
+        for server in cluster.hosts_of(Some(Role::Meta)) {
+            cluster.world.run_for(rng.u64(..2 * cluster.sync_time + 10));
+            cluster.kill(server);
+            cluster.world.run_for(rng.u64(..3000));
+            cluster.start(server);
+        }
+        assert!(cluster.world.run_until(120_000, || !outcomes.is_empty()));
+
+        let gone = Err(Errno::NotFound);
+        let (last, left) = if is_sticky {
+            (Err(Errno::NotPermitted), [Ok(2); 2])
+        } else {
+            (Ok(()), [gone, Ok(1)])
+        };
+        assert_eq!(outcomes.try_recv().unwrap(), [&[Ok(()); 300][..], &[last]].concat());
+        assert_eq!(reader.run(cluster, look_up(watched)), [&[gone; 300][..], &left].concat());
+        let usage = reader.run(cluster, async |client: &Client| {
+            client.usage(&Caller::root(), Account::User(1000), 2).await.unwrap()
+        });
+        assert_eq!([usage[0].used.inodes, usage[1].used.inodes], [0, 150]);
+    });
+}
+
+#[test]
+fn scans_and_unlinks_of_many_names_go_on_while_a_directory_widens() {
+    let widths = RefCell::new(BTreeSet::new());
+    tell_of(WIDENING_SEEDS.start..WIDENING_SEEDS.start + 12, |cluster| {
+        cluster.world.run_for(15_000);
+        let [scanner, writer]: [User; 2] = users(cluster);
+        let (dir, stayer) = writer.run(cluster, async |client: &Client| {
+            let dir = client.paths(&Caller::root()).mkdir("/top", 0o755).await.unwrap().file;
+            (dir, make(client, Kind::File, ["/top/first".into()].into_iter()).await)
+        });
+        let (staying, is_over) = (Rc::new(RefCell::new(stayer)), Rc::new(Cell::new(false)));
+        let (stayed, has_ended) = (staying.clone(), is_over.clone());
+        let mut scans = scanner.begin(async move |client: &Client| {
+            let (root, mut widths) = (&Caller::root(), BTreeSet::new());
+            while !has_ended.get() {
+                let expected = stayed.borrow().clone();
+                let found = scan(client, root, "/top", async || {}).await;
+                assert!(expected.iter().all(|(path, file)| found.get(path) == Some(file)));
+                widths.insert(client.stat(root, dir).await.unwrap().stripes.count());
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            widths
+        });
+        let written = writer.begin(async move |client: &Client| {
+            for round in 0..30 {
+                let names = ["a", "b", "c"].map(|it| format!("{round}{it}"));
+                let paths = names.iter().map(|it| format!("/top/{it}"));
+                let first = make(client, Kind::File, paths).await.pop_first();
+                staying.borrow_mut().extend(first);
+                let going = [1, 2].map(|at| Name::new(names[at].clone()).unwrap());
+                assert_eq!(client.unlink_all(&Caller::root(), dir, &going).await, [Ok(()); 2]);
+            }
+            let found = scan(client, &Caller::root(), "/top", async || {}).await;
+            assert!(found == *staying.borrow());
+            is_over.set(true);
+        });
+        assert!(cluster.world.run_until(300_000, || !scans.is_empty() && !written.is_empty()));
+        widths.borrow_mut().extend(scans.try_recv().unwrap());
+    });
+    assert!(widths.borrow().len() > 2, "{widths:?}");
 }
 
 #[test]
