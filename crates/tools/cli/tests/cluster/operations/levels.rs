@@ -115,6 +115,12 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
     upgrade("mount1");
     SERVERS.into_iter().flat_map(|role| cluster.names(role)).for_each(upgrade);
     add_and_compare("before-the-switch", 1);
+    for (mount, limit) in [(0, "7"), (1, "9")] {
+        let tool = |args: &[&str]| run(Command::new(program).args(args).arg(cluster.mount(mount)));
+        tool(&["setquota", "-u", "1000", "-b", "0", "-i", "5", "-I", limit]);
+        let shown = tool(&["quota", "-q", "-u", "1000"]);
+        assert!(shown.split_whitespace().skip(6).eq(["0", limit, "-"]), "{shown}");
+    }
     run(Command::new(program).args(["upgrade", "--level", "4", "--config"]).arg(cluster.config()));
     add_and_compare("by-an-old-mount", 0);
     run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
