@@ -10,11 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use shoal_client::{Client, File, Manner, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
-use shoal_proto::quota::{Account, Amount, SetLimit};
+use shoal_proto::quota::{Account, Amount, SetLimit, SetPolicy};
 use shoal_proto::{Caller, Errno, SessionId};
 use tokio::time::sleep;
 
@@ -300,8 +300,22 @@ async fn prepare(client: &Client, limits: BTreeMap<Account, Amount>) {
     for (account, Amount { bytes, inodes }) in limits {
         // Its directory is of the project too.
         let inodes = inodes as u64 + u64::from(matches!(account, Account::Project(_)));
-        let set = SetLimit::hard(account, Some(bytes as u64), Some(inodes));
-        client.set_limit(&root, set).await.unwrap();
+        set_limit(client, account, bytes as u64, inodes).await;
+    }
+}
+
+async fn set_limit(client: &Client, account: Account, bytes: u64, inodes: u64) {
+    let policy = account.holds_defaults().then(SetPolicy::default);
+    let set = SetLimit { policy, ..SetLimit::hard(account, Some(bytes), Some(inodes)) };
+    client.set_limit(&Caller::root(), set).await.unwrap();
+}
+
+/// Lowers, raises and lifts the users' default, which recalls the allowances of users with limits of their own too.
+async fn change_defaults(client: &Client, judge: &Judge, mut rng: Rng) {
+    while !judge.is_over.get() {
+        let [bytes, inodes] = [(); 2].map(|()| [0, 1, 1 << 30][rng.usize(..3)]);
+        set_limit(client, Account::User(0), bytes, inodes).await;
+        sleep(Duration::from_millis(rng.u64(..1000))).await;
     }
 }
 
@@ -321,8 +335,8 @@ fn restart_some(cluster: &mut Cluster, judge: &Judge, rng: &mut Rng) {
     judge.calm_since.set(Some(cluster.world.now()));
 }
 
-/// Returns also how long a sync takes.
-fn work_near_limits(seed: u64, has_restarts: bool) -> (Tally, Millis) {
+/// Returns also how long a sync takes. `has_defaults` has the groups and the project follow defaults.
+fn work_near_limits(seed: u64, has_restarts: bool, has_defaults: bool) -> (Tally, Millis) {
     let mut cluster = Cluster::boot(seed);
     let rng = &mut cluster.world.rng.fork();
     cluster.world.network.set_hiccup_odds(u32::MAX);
@@ -337,7 +351,10 @@ fn work_near_limits(seed: u64, has_restarts: bool) -> (Tally, Millis) {
         Account::Project(17),
     ];
     let limit = |account| (account, Amount::new(rng.u64(1..6) * MOST_WRITE, rng.u64(4..16)));
-    let limits = BTreeMap::from(accounts.map(limit));
+    let mut limits = BTreeMap::from(accounts.map(limit));
+    if has_defaults {
+        limits.insert(Account::Group(70), limits[&Account::Group(71)]);
+    }
     let judge = Rc::new(Judge {
         limits: limits.clone(),
         files: RefCell::default(),
@@ -347,10 +364,16 @@ fn work_near_limits(seed: u64, has_restarts: bool) -> (Tally, Millis) {
         close_lag: if has_restarts { 10_000 } else { 20 },
         tally: Cell::default(),
     });
+    let as_set = |(account, limit): (Account, Amount)| match account {
+        Account::Group(_) | Account::Project(_) if has_defaults => (account.defaults(), limit),
+        _ => (account, limit),
+    };
+    let limits = limits.into_iter().map(as_set).collect();
     users[0].run(&mut cluster, async |client| prepare(client, limits).await);
 
     let begin = |user: &User| {
         let (judge, mut rng) = (judge.clone(), rng.fork());
+        let is_admin = has_defaults && user.host == users[0].host;
         user.begin(async move |client| {
             let program = |rank: u32| {
                 let caller = Caller {
@@ -367,7 +390,9 @@ fn work_near_limits(seed: u64, has_restarts: bool) -> (Tally, Millis) {
                 }
                 .run()
             };
-            join_all((0..PROGRAMS_PER_CLIENT).map(program)).await;
+            let programs = join_all((0..PROGRAMS_PER_CLIENT).map(program));
+            let admin = OptionFuture::from(is_admin.then(|| change_defaults(client, &judge, rng)));
+            tokio::join!(biased; programs, admin);
         })
     };
     let ends = Vec::from_iter(users.iter().map(begin));
@@ -393,10 +418,10 @@ fn work_near_limits(seed: u64, has_restarts: bool) -> (Tally, Millis) {
 }
 
 /// `failover` is what a call may wait for a leader, once all servers run again.
-fn try_seeds(has_restarts: bool, failover: Millis) {
+fn try_seeds(has_restarts: bool, has_defaults: bool, failover: Millis) {
     let mut outlived = 0;
     for seed in 0..9 {
-        let outcome = panics::catch(|| work_near_limits(seed, has_restarts));
+        let outcome = panics::catch(|| work_near_limits(seed, has_restarts, has_defaults));
         let (tally, sync_time) = outcome.unwrap_or_else(|panic| panic!("seed {seed}: {panic}"));
         assert!(tally.granted >= 30 && tally.refused >= 10, "seed {seed}: {tally:?}");
         // A round takes a sync and four hops. Up to eight shards come first in turn, for a count, a recall and
@@ -412,12 +437,17 @@ fn try_seeds(has_restarts: bool, failover: Millis) {
 
 #[test]
 fn work_near_several_limits_is_refused_only_where_it_must_be_and_waits_for_few_rounds() {
-    try_seeds(false, 0);
+    try_seeds(false, false, 0);
 }
 
 #[test]
 fn several_limits_hold_through_restarts() {
-    try_seeds(true, 5000);
+    try_seeds(true, false, 5000);
+}
+
+#[test]
+fn defaults_hold_through_restarts_while_others_change() {
+    try_seeds(true, true, 5000);
 }
 
 #[test]

@@ -16,10 +16,8 @@ use crate::request::unpack;
 
 impl Client {
     /// Returns once every shard keeps to the limit. Soft limits, grace times and defaults give `ENOTSUP` below level 4.
-    pub async fn set_limit(&self, caller: &Caller, mut set: SetLimit) -> Result<(), Errno> {
-        if self.map().has_level(Level::FOUR) {
-            set.policy.get_or_insert_default();
-        } else if set.policy.is_some() {
+    pub async fn set_limit(&self, caller: &Caller, set: SetLimit) -> Result<(), Errno> {
+        if set.policy.is_some() && !self.map().has_level(Level::FOUR) {
             return Err(Errno::Unsupported);
         }
         let limit = |page: &Vec<Usage>| {

@@ -12,7 +12,7 @@ mod stripes;
 
 use shoal_proto::level::Level;
 use shoal_proto::meta::Change;
-use shoal_proto::quota::QUOTA_MASTER;
+use shoal_proto::quota::{QUOTA_MASTER, SetLimit, SetPolicy};
 use shoal_proto::{
     Caller, CapabilityKey, Entry, Errno, FileId, HashMap, Kind, Name, NameKey, Rights, SessionId,
     ShardId, Stripes, Timestamp,
@@ -107,7 +107,9 @@ impl Setting<'_> {
             Change::SetLimit(set) => {
                 require(caller.is_root(), Errno::NotPermitted)?;
                 require(self.shard == QUOTA_MASTER && set.is_valid(), Errno::Invalid)?;
-                planner.here(Step::SetLimit(*set))
+                // A plain limit, as a mount of release 0.3 sets, takes the place of a default too.
+                let policy = set.policy.or((self.level >= Level::FOUR).then(SetPolicy::default));
+                planner.here(Step::SetLimit(SetLimit { policy, ..*set }))
             }
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
             Change::BarCompactions { epoch } => planner.here(Step::BarCompactions(*epoch)),

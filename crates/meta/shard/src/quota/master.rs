@@ -101,6 +101,9 @@ impl Master {
         } else {
             self.settle(view, &mut graces);
         }
+        if !self.counting.is_empty() {
+            self.count_changed_defaults();
+        }
         self.holdings.clear();
         self.falls = vec![Amount::ZERO; self.counting.len()];
         for (count, _) in &mut self.counting {
@@ -125,8 +128,19 @@ impl Master {
                 break;
             }
         }
-        let count = |account| Count { account, limit: Amount::ZERO, is_recall: false };
         self.counting = due.into_iter().map(|(account, demand)| (count(account), demand)).collect();
+    }
+
+    /// Invariant: a shard hears of a default no later than of a limit that follows from it. Else it could
+    /// miss a default that is soon changed back, and keep the allowances that were granted under it.
+    fn count_changed_defaults(&mut self) {
+        for account in [Account::User(0), Account::Group(0), Account::Project(0)] {
+            if self.announced.remove(&account)
+                && self.counting.iter().all(|(count, _)| count.account != account)
+            {
+                self.counting.insert(0, (count(account), Demand::new()));
+            }
+        }
     }
 
     /// Puts the grants and verdicts of all that was counted in the next round, unless an account needs
@@ -175,6 +189,11 @@ impl Master {
             }
         }
     }
+}
+
+/// Its limit is filled in for each round.
+fn count(account: Account) -> Count {
+    Count { account, limit: Amount::ZERO, is_recall: false }
 }
 
 /// What to add to each shard's allowance, given what it has left and may need, and whether that meets

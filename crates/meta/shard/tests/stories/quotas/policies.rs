@@ -92,3 +92,33 @@ fn a_crowd_gets_just_its_default_quota_through_failovers_and_lost_messages() {
         assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 25);
     }
 }
+
+#[test]
+fn a_default_that_is_raised_and_lowered_again_during_a_round_leaves_no_allowance_behind() {
+    let begin_default = |world: &mut World, inodes| {
+        let hard = SetLimit::hard(Account::User(0), None, Some(inodes));
+        let set = SetLimit { policy: Some(SetPolicy::default()), ..hard };
+        as_root(world, |world| world.begin(Change::SetLimit(set)))
+    };
+    for (before, between) in (0..6).flat_map(|before| (1..12).map(move |it| (before, it))) {
+        let (mut world, dir) = world_with_dir(4, 1);
+        set_inodes(&mut world, Account::User(0), None, Some(5));
+        let first = world.begin(create(dir, "first", Kind::File));
+        (0..before).for_each(|_| world.tick());
+        let raise = begin_default(&mut world, 1000);
+        (0..between).for_each(|_| world.tick());
+        let lower = begin_default(&mut world, 5);
+        assert!([first, raise, lower].iter().all(|call| world.finish(call).0.is_ok()));
+        world.pass(Duration::from_millis(100));
+        assert_eq!(made(&mut world, dir, "next", 20), 4, "after {before} and {between} ticks");
+    }
+}
+
+#[test]
+fn a_limit_that_a_mount_of_release_0_3_lifts_exempts_from_the_default() {
+    let (mut world, dir) = world_with_dir(4, 1);
+    set_inodes(&mut world, Account::User(0), None, Some(5));
+    assert_eq!(made(&mut world, dir, "a", 9), 5);
+    limit(&mut world, ALICE, 0, 0);
+    assert_eq!(made(&mut world, dir, "b", 9), 9);
+}
