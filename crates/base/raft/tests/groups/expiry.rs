@@ -57,7 +57,9 @@ fn vote_twice(cluster: &mut Cluster, others: &[usize]) {
 
     side.push((CANDIDATE, FORGETFUL));
     link(cluster, &side);
-    cluster.nodes.iter_mut().for_each(|node| (node.is_idle, node.is_paused) = (false, false));
+    cluster.nodes[CANDIDATE].is_paused = false;
+    cluster.run(500);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
     cluster.run(2000);
     heal(cluster);
     cluster.settle();
