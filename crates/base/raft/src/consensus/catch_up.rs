@@ -4,6 +4,7 @@
 //! Nothing here is needed for safety.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_proto::Time;
@@ -55,19 +56,22 @@ impl Horizon {
 }
 
 /// When a leader sends nothing to members that are far behind. A short surge falls wholly within one
-/// pause, and a lasting one leaves them a quarter of the time.
+/// pause. While one lasts the pauses grow rarer, since the group is short of a copy meanwhile.
 #[derive(Default)]
 pub struct Pacer {
     paused_until: Time,
-    next_pause: Time,
+    /// How long the members are served after that.
+    respite: Duration,
     pub is_paused: bool,
 }
 
 impl Pacer {
     pub fn tick(&mut self, now: Time, wants_pause: bool) {
-        if wants_pause && now >= self.next_pause {
-            self.paused_until = now + timing::CATCH_UP_PAUSE;
-            self.next_pause = self.paused_until + timing::CATCH_UP_PAUSE / 3;
+        let (pause, next_pause) = (timing::CATCH_UP_PAUSE, self.paused_until + self.respite);
+        if wants_pause && now >= next_pause {
+            let is_lasting = now < next_pause + pause;
+            let respite = if is_lasting { 2 * self.respite } else { Duration::ZERO };
+            (self.paused_until, self.respite) = (now + pause, respite.clamp(pause / 3, 4 * pause));
         }
         self.is_paused = wants_pause && now < self.paused_until;
     }
@@ -95,4 +99,20 @@ fn a_large_disk_keeps_no_more_than_about_a_million_small_entries() {
     (1..=last)
         .for_each(|index| horizon.pass(&Entry { index, data: data.clone(), ..Entry::default() }));
     assert!((1_000_000..1_100_000).contains(&(last - horizon.index(usize::MAX))));
+}
+
+#[test]
+fn pauses_grow_rare_in_a_lasting_surge_and_the_next_surge_gets_a_whole_one() {
+    let mut pacer = Pacer::default();
+    let mut paused_in = |seconds: std::ops::Range<u64>, is_in_surge| {
+        let is_paused = |&second: &u64| {
+            pacer.tick(Time(Duration::from_secs(second)), is_in_surge);
+            pacer.is_paused
+        };
+        seconds.filter(is_paused).count()
+    };
+    assert_eq!(paused_in(0..8, true), 6);
+    assert!(paused_in(8..108, true) <= 24);
+    assert_eq!(paused_in(108..130, false), 0);
+    assert_eq!(paused_in(130..138, true), 6);
 }

@@ -92,7 +92,8 @@ fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
 
 #[test]
 fn nothing_is_lost_or_stale_while_followers_put_off_applying() {
-    for seed in seeds() {
+    // In seed 3057 the surge's pauses once kept an emptied voter from its table for over a minute.
+    for seed in seeds().chain([3057]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         cluster.is_in_surge = |now| now.as_millis() % 3500 > 200;
