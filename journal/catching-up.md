@@ -27,6 +27,13 @@ At that last rate 94 million names take under 8 minutes. That is an extrapolatio
 
 A story of a member that stays full had passed with 0.6 s to spare, and now failed: its log was pinned for a minute after each snapshot. A member that is short of space now pins it for 30 s.
 
+## An independent check
+
+- **The pauses could starve a copy.** One lost piece used up the second between two pauses, and in seed 3057 an emptied voter had no table after a minute. The time between pauses now doubles while a surge lasts, up to 12 s.
+- **The kept log was bounded in bytes only.** raft-engine keeps about 50 bytes in memory for each entry, so 4 GiB of small ones would take over 600 MB for each group, by arithmetic. A million entries are now the most.
+- A copy from two leaders was read for wrong mixtures, and none was found: a piece is taken only at the same position, membership and digest of writes, and only at the wanted key.
+- Not tried: GiBs of log on a real disk. A restart forgets how large the kept log is, so a follower that is then short of space frees it only after 64 MiB more, or once it is full.
+
 ## What is left
 
 - The aim that catching up slows a checkpoint by at most a quarter has no timing on an idle machine. In one run on a very busy one, closes took 1.9 to 3.2 s before the absence, and 2.3 to 3.6 s just after it.

@@ -37,7 +37,7 @@ Michael, Ports, Sharma and Szekeres describe this flaw of recovery without stabl
 | **Words expire** | Built. A group of four or more counts no vote or acknowledgment after 7 s. A replica that lacks an answer waits 8 s, and asks again under a new incarnation, so that no earlier answer counts. |
 
 It costs 8 s after a power cut that kills a server, and an election of five whose two syncs take over 7 s fails. It also makes durability rest on the clocks' rates, in that one case, as only reads did before.
-`a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments` fails without it. The expiry of votes has no story. Afterwards 2,750 seeds of each search in `groups/five.rs` passed, and 150 of each family of the simulator.
+`a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknowledgments` fails without it. Afterwards 2,750 seeds of each search in `groups/five.rs` passed, and 150 of each family of the simulator.
 
 ## The setting
 
@@ -79,3 +79,12 @@ The ring gave each of a server's shards new followers, which spread a dead serve
 
 One deal would halve the pairs again. But two servers would then be the source of all six copies that replace a dead one, and both its leads could fall to one of them.
 The price of either is that a pair which is lost takes about three shards along, where it took one. Old clusters keep their layout. A newcomer to a shard is, among equals, the one that makes the fewest new pairs.
+
+## An independent check
+
+- **Three replicas had the flaw too,** as in release 0.3. A learner is promoted with only the leader knowing, and gets that leader's vote. The voter is emptied, and its two witnesses tell it of three voters and an earlier term.
+  The learner then wins with one witness, and the other witness with the emptied voter: two leaders in one term. Now a silent learner counts as a fourth voter, which costs a restart beside one 8 s. A learner still joins at once beside a dead voter.
+- **Votes expire as they should.** `groups/expiry.rs` stages both cases, and each gives two leaders if votes never expire.
+- **The copysets' rounds had different orders of leaders,** so four stripes on four servers could have three leaders. Each round is now sorted.
+- **Still open, by reasoning only.** A *removed* member that does not know it is as unknown to the witnesses. It could win a term twice over in the same way. It steps down before it takes office, but its appends of that term could mix with the other leader's.
+- Consistency votes with five were read, and nothing was found. Not tried: clocks that stop, and full disks with five.
