@@ -95,3 +95,35 @@ Of 30 seeds from 9,000,000, `create-under-old-leases` fails 20, `skip-wait-for-o
 
 Five tests had counted on the old timing. Two had a failover last over a second, and now have lower limits. Two stories need a member that is already canvassing to win, and now run under whole leases.
 One relied on pinned seeds to keep a member away for long, and now also stages that.
+
+## An independent check
+
+**Watchers came too late.** A watcher asks a new leader only once it has seen its lease end. The old wait of 1.1 s had given it the time for that, and short leases took that away.
+A move or removal of a directory, and an alert, now wait as long as before. Renames of files do not, unless they are repeats.
+
+Three real mounts tried this, in debug builds at a load of 150 to 190. One metadata server after another was paused, every 13 s. Each time one mount moved six directories and set six files' times.
+
+| build | moves after which another node's `getcwd` was old | for up to | slowest `rename` | slowest `utime` |
+|---|---|---|---|---|
+| Short leases | 4 of 60 | 0.22 s | 1.08 s | 0.97 s |
+| And the wait for watchers | 1 of 60 | 0.01 s | 2.07 s | 1.06 s |
+
+We did not trace the one that is left. Its `rename` took 1.05 s, which fits a watcher that was silent behind the paused relay.
+With a pause every 9 s, a session stops hedging after three moves, and the counts were 12 and 9 of 72. Before any of this work they were 22 of 72.
+
+**A span could shrink below a live lease.** Two changes of membership in a row could then leave only voters that had heard the shorter one. By reading, that takes lost heartbeats and the worst drift, and leaves under 0.1 s.
+We could not stage it, since the second change waits for an echo after the first. Spans no longer shrink like that, which only a unit test checks.
+
+**The test of lost tables had been narrowed** to keep only followers away. The fault was indeed the test's, which compared indexes alone. It now compares terms too, and keeps leaders away again. The other changed tests are as strict as they were.
+
+| also tried | result |
+|---|---|
+| Over a million `stat`s during those pauses: plain, preloaded, and 25,000 on a mount of 0.3 that came 0.3 s before a pause | None was stale. |
+| `shoal-check stale-caches` with three and five replicas, and `upgrade` | No promise was broken. |
+| 510 new seeds of the simulator, 115 of them with five replicas, on clocks that drift by 4.5%. The first 400 ran without the two fixes. | All passed. |
+| 200 new seeds of each of Raft's seeded tests, on clocks that drift by up to 5% | All passed. |
+
+Only read: the close that passes its own lock, `kernel_cache`, delegations, and the judging of slow leaders and busy servers. These are left:
+
+- If the first mount of 0.3 loses its relay within 0.5 s of connecting, the other servers have not heard of it. A new leader then does not listen for its mappings.
+- A disk or link whose wait rose while its server was busy, and then stays level, is never blamed.
