@@ -109,7 +109,7 @@ Three real mounts tried this, in debug builds at a load of 150 to 190. One metad
 | And the wait for watchers | 1 of 60 | 0.01 s | 2.07 s | 1.06 s |
 
 We did not trace the one that is left. Its `rename` took 1.05 s, which fits a watcher that was silent behind the paused relay.
-With a pause every 9 s, a session stops hedging after three moves, and the counts were 12 and 9 of 72. Before any of this work they were 22 of 72.
+With a pause every 9 s, a session stops hedging after three moves, and the counts were 12 and 9 of 72. Before any of this work they were 23 of 72.
 
 **A span could shrink below a live lease.** Two changes of membership in a row could then leave only voters that had heard the shorter one. By reading, that takes lost heartbeats and the worst drift, and leaves under 0.1 s.
 We could not stage it, since the second change waits for an echo after the first. Spans no longer shrink like that, which only a unit test checks.
@@ -120,7 +120,7 @@ We could not stage it, since the second change waits for an echo after the first
 |---|---|
 | Over a million `stat`s during those pauses: plain, preloaded, and 25,000 on a mount of 0.3 that came 0.3 s before a pause | None was stale. |
 | `shoal-check stale-caches` with three and five replicas, and `upgrade` | No promise was broken. |
-| 510 new seeds of the simulator, 115 of them with five replicas, on clocks that drift by 4.5%. The first 400 ran without the two fixes. | All passed. |
+| 510 new seeds of the simulator, 115 of them with five replicas, on clocks that drift by 4.5%. The first 400 ran without the two fixes. | All passed. One was cut off after 100 s on the busy machine, and passed when given longer. |
 | 200 new seeds of each of Raft's seeded tests, on clocks that drift by up to 5% | All passed. |
 
 Only read: the close that passes its own lock, `kernel_cache`, delegations, and the judging of slow leaders and busy servers. These are left:
