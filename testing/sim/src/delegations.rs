@@ -13,7 +13,7 @@ use shoal_proto::manager::Request;
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, marks};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::eviction::{FLOCK, open, session, tell};
@@ -91,6 +91,27 @@ fn what_is_written_after_a_truncation_shows_to_others_whichever_server_fails() {
             writer.run(cluster, async |_| file.close().await.unwrap());
             cluster.start(server);
         }
+    });
+}
+
+#[test]
+fn a_creator_that_empties_its_file_announces_its_writes_to_a_mapper_that_has_come_since() {
+    tell(|cluster, writer, mapper| {
+        let file = writer.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            file.write(0, b"old").await.and(file.flush().await).and(Ok(file)).unwrap()
+        });
+        let id = file.id();
+        let _hold = mapper.run(cluster, async move |it| it.hold_mapping(id, 0).await.unwrap());
+        cluster.world.run_for(3000);
+        let mut announced = writer.begin(async move |_| {
+            file.set_attr(SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+            file.write(0, b"new").await.and(file.save().await).unwrap();
+            file.announce(Instant::now()).await
+        });
+        cluster.world.run_for(3000);
+        assert_eq!(requests(cluster, mapper, ["write", "commit"]), [0, 2]);
+        assert!(announced.try_recv().is_err(), "the mapper has acknowledged nothing");
     });
 }
 

@@ -168,12 +168,13 @@ impl FileState {
             self.write_lock.accept(generation, token, WriteLock { bytes, ..lock });
         }
         let is_whole = lock.bytes == WHOLE_FILE;
-        if self.write_lock.accept(generation, token, lock)
+        // A truncation's grant follows no `want`, so this may still be set from a lock that was given up unasked.
+        self.is_private = self.write_lock.accept(generation, token, lock)
             && is_whole
             && !has_mappers
-            && !self.is_recalled
-        {
-            (self.is_private, self.unmapped_through) = (true, version);
+            && !self.is_recalled;
+        if self.is_private {
+            self.unmapped_through = version;
             self.on_no_mappers(self.mapped_grants.end);
         }
     }
