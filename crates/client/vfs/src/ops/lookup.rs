@@ -114,6 +114,11 @@ async fn find(
         {
             Ok((met.entry(), Some(*met)))
         }
+        // The second try goes on at the link's target, where a wrong guess would need a third.
+        (Ok(link @ (Entry { kind: Kind::Symlink, .. }, _)), Some(_)) => {
+            request.lookups.retry = Some(Retry::Plain);
+            Ok(link)
+        }
         (Ok((_, None)), _) if request.lookups.is_second_try() => {
             let attr = Box::pin(sb.client.stat_at(caller, dir, name)).await?;
             Ok((attr.entry(), Some(attr)))

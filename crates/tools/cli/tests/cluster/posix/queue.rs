@@ -47,6 +47,20 @@ async fn only_the_first_of_a_directorys_new_files_is_looked_up() {
     assert_eq!(counts.get("lookup"), Some(&1), "{counts:?}");
 }
 
+/// The kernel walks a path again only once.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_follows_a_symlink_from_one_directory_of_new_files_into_another() {
+    let cluster = cluster!(mounts: 2);
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
+    fs::create_dir(there.join("dir")).unwrap();
+    fs::write(there.join("dir/target"), "older").unwrap();
+    symlink("dir/target", there.join("link")).unwrap();
+    for name in ["new", "dir/new", "link"] {
+        fs::write(here.join(name), "new").unwrap();
+    }
+    assert_eq!(fs::read(there.join("dir/target")).unwrap(), b"new");
+}
+
 /// The first mount has heard of none of these names, and does not look them up.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_exclusive_create_finds_out_by_itself_that_a_name_is_taken() {
