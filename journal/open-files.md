@@ -26,3 +26,21 @@ The first form let a handle keep only its session's table alive, while the clien
 - **A shard still learns of open files in several ways.** The review proposed one lease on an open file, with a mode. On reading, the five are three. Periodic reports, the census and a purge's watch are one message (`Hold`), sent on three occasions. `openers` is a hint of 40 lines that sends nothing. Uses are logged because a writer must wait for them through a failover. One way for all would have to log every open, or send one at every open from the cache, and a checkpoint's ranks can afford neither. What only mounts of release 0.3 need is already apart, in `mappers/level3.rs` and `proto/level3.rs`.
 
 **The aim of less code is missed.** The crate grew by about 200 lines: the state's fields became methods, and each table that the client holds needed a module that does not know the client.
+
+## An independent check
+
+This covers the open file, and the [delegations and cheaper opens](real-programs.md) that were built on it. It used three mounts of this release and one of release 0.3, at level 4, on a busy machine.
+
+| found | cause | now |
+|---|---|---|
+| Another node's writable mapping gave `SIGBUS` after a write had returned. | The writer had made the file, closed one of two descriptors, and emptied the file. Only a request for the write lock ended its belief that nobody maps the file, and a truncation's grant follows no request. | Every grant decides that anew. |
+| `open(O_CREAT)` gave `ESTALE` through a symlink. | The link's name and then its target's were both guessed absent, and the kernel retries once. | The second try guesses nothing. |
+| `open(O_CREAT)` gave `EACCES` for an old file, under a Landlock rule that forbids only making files. | After a guessed lookup the kernel sent no create. | [A known issue](../docs/known-issues.md#wrong-errors). The daemon cannot read a program's rules. |
+
+**Under load,** twelve programs on the four mounts raised counters in other files under `flock` and `fcntl` locks, for 70 s. Five metadata servers were killed in turn, one mount was paused five times, and another until its eviction. No two of 3,849 holds overlapped, and no step was lost or repeated. One call failed, with `EIO` on the evicted mount.
+
+**A paused mount** held up no lock on a file that it had closed, or left without a lock for 2.5 s, nor beside a range that it had held for that long. It did hold up a free `fcntl` lock beside its `flock`, and on a file that it had just made and never locked. Both are more than "a lock that it let go in its last second", and [the manual](../docs/use/semantics.md#when-another-client-goes-silent) lists them.
+
+**These held:** 1,100 ranges on one file; a deadlock between two delegated files of one node; `EIO` for writes and locks that an eviction took; another user's open after a `stat` or an open to write; access times; `ETXTBSY` just after a cached open; and a wrong guess at a FIFO, at another user's file, and at a full inode quota.
+
+**Not tried:** a shard at its limit of locks, full disks, partitions of real mounts, and a cluster at level 3.
