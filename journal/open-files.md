@@ -37,7 +37,7 @@ This covers the open file, and the [delegations and cheaper opens](real-programs
 | `open(O_CREAT)` gave `ESTALE` through a symlink. | The link's name and then its target's were both guessed absent, and the kernel retries once. | The second try guesses nothing. |
 | `open(O_CREAT)` gave `EACCES` for an old file, under a Landlock rule that forbids only making files. | After a guessed lookup the kernel sent no create. | [A known issue](../docs/known-issues.md#wrong-errors). The daemon cannot read a program's rules. |
 
-**Under load,** twelve programs on the four mounts raised counters in other files under `flock` and `fcntl` locks, for 70 s. Five metadata servers were killed in turn, one mount was paused five times, and another until its eviction. No two of 3,849 holds overlapped, and no step was lost or repeated. One call failed, with `EIO` on the evicted mount.
+**Under load,** twelve programs on the four mounts raised counters in other files under `flock` and `fcntl` locks, for 70 s. Five metadata servers were killed in turn, one mount was paused five times, and another until its eviction. No two of 3,849 holds overlapped, and no step was lost or repeated. One call failed, with `EIO` on the evicted mount. After the fixes, 2,792 holds were as clean, with three such calls.
 
 **A paused mount** held up no lock on a file that it had closed, or left without a lock for 2.5 s, nor beside a range that it had held for that long. It did hold up a free `fcntl` lock beside its `flock`, and on a file that it had just made and never locked. Both are more than "a lock that it let go in its last second", and [the manual](../docs/use/semantics.md#when-another-client-goes-silent) lists them.
 
