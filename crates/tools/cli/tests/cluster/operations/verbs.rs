@@ -24,6 +24,32 @@ pub fn as_nobody(cluster: &TestCluster, arguments: &str) -> Command {
 }
 
 #[test]
+fn setdirstripe_makes_a_directory_with_its_count_also_in_a_series_of_checkpoints() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    // The name of the directory that would follow a crowd's checkpoint.
+    let next_after_checkpoint = |parent: &str| {
+        fs::create_dir(cluster.mount(0).join(parent)).unwrap();
+        let job = "--clients 50 --ranks 5000 --bytes 0";
+        cluster.json(&format!("bench checkpoint {job} --under /{parent}"));
+        let last = fs::read_dir(cluster.mount(0).join(parent)).unwrap().next().unwrap().unwrap();
+        format!("{parent}/{}1", last.file_name().to_str().unwrap())
+    };
+    let count = |dir: &str| {
+        column(&cluster.json(&format!("getdirstripe /{dir}"))["stripes"], "shard").len()
+    };
+
+    let dir = next_after_checkpoint("mounted");
+    run(cluster.tool("setdirstripe -c 3").arg(cluster.mount(0).join(&dir)));
+    assert_eq!(count(&dir), 3);
+    assert!(complaint(&mut cluster.shoal(&format!("setdirstripe -c 2 /{dir}"))).contains("split"));
+    assert_eq!(count(&dir), 3, "a directory that was there is left alone");
+
+    let dir = next_after_checkpoint("direct");
+    cluster.json(&format!("setdirstripe -c 3 /{dir}"));
+    assert_eq!(count(&dir), 3);
+}
+
+#[test]
 fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks() {
     let cluster = cluster!(meta: 4, mounts: 1);
     let root = cluster.mount(0);
