@@ -39,3 +39,11 @@ A lookup that others wait for, as it finds out whether the directory has split, 
 So each of a mount's 21 creates is one round trip, and none waits for a split. By the code, a library at depth *d* had up to *d* + 2 round trips in series and the split, and has 3.
 
 The forecast is in the leader's memory. It misses a job's first checkpoint, one after a failover, and those whose parent is new each time or has split. It is withheld if several clients made the last directory, as Python's `makedirs` goes on to `stat` it in every rank.
+
+## An independent check
+
+**The forecast broke `shoal setdirstripe -c 4 run2` after a checkpoint in `run1`.** The command made the directory, which came split, and was then refused for it. A map cannot narrow, since clients keep the widest that they have heard of. So the command now removes the directory that it has just made, and makes it again: only one `mkdir` is forecast. After a separate `mkdir` it is still refused, as replacing that directory would change its inode. The changelog gives the step to take.
+
+On a real cluster, a user who followed root's remembered path on the same mount was refused at a directory of mode 700, before and after the leases had lapsed. A path whose middle another mount had replaced led to the new file.
+
+The longer wait for a guessed lookup changed the product and not its test. Its price, by the code, is that a directory's mode can come a short lease late, where it was 250 ms, while the guessed name is in doubt. That was not measured, and shared sibling lookups were only read.

@@ -33,3 +33,19 @@ The first width is 16, so up to eight servers nothing changes. On 128 shards a d
 ## Can the checks fail?
 
 A widening that recalls no locks fails some of the first hundred widening seeds. One that ignores the stripes' versions passed 40 of them, since the pause hides it. So a story fails a stripe over after it was asked, and that loses names without the check.
+
+## An independent check
+
+Somebody who had not written it read the code beside the new listings and scans, and ran dev builds on 10 to 13 metadata servers with three mounts. The machine's load was 150 to 190. Nothing was lost, doubled or stale.
+
+| trial | result |
+|---|---|
+| 57 widenings by hand from 16 stripes, and 15 more attempts beside `shoal rm -r`, with 22 kills and 19 pauses of metadata servers. Writers made, linked, renamed and removed names in most of them, and checked each change on all three mounts. Readers ran `readdir`, `stat` and `shoal find`. | No wrong answer or error in 1,268 changes and 3,539 reads. 30 runs of `fsck` beside them found nothing. `setdirstripe` had to be repeated for 12 of the 57. |
+| 6,000 names of 255 bytes, each looked up on another mount before and after it was made | It widened by itself between 3,000 and 4,500 names. Its size, links, mode and attributes were right. |
+| 120,000 short names, after the cluster grew from 24 shards to 26 | It widened at the first try, and listed whole. |
+| Five new directories while 3 of 20 shards had no quorum, filled through mounts of both releases | They got 11 to 14 stripes, two of them on a ring that ends before their home. All widened to 20 afterwards. |
+| A mount of 0.3 in directories that had widened, or were made split | Right answers. |
+
+**Found.** A count that a user chose widens after all if it took every shard that there was. The manual now says so. And `setdirstripe` gives "not yet split" as its reason also where a failover or a mount of 0.3 has stopped a widening. That is not mended.
+
+**Not tried:** a mount of 0.3 that connects during a widening, servers of 0.3, network partitions, 100,000 long names, a client that answers no recall, and more than 26 shards. So few changes fall into any one widening that this adds little to the seeds for narrow races. `shoal-check` still never widens.
