@@ -173,7 +173,7 @@ impl Ring {
 
     fn run_at(&self, operation: u8, file: &File, bytes: &[u8], offset: u64, flags: i32) -> i32 {
         let Self(ring, parameters) = self;
-        let [tail, taken, results] = [11, 20, 25].map(|it| parameters[it] as usize);
+        let [tail, taken, posted, results] = [11, 20, 21, 25].map(|it| parameters[it] as usize);
         // SAFETY: the queues and their entries are laid out as io_uring_setup(2) says. We wait for the request.
         unsafe {
             let map = |offset| MmapOptions::new().offset(offset).len(4096).map_mut(ring).unwrap();
@@ -188,6 +188,10 @@ impl Ring {
             count_up(&mut queues[tail..]);
             let (enter, ring) = (libc::SYS_io_uring_enter, ring.as_raw_fd());
             assert_eq!(libc::syscall(enter, ring, 1, 1, 1, 0i64, 0i64), 1);
+            // A signal ends the wait with no error, as the request has been submitted.
+            while (&raw const queues[posted]).read_volatile() == queues[taken] {
+                libc::syscall(enter, ring, 0, 1, 1, 0i64, 0i64);
+            }
             count_up(&mut queues[taken..]);
             i32::from_ne_bytes(queues[result..result + 4].try_into().unwrap())
         }
@@ -270,10 +274,18 @@ fn a_large_write_goes_on_though_the_writes_that_wait_for_it_have_all_their_users
     with_own_descriptors(|| {
         let file = File::create(&path).unwrap();
         file.set_len(LARGE as u64).unwrap();
-        let stalled = StalledWrite::begin(&cluster, &path, 0);
+        let start = std::sync::RwLock::new(());
         thread::scope(|threads| {
-            let overwrite = || file.write_all_at(&ones, (LARGE - MIB) as u64).unwrap();
-            for writer in Vec::from_iter((0..300).map(|_| spawn_traced(threads, overwrite))) {
+            let overwrite = || {
+                drop(start.read());
+                file.write_all_at(&ones, (LARGE - MIB) as u64).unwrap();
+            };
+            // The threads are made first, since a write that stalls for 10 s loses its place.
+            let held = start.write().unwrap();
+            let writers = Vec::from_iter((0..300).map(|_| spawn_traced(threads, overwrite)));
+            let stalled = StalledWrite::begin(&cluster, &path, 0);
+            drop(held);
+            for writer in writers {
                 await_frames(writer, &["write_iter"]);
             }
             stalled.finish();
