@@ -94,6 +94,29 @@ struct Ahead {
     expires: Instant,
 }
 
+/// What one stream may pin, in bytes.
+struct Room {
+    /// What is left for all streams.
+    free: usize,
+    /// What this one has pinned.
+    own: usize,
+    /// The stream's last range may reach past its even share.
+    share: usize,
+    /// The stream passes this only when it is about to run dry.
+    most: usize,
+}
+
+impl Room {
+    fn take(&mut self, bytes: usize) -> bool {
+        let is_allowed = self.own + bytes <= self.most || self.own <= bytes / 2;
+        let fits = is_allowed && self.own < self.share && bytes <= self.free;
+        if fits {
+            (self.free, self.own) = (self.free - bytes, self.own + bytes);
+        }
+        fits
+    }
+}
+
 #[derive(Clone)]
 struct Policy;
 
@@ -173,11 +196,10 @@ impl Cache {
             if lacking == 0 {
                 continue;
             }
-            let (free, share) = room.get_or_insert_with(|| self.room_for(origin.file, stream, now));
-            if lacking > *free || *share == 0 {
+            let room = room.get_or_insert_with(|| self.room_for(origin.file, stream, now));
+            if !room.take(lacking) {
                 break;
             }
-            (*free, *share) = (*free - lacking, share.saturating_sub(lacking));
             let mut fetches = Vec::new();
             for (index, wanted, blocks) in by_fragment(origin.object, &range) {
                 self.pin((origin, index), stream, now, |entry| {
@@ -204,17 +226,19 @@ impl Cache {
         by_fragment(origin.object, range).map(lacking).sum()
     }
 
-    /// How many more bytes all streams may pin, and how many of them are due to this one.
-    fn room_for(&mut self, file: FileId, stream: StreamId, now: Instant) -> (usize, usize) {
+    fn room_for(&mut self, file: FileId, stream: StreamId, now: Instant) -> Room {
         self.unpin_if(|_, ahead| ahead.expires <= now);
         let mut pinned = HashMap::from_iter([((file, stream), 0)]);
         for ((origin, _), ahead) in &self.ahead {
             *pinned.entry((origin.file, ahead.stream)).or_default() += ahead.weight;
         }
         let limit = (self.entries.capacity() as f64 * AHEAD_SHARE) as usize;
-        let share =
-            (limit / pinned.len().max(FEWEST_STREAMS)).saturating_sub(pinned[&(file, stream)]);
-        (limit.saturating_sub(pinned.values().sum()), share)
+        Room {
+            free: limit.saturating_sub(pinned.values().sum()),
+            own: pinned[&(file, stream)],
+            share: limit / pinned.len(),
+            most: limit / FEWEST_STREAMS,
+        }
     }
 
     /// Pins an entry until as many bytes have been read of it as `add` says that it has added.

@@ -34,14 +34,15 @@ fn requests(servers: &Servers) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn ranks_that_share_a_file_fetch_it_once_even_if_it_is_larger_than_the_cache() {
-    for len in [100 * KIB, 2 * MIB, 96 * MIB] {
+    let large = [48, 60, 80].map(|memory| (96 * MIB, memory));
+    for (len, memory) in [(100 * KIB, 48), (2 * MIB, 48)].into_iter().chain(large) {
         let servers = Servers::start(12);
         let (shard, bytes) = new_file(&servers, 1, len).await;
         servers.set_speed(100);
-        let handle = Handle::of(&client_with(&servers, 60 * MIB), &shard);
+        let handle = Handle::of(&client_with(&servers, memory * MIB), &shard);
         let ranks = join_all((0..21).map(|_| handle.assert_holds(&bytes)));
         let fetched = fetched_by(&servers, ranks).await;
-        assert!(fetched <= len + KIB, "{fetched} bytes for {len}");
+        assert!(fetched <= len + KIB, "{fetched} bytes for {len}, with {memory} MiB");
     }
 }
 
@@ -80,6 +81,17 @@ async fn a_direct_reader_gets_read_ahead_but_neither_uses_nor_fills_the_cache() 
     assert!(requests(&servers) - before < 32);
     assert_eq!(fetched_by(&servers, handle.assert_holds(&bytes)).await, bytes.len());
     assert_eq!(fetched_by(&servers, direct()).await, bytes.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranks_read_rightly_with_little_memory_or_none() {
+    let servers = Servers::start(12);
+    let (shard, bytes) = new_file(&servers, 1, 9 * MIB + 77).await;
+    servers.kill(3);
+    for memory in [0, 1, 20 * KIB, 3 * MIB] {
+        let handle = Handle::of(&client_with(&servers, memory), &shard);
+        join_all((0..3).map(|_| handle.assert_holds(&bytes))).await;
+    }
 }
 
 /// One file's extents, under another's capability.
