@@ -10,6 +10,7 @@ use shoal_proto::{Caller, Errno};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
+use crate::perform::DIRECT_READ;
 use crate::server::Drive;
 use crate::slips::swap;
 use crate::user::{User, tell_of, users};
@@ -47,7 +48,7 @@ pub async fn read_back(client: &Client) {
     let root = Caller::root();
     for number in 0..FILES {
         let (paths, bytes) = (client.paths(&root), contents(number));
-        let file = paths.open(format!("/{number}/file"), OpenFlags::READ).await.unwrap();
+        let file = paths.open(format!("/{number}/file"), DIRECT_READ).await.unwrap();
         assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
     }
 }

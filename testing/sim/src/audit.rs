@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::Failure;
 use crate::history::Op;
 use crate::job::Job;
+use crate::perform::{DIRECT_READ, Performer};
 use crate::workload::Workload;
 use crate::world::Host;
 
@@ -81,7 +82,7 @@ async fn read_everything(workload: &Workload, job: Option<&Job>, host: Host, cli
     }
     let mut agenda = vec![Op::List(FileId::ROOT)];
     while let Some(op) = agenda.pop() {
-        let mut performer = workload.performer(client);
+        let mut performer = Performer { reading: DIRECT_READ, ..workload.performer(client) };
         workload.call(host, &mut performer, op, None).await;
         for Entry { file, kind } in performer.met {
             agenda.push(Op::Stat(file));

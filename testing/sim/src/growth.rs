@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::cluster::Cluster;
 use crate::outages::{as_new_client, await_health, status};
 use crate::panics;
+use crate::perform::DIRECT_READ;
 use crate::user::User;
 use crate::world::Host;
 
@@ -76,7 +77,7 @@ async fn save(client: &Client, record: &RefCell<Record>, closing: Instant) {
 
 async fn read(client: &Client, number: usize) {
     let root = Caller::root();
-    let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
+    let file = client.paths(&root).open(format!("/{number}"), DIRECT_READ).await.unwrap();
     let (offset, bytes) = contents(number);
     assert!(file.read(offset, bytes.len()).await.unwrap() == bytes, "/{number}");
 }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use self::ledger::{Ledger, Rank, Stage};
 use crate::Failure;
+use crate::perform::DIRECT_READ;
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
 
@@ -152,7 +153,7 @@ impl Job {
         let ranks = self.progress.borrow().ledger.ranks();
         for ranks in ranks.chunk_by(|one, next| one.round == next.round) {
             self.list(client, ranks[0].round).await;
-            join_all(ranks.iter().map(|rank| self.read(client, *rank))).await;
+            join_all(ranks.iter().map(|rank| self.read(client, *rank, DIRECT_READ))).await;
         }
     }
 
@@ -173,7 +174,7 @@ impl Job {
         let listing = OptionFuture::from(lists.then(|| self.list(client, round)));
         tokio::join!(biased; writes, deletions, listing);
         let number = self.ranks_of((node + 1) % self.hosts.len()).start;
-        self.read(client, Rank { round, number }).await;
+        self.read(client, Rank { round, number }, OpenFlags::READ).await;
     }
 
     async fn make_directory(&self, client: &Client, round: u32) -> bool {
@@ -226,10 +227,10 @@ impl Job {
         verdict.unwrap_or_else(|why| self.fail(format!("a listing of checkpoint {round}: {why}")));
     }
 
-    async fn read(&self, client: &Client, rank: Rank) {
+    async fn read(&self, client: &Client, rank: Rank, flags: OpenFlags) {
         let began = self.progress.borrow().ledger.now();
         let read = async {
-            let file = match client.paths(&Caller::root()).open(path(rank), OpenFlags::READ).await {
+            let file = match client.paths(&Caller::root()).open(path(rank), flags).await {
                 Err(Errno::NotFound) => return Ok(None),
                 opened => opened?,
             };

@@ -8,6 +8,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 
 use crate::cluster::Cluster;
+use crate::perform::DIRECT_READ;
 use crate::server::Drive;
 use crate::slips::{copy, swap};
 use crate::user::{User, tell_of};
@@ -63,7 +64,7 @@ async fn save(client: &Client, number: u8) {
 async fn read_all(client: &Client) {
     let root = Caller::root();
     let reads = (0..FILES).map(async |number| {
-        let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
+        let file = client.paths(&root).open(format!("/{number}"), DIRECT_READ).await.unwrap();
         let bytes = contents(number);
         assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
     });

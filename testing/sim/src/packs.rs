@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::job::Habit;
+use crate::perform::DIRECT_READ;
 use crate::user::users;
 use crate::{PACK_SEEDS, panics};
 
@@ -123,7 +124,10 @@ async fn meddle(client: &Client, nth: u8, seed: u64) -> Result<Expected, Errno> 
 }
 
 async fn assert_holds(client: &Client, (path, bytes): &Expected) -> Result<(), Errno> {
-    let file = client.paths(&Caller::root()).open(path, OpenFlags::READ).await?;
-    assert!(file.read(0, 2 * FILE_BYTES).await? == bytes, "{path} is wrong");
-    file.close().await
+    for flags in [DIRECT_READ, OpenFlags::READ] {
+        let file = client.paths(&Caller::root()).open(path, flags).await?;
+        assert!(file.read(0, 2 * FILE_BYTES).await? == bytes, "{path} is wrong");
+        file.close().await?;
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use shoal_client::{Client, File, OpenFlags};
+use shoal_client::{Caching, Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name};
@@ -15,10 +15,15 @@ use crate::job;
 use crate::model::NEW_MODE;
 use crate::world::Millis;
 
+/// For a read that is to show what the object servers hold, whatever its client has read before.
+pub const DIRECT_READ: OpenFlags = OpenFlags { caching: Caching::Direct, ..OpenFlags::READ };
+
 /// One program's calls.
 pub struct Performer<'a> {
     pub client: &'a Client,
     pub block_bytes: usize,
+    /// How it opens a file that it has not in hand, to read it.
+    pub reading: OpenFlags,
     pub stopwatch: &'a dyn Fn() -> Millis,
     /// What the last call fetched for the next.
     pub in_hand: Option<InHand>,
@@ -97,7 +102,7 @@ impl Performer<'_> {
             Op::List(dir) => self.list(dir).await,
             Op::Read(file) => match in_hand {
                 Some(InHand::Reader(file)) => self.read(file).await,
-                _ => self.read(client.open(root, file, OpenFlags::READ).await?).await,
+                _ => self.read(client.open(root, file, self.reading).await?).await,
             },
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures_util::future::{OptionFuture, join_all};
-use shoal_client::Client;
+use shoal_client::{Client, OpenFlags};
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Name};
 use shoal_session::Session;
@@ -174,6 +174,7 @@ impl Workload {
         Performer {
             client,
             block_bytes: self.block_bytes,
+            reading: OpenFlags::READ,
             stopwatch: &*self.stopwatch,
             in_hand: None,
             met: Vec::new(),

@@ -95,6 +95,8 @@ async fn run(seed: u64) {
     }
     writer.assert_holds(&model.own).await;
     reader.assert_holds(&model.committed).await;
+    // Those two may have had it from their caches.
+    Handle::open(&servers, &shard).assert_holds(&model.committed).await;
 }
 
 #[tokio::test(start_paused = true)]
