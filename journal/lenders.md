@@ -33,3 +33,12 @@ For a file of 24 KiB the busiest server sent 13 times the mean, which was 3 MB: 
 
 A hot read takes one more round trip and often one more connection, and the owner still answers every reader with a referral. A large hot file, whose objects already cover all servers, is copied for no gain, which adds up to a quarter to its traffic.
 An 8+2 object needs 26 servers before each fragment has two lenders. With fewer, its owners serve it.
+
+## An independent check
+
+- A lender that has the copy refuses a borrower with no capability, another file's or another session's. It gives nothing for a part that is dressed up as a pack, or has another length or group. This is now a test.
+- The story of the crowd is now also told of an object in a code of 2+2.
+- On 12 real servers, 160 ranks on 40 clients verified every byte: at level 3 with half of the object servers on release 0.3, at level 4, and three times while servers were stopped and restarted. The busiest server sent 6.0 times the mean at level 3, and 1.6 at level 4.
+- `shoal bench launch` overstates its traffic if a server is silent at its start, since it then counts all that the server has ever sent.
+
+Not tried: more silent lenders than a client may count as slow, and rot under a crowd.

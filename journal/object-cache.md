@@ -58,4 +58,28 @@ Limiting one stream to a quarter gave 1.9 times. Keeping a third for hot entries
 
 **A mount grew by 340 MiB under a setting of 256.** A reply is a little over 1 MiB, and we take it that the allocator's next size, 1.25 MiB, is all resident in huge pages. The cache now holds four fifths of the setting, and the default is 320 MiB, so it holds what it held for the figures above.
 
-**A setting of 48 MiB is still too small for ranks in step.** It holds 38 MiB, under five objects, and they fetch a large file 1.7 times. Cutting hot entries to a quarter changed nothing, and the cause is not known. The test keeps its cache of 48 MiB, by a setting of 60.
+**A setting of 48 MiB was then too small for ranks in step.** It holds 38 MiB, under five objects, and they fetched a large file 1.7 times. Cutting hot entries to a quarter changed nothing. The test was given a setting of 60, until the check below found the cause.
+
+## An independent check
+
+**No old or foreign byte was found,** by reading the code or in any run.
+
+**The small cache's cause.** A stream's last object could reach past its quarter, so it pinned up to 18 of the 38 MiB. With the hot third, too little was left for what the leader had just read. A stream now passes its quarter only when it is about to run dry, and the test is back at a setting of 48 MiB.
+Passing it only with nothing pinned cured that too, but left a setting of 24 MiB with no read-ahead while an object was being read. An older test caught that.
+
+**The setting bounds the cache, and not the daemon.** One mount with a setting of 256 MiB, and 73 MiB resident when idle, read a file of 900 MiB in these ways in turn. It was a debug build on a busy machine.
+
+| reads | growth of the peak, MiB |
+|---|---|
+| one stream | 258 |
+| 18 streams | 271 |
+| 8 threads, 130 KB at random | 309 |
+| 8 threads, 4 KiB at random | 332 |
+| one stream again | 439 |
+| all of that twice more | 444 |
+
+So nothing leaks. Our guess is that the allocator keeps the pages of evicted small pieces. This is not cured.
+
+**The cache had made tests hollow.** The simulator's auditor reads everything again after the collector has run, and got it from its cache. So could the reader that the stories of absent managers, old disks and replicas use again after each fault. These, and the checks of packs, growth and outages, now read direct, while the workloads still use the cache. The checker's auditor is a new client after a restart of all servers, so it was sound.
+
+**Decoding** gave back the encoded fragments in 10,495 cases drawn from every code of up to 16 fragments, and a test now tries every choice of inputs up to 8+3. The library's plain, SSSE3 and AVX2 engines multiply alike by every factor. NEON was not tried.

@@ -212,6 +212,21 @@ mod tests {
     }
 
     #[test]
+    fn every_fragment_is_restored_from_every_choice_of_enough_others() {
+        for (needed, spare) in (2..=8).flat_map(|needed| (1..=3).map(move |it| (needed, it))) {
+            let (object, bytes) = sample(5001, needed, needed + spare);
+            let all = Vec::from_iter((0..).zip(encode(&object, &bytes, &[])));
+            for choice in (0..1_u16 << all.len()).filter(|it| it.count_ones() == needed.into()) {
+                let chosen = all.iter().filter(|(index, _)| choice >> index & 1 == 1);
+                let known = chosen.map(|(index, it)| (*index, it.bytes.clone())).collect();
+                for (index, fragment) in &all {
+                    assert_eq!(restore(&object, *index, &known), fragment.bytes, "{choice:b}");
+                }
+            }
+        }
+    }
+
+    #[test]
     fn every_fragment_of_a_pack_has_its_manifest_and_so_has_one_that_is_rebuilt() {
         let listed = Vec::from_iter((1..=21).map(|nth| Member { file: FileId(nth), len: 4095 }));
         for (needed, count) in [(1, 3), (3, 5), (6, 8)] {

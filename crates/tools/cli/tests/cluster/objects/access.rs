@@ -84,6 +84,52 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
 }
 
 #[test]
+fn a_lender_gives_nothing_that_the_owner_would_refuse_even_if_it_has_the_copy() {
+    let cluster = cluster!(object: 3);
+    let (user, stranger) = (User::of(&cluster), User::of(&cluster));
+    let [file, other] = [0, 1].map(|number| user.begin(number, 0, 0).unwrap().id());
+    let (session, stranger) = (user.client.session(), stranger.client.session());
+    user.runtime.block_on(async {
+        let (map, part) = (session.map(), new_part(&session, file));
+        let pool = Servers::new(session.endpoint());
+        let [owner, lender] = [0, 1].map(|nth| pool.at(&map, map.groups.list[0].owners[nth]));
+        let fragment =
+            shoal_erasure::encode(&part.object, &pattern::bytes(1, 0..100), &[]).remove(0);
+        let own = open(&session, file, Rights::WRITE).await;
+        assert_eq!(refusal(lender.borrow(own, part, 0..1).await), Some(Refusal::Unsure));
+        owner.put(own, part, fragment.clone()).await.unwrap();
+        assert_eq!(lender.borrow(own, part, 0..1).await.unwrap(), fragment);
+        assert_eq!(owner.borrow(own, part, 0..1).await.unwrap(), fragment);
+
+        let for_other = open(&session, other, Rights::READ).await;
+        for shown in [None, for_other, open(&stranger, file, Rights::READ).await] {
+            assert_eq!(refusal(lender.borrow(shown, part, 0..1).await), Some(Refusal::Denied));
+            assert_eq!(refusal(owner.read(shown, part, 0..1).await), Some(Refusal::Denied));
+        }
+        // Anybody may borrow a pack.
+        let changed = |object| Part { object, ..part };
+        let as_pack = changed(Object { members: 1, ..part.object });
+        for (part, blocks) in
+            [(as_pack, 0..1), (part, 0..2), (part, 1..1), (Part { index: 9, ..part }, 0..1)]
+        {
+            assert_eq!(refusal(lender.borrow(own, part, blocks).await), Some(Refusal::Invalid));
+        }
+        let nowhere = Placement { group: PlacementGroupId(u32::MAX), ..part.object.placement };
+        for object in [
+            as_pack.object.stored(),
+            Object { len: 99, ..part.object },
+            Object { len: 4 << 20, ..part.object },
+            Object { placement: nowhere, ..part.object },
+        ] {
+            let borrowed = lender.borrow(own, changed(object), 0..object.blocks()).await;
+            assert_eq!(refusal(borrowed), Some(Refusal::Unsure), "{object:?}");
+        }
+        assert_eq!(lender.borrow(own, part, 0..1).await.unwrap(), fragment);
+        assert_eq!(owner.get(own, part, 0..1).await.unwrap(), fragment);
+    });
+}
+
+#[test]
 fn a_put_from_before_a_restart_is_refused_and_a_restarted_server_claims_nothing_absent() {
     let cluster = cluster!(object: 3);
     let user = User::of(&cluster);
