@@ -1,9 +1,11 @@
-# The independent check of release 0.4's bug fixes
+# The independent checks of release 0.4
+
+The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns, and is the later word.
 
 A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.
 The recorder and the scripts are those of [the check of release 0.3](reliability.md), and share no code with `shoal-check`. Every run is listed, and no limit, load or judge was changed.
 
-**The last build, 4fb18095, did not pass.** One of its four recorded runs had a wrong `ESTALE`, and one of the 14 scripts got an old path from `getcwd`. Both concern a directory that another node has moved. No run lost saved data.
+**The first check's last build, 4fb18095, did not pass.** One of its four recorded runs had a wrong `ESTALE`, and one of the 14 scripts got an old path from `getcwd`. Both concern a directory that another node has moved. No run lost saved data.
 
 All ran on one machine with 32 cores and Linux 7.3, beside the whole test suite, at a load average of 29 to 141. The builds are release builds unless a row says otherwise.
 
@@ -112,3 +114,39 @@ These were checked by reading.
 | `a_server_must_read_the_pledged_level_and_a_client_any_that_is_served` (2937b263) | The oldest client is of level 3, not 1. | As strict. It follows the new rule, and still tries both sides of that bound. |
 | `no_truncation_follows_a_start_into_the_log` (a84f36bb) | The fixture's mapping ends before the start. | As strict. A mapping now refuses a start. Without one the start is logged but not applied when the truncation comes, which is the race. |
 | `the_pages_of_a_change_that_have_been_dirty_are_told_from_the_others` (a4dc7343) | It replaces a test of the function that was removed. | As strict. It has the same pages and an exact result, and still leaves out the dropped page and the one past the change. |
+
+## The second check, after the redesigns
+
+After 4fb18095 the mount was rewritten, and leases, elections, file locks, listings, splits, quotas and the read cache changed. Another model that wrote none of the code then repeated the check.
+Every run is listed. No limit, load or judge was changed, and no failed run was repeated on the same build and settings.
+
+All builds are development builds (opt-level 1). They ran three clusters at a time on the same machine, beside other builds and tests, at a load average of 50 to 370. So a run has a third to a half of the first check's calls.
+
+### Runs under faults
+
+The recorder has all loads and all faults for 120 s.
+
+| commit | seed | library | replicas | calls | faults | broken |
+|---|---|---|---|---|---|---|
+| 937cc84f | 5001 | no | 3 | 179,882 | 20 | none |
+| 937cc84f | 5002 | preloaded | 3 | 182,336 | 15 | none |
+| 937cc84f | 5003 | no | 5, on six servers | 202,840 | 15 | none |
+| 205bcdb4 | 5004 | preloaded | 3 | 191,529 | 19 | none |
+
+| commit | `shoal-check` | seed | calls | faults | broken |
+|---|---|---|---|---|---|
+| 205bcdb4 | `loads`, all but `running-programs` | 5005 | 288,095 | 11 | none |
+
+### Runs of the scripts
+
+| commit | scripts | hold | fail |
+|---|---|---|---|
+| 937cc84f | The 14 on wrong answers | 14 | |
+| 937cc84f | The 5 on real programs, failures and reads | 3 | **`real-ranks-cost-more`, `power-cut-waits-for-one-server`** |
+| 937cc84f | `power-cut-waits-for-one-server`, with `SHOAL_REPLICAS=5` | 1 | |
+| 937cc84f | Cured before: the 4 on shared files, and 6 on eviction | 10 | |
+| 205bcdb4 | Cured before: the last on eviction, the 16 on names and the 18 on pages | 35 | |
+
+**`real-ranks-cost-more` fails.** A new netCDF-4 file took 3.03 requests without HDF5's locks, and the limit is 1.5 times the benchmark's 2.01. [Its floor is three](../real-programs.md), so a few renewals or repeated lookups decide the outcome.
+
+**`power-cut-waits-for-one-server` fails with the default of three replicas.** After 90 s, 6 of 16 shards still waited for an operator, which breaks P7 as the script reads it. The documents say so, and offer five replicas. With five, the listing came after 7 s.
