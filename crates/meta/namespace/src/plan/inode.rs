@@ -40,6 +40,12 @@ impl Planner<'_> {
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
+        if let Some(Rewrite { delegation, .. }) = set.rewrite {
+            require(
+                set.size == Some(0) && delegation != Some(Generation::CREATOR),
+                Errno::Invalid,
+            )?;
+        }
 
         let update = Update {
             access: self.changed_access(&node, set)?,
@@ -55,7 +61,6 @@ impl Planner<'_> {
         let stripes = node.stripes.shards(file);
         self.steps.extend(stripes.map(|shard| (shard, Step::Update(file, update.clone()))));
         if let Some(Rewrite { generation, delegation }) = set.rewrite {
-            require(set.size == Some(0), Errno::Invalid)?;
             self.here(Step::Register(Registration { file, session, generation }))?;
             if let Some(generation) = delegation {
                 self.delegate(session, file, Delegation { generation, is_exclusive: true }, None)?;
