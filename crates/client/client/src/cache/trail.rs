@@ -57,6 +57,14 @@ impl Trail {
 }
 
 impl Cache {
+    /// Whether a walk needs no request for `name`, or without one for the mode of `dir`.
+    pub fn knows_step(&mut self, now: Time, dir: FileId, name: Option<&Name>) -> bool {
+        match name {
+            Some(name) => self.lookup(now, dir, name).is_some(),
+            None => self.access(now, dir).is_some(),
+        }
+    }
+
     /// What a walk will likely have to ask from `dir` on, beside a request to `asked`: names, and at a fork
     /// only the directory's mode. Where only a lease has lapsed, one request to its shard is enough.
     pub fn guess_walk(
@@ -67,12 +75,12 @@ impl Cache {
     ) -> Vec<(FileId, Option<Name>)> {
         let (mut steps, mut renewed) = (self.hints.trail.steps(dir), vec![asked]);
         steps.retain(|(dir, name)| {
-            let (is_known, (shard, key)) = match name {
-                Some(name) => (self.lookup(now, *dir, name).is_some(), self.locate(*dir, name)),
-                None => (self.access(now, *dir).is_some(), (dir.shard(), LockKey::Access(*dir))),
+            let (shard, key) = match name {
+                Some(name) => self.locate(*dir, name),
+                None => (dir.shard(), LockKey::Access(*dir)),
             };
             let is_renewed = self.has_lock(shard, key) && renewed.contains(&shard);
-            let is_asked = !is_known && !is_renewed;
+            let is_asked = !self.knows_step(now, *dir, name.as_ref()) && !is_renewed;
             renewed.extend(is_asked.then_some(shard));
             is_asked
         });

@@ -40,16 +40,22 @@ impl Client {
     }
 
     fn guess(&self, caller: &Caller, steps: impl Iterator<Item = (FileId, Option<Name>)>) {
-        let guesses = Vec::from_iter(steps.map(|(dir, name)| match name {
-            Some(name) => Question::Name(dir, name, Intent::Walk),
-            None => Question::Inode(dir.shard(), dir, Intent::Walk),
-        }));
-        if !guesses.is_empty() {
-            let (client, caller) = (self.clone(), caller.clone());
-            self.0.runtime.spawn(async move {
-                join_all(guesses.iter().map(|guess| client.ask_once(&caller, guess))).await;
-            });
+        let mut steps = Vec::from_iter(steps);
+        if steps.is_empty() {
+            return;
         }
+        let (client, caller) = (self.clone(), caller.clone());
+        self.0.runtime.spawn(async move {
+            // The walk may have overtaken this task.
+            steps.retain(|(dir, name)| {
+                !client.peek(|cache, now| cache.knows_step(now, *dir, name.as_ref()))
+            });
+            let guesses = Vec::from_iter(steps.into_iter().map(|(dir, name)| match name {
+                Some(name) => Question::Name(dir, name, Intent::Walk),
+                None => Question::Inode(dir.shard(), dir, Intent::Walk),
+            }));
+            join_all(guesses.iter().map(|guess| client.ask_once(&caller, guess))).await;
+        });
     }
 
     /// Sends `question` unless it is under way.
