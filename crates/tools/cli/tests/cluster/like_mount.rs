@@ -14,6 +14,7 @@ use serde_json::json;
 use shoal_bench::door::{Door, Library, LikeMount, Mount};
 use shoal_bench::op::Op;
 use shoal_client::Client;
+use shoal_proto::meta::SetAttr;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster};
 use tokio::task::unconstrained;
@@ -71,14 +72,18 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
         let counts = caused_since(&observer, &before).await;
         is_in_time.then_some((results, counts))
     };
-    let (mut scene, mut trials) = (0, 0..);
+    let (mut scene, mut trials) = (0, 0u16..);
     while scene < scenes("").len() {
         let trial = trials.next().unwrap();
         let owners = ["real", "like"].map(|door| format!("/run/{door}{trial}."));
         for owner in &owners {
             write_new(&observer, &format!("{owner}old"), b"text").await;
         }
-        tokio::time::sleep(LEASE).await;
+        // A recall takes all of a shard's locks from a client whose lease has lapsed there. This one does that to
+        // both doors, where the first door's calls would do it to the second, or not, by a tenth of a second.
+        tokio::time::sleep(2 * LEASE).await;
+        let mode = Some(0o755 ^ (trial % 2));
+        root(&observer).set_attr("/run", SetAttr { mode, ..SetAttr::default() }).await.unwrap();
         let [real, like] = owners.map(|owner| scenes(&owner).swap_remove(scene));
         if let (Some(of_real), Some(of_like)) =
             (cost(&doors[0], &real).await, cost(&doors[1], &like).await)
