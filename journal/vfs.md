@@ -78,7 +78,7 @@ The model has no twin, no `..`, no symlinks and no refused moves. So mappings an
 
 ## An independent check
 
-A reviewer read the new code beside the old: every request's entry, names, attributes, extended attributes, the fence, credentials, the bypass, writes, sizes and the table of inodes. No dropped check of permissions, of the fence or of a read-only mount was found, and no inverted order of locks.
+A model that had not written it read the new code beside the old: every request's entry, names, attributes, extended attributes, the fence, credentials, the bypass, writes, sizes and the table of inodes. No dropped check of permissions, of the fence or of a read-only mount was found, and no inverted order of locks.
 
 | found | how | cure |
 |---|---|---|
