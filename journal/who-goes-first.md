@@ -69,7 +69,18 @@ The later commit has every change since level 4, so this shows no change by itse
 | the metadata servers' CPU | 90 (82 to 92) | 84 (80 to 94) |
 | Like mounts, `--calls netcdf4 --depth 9`: slowest close | | 3.08 (2.92 to 3.36) |
 
-So libraries gain 9%, and mounts nothing. The netCDF-4 ranks sent 5.2 requests each, where a small run sends 3.04.
+So libraries gain 9%, and mounts nothing.
+
+A second run, in the same way, compared b032efdd with f81cbebd at depth 9, like mounts. Each cell has the three first rounds, and then the three second ones.
+
+| `--calls` | slowest close before, s | after | slowest create before, s | after | requests a rank in the second round |
+|---|---|---|---|---|---|
+| `exclusive` | 2.07 to 2.44; 1.93 to 1.98 | 2.21 to 2.33; 1.86 to 1.91 | 1.36 to 1.76; 1.20 to 1.29 | **1.56 to 2.11**; 1.21 to 1.24 | 2.8, and now 2.8 |
+| `fortran` | 2.33 to 2.60; 2.31 to 2.34 | 2.20 to 2.34; **2.02 to 2.06** | 1.66 to 1.94; 1.57 to 1.67 | 1.73 to 2.14; 1.34 to 1.40 | 3.9, and now 2.8 |
+| `netcdf4` | 2.95 to 3.14; 3.02 to 3.38 | 3.09 to 3.24; 3.09 to 3.24 | 2.16 to 2.36; 2.27 to 2.61 | **2.86 to 3.13; 2.75 to 2.90** | 6.1, and now 5.1 |
+
+**Fortran's second round gains 12%. netCDF-4 gains nothing, and its slowest create is a fifth to a third later.** It takes 1.4 to 1.7 times `exclusive`'s time, where the aim is 1.3.
+Its ranks send 5.1 requests here and 3.04 in a small run. The excess grows with a run's length, also at depth 1, so lapsed leases or lapsed promises to keep locks are the suspects. It has not been traced.
 
 ## Not built, or not settled
 

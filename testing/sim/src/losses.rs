@@ -628,11 +628,9 @@ fn a_read_that_an_eviction_overtakes_shows_a_commit_whose_answer_was_lost() {
         });
         let (file, servers) = (writer.id(), cluster.hosts_of(Some(Role::Meta)));
         servers.iter().for_each(|it| cluster.world.network.set_cut(*it, victim.host, true));
-        let mut calls = victim.begin(async move |_| {
-            // A read that overtook the commit would get a lock, which the commit would have to wait out.
-            let later = tokio::time::sleep(std::time::Duration::from_millis(100));
-            tokio::join!(biased; writer.sync(), async { later.await; reader.read(0, 9).await })
-        });
+        let mut calls = victim.begin(
+            async move |_| tokio::join!(biased; writer.sync(), reader.read_beside_writers(0, 9)),
+        );
         cluster.world.run_for(500);
         assert_eq!(other.run(cluster, async move |client| committed_size(client, file).await), 1);
         pause(cluster, victim, 40_000);
