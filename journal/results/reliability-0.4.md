@@ -117,36 +117,72 @@ These were checked by reading.
 
 ## The second check, after the redesigns
 
-After 4fb18095 the mount was rewritten, and leases, elections, file locks, listings, splits, quotas and the read cache changed. Another model that wrote none of the code then repeated the check.
-Every run is listed. No limit, load or judge was changed, and no failed run was repeated on the same build and settings.
+After 4fb18095 the mount was rewritten, and leases, elections, file locks, listings, splits, quotas and the read cache changed. Another model that wrote none of the code then repeated the check. The last build is f81cbebd.
 
-All builds are development builds (opt-level 1). They ran three clusters at a time on the same machine, beside other builds and tests, at a load average of 50 to 370. So a run has a third to a half of the first check's calls.
+**Two scripts failed, one on a cost and one on a stall. No run gave a wrong answer or lost saved data.** Every run is listed. No limit, load or judge was changed, and no failed run was repeated on the same build and settings.
+
+All builds are development builds (opt-level 1). They ran two or three clusters at a time on the same machine, beside other builds and tests, at a load average of 40 to 370. So most runs have fewer calls than in the first check.
 
 ### Runs under faults
 
-The recorder has all loads and all faults for 120 s.
+The recorder has all loads and all faults for 120 s. Its runs with five replicas have six metadata servers.
 
 | commit | seed | library | replicas | calls | faults | broken |
 |---|---|---|---|---|---|---|
 | 937cc84f | 5001 | no | 3 | 179,882 | 20 | none |
 | 937cc84f | 5002 | preloaded | 3 | 182,336 | 15 | none |
-| 937cc84f | 5003 | no | 5, on six servers | 202,840 | 15 | none |
+| 937cc84f | 5003 | no | 5 | 202,840 | 15 | none |
 | 205bcdb4 | 5004 | preloaded | 3 | 191,529 | 19 | none |
+| 6f44073c | 5007 | preloaded | 5 | 470,010 | 14 | none |
+| b76ab0ba | 5008 | no | 3 | 345,657 | 19 | none |
+| b76ab0ba | 5009 | preloaded | 3 | 228,086 | 15 | none |
+| f81cbebd | 5010 | no | 3 | 414,864 | 22 | none |
+| f81cbebd | 5011 | preloaded | 3 | 448,406 | 15 | none |
+| f81cbebd | 5012 | no | 5 | 380,256 | 15 | none |
+| f81cbebd | 5013 | preloaded | 3 | 450,287 | 20 | none |
 
 | commit | `shoal-check` | seed | calls | faults | broken |
 |---|---|---|---|---|---|
 | 205bcdb4 | `loads`, all but `running-programs` | 5005 | 288,095 | 11 | none |
+| 205bcdb4 | `faults --wide --brief --count 25 --preload` | 5006 | 154,821, and 50,000 files of checkpoints | 42, with the drains | none |
+| f81cbebd | `stale-caches` | It takes none, and refused a first call with one. | 470,328 | 8 | none |
 
 ### Runs of the scripts
 
-| commit | scripts | hold | fail |
-|---|---|---|---|
-| 937cc84f | The 14 on wrong answers | 14 | |
-| 937cc84f | The 5 on real programs, failures and reads | 3 | **`real-ranks-cost-more`, `power-cut-waits-for-one-server`** |
-| 937cc84f | `power-cut-waits-for-one-server`, with `SHOAL_REPLICAS=5` | 1 | |
-| 937cc84f | Cured before: the 4 on shared files, and 6 on eviction | 10 | |
-| 205bcdb4 | Cured before: the last on eviction, the 16 on names and the 18 on pages | 35 | |
+| commit | scripts | hold | fail | cannot run |
+|---|---|---|---|---|
+| 937cc84f | The 14 on wrong answers | 14 | | |
+| 937cc84f | The 5 on real programs, failures and reads | 3 | **`real-ranks-cost-more`, `power-cut-waits-for-one-server`** | |
+| 937cc84f | `power-cut-waits-for-one-server`, with `SHOAL_REPLICAS=5` | 1 | | |
+| 937cc84f | Cured before: the 4 on shared files, and 6 on eviction | 10 | | |
+| 205bcdb4 | Cured before: the last on eviction, all 49 on names, pages and writes, and 8 on users | 58 | | |
+| 6f44073c | Cured before: the other 11 on users, all 8 on wrong answers and local users, and 2 on faults that last | 18 | | 3 |
+| 6f44073c | The 6 on age | 6 | | |
+| b76ab0ba | The first 3 on wrong answers | 3 | | |
+| f81cbebd | The 14 on wrong answers | 14 | | |
+| f81cbebd | The 2 on real programs | 2 | | |
 
-**`real-ranks-cost-more` fails.** A new netCDF-4 file took 3.03 requests without HDF5's locks, and the limit is 1.5 times the benchmark's 2.01. [Its floor is three](../real-programs.md), so a few renewals or repeated lookups decide the outcome.
+**`real-ranks-cost-more` failed in one of two runs.** A new netCDF-4 file took 3.03 requests without HDF5's locks, and the limit is 1.5 times the benchmark's 2.01. [Its floor is three](../real-programs.md), so a few renewals or repeated lookups decide the outcome.
+At f81cbebd it took 3.02 and held by less than 0.01, which does not undo the failure.
 
-**`power-cut-waits-for-one-server` fails with the default of three replicas.** After 90 s, 6 of 16 shards still waited for an operator, which breaks P7 as the script reads it. The documents say so, and offer five replicas. With five, the listing came after 7 s.
+**`power-cut-waits-for-one-server` fails with the default of three replicas.** After 90 s, 6 of 16 shards still waited for an operator, against P7's 60 s. The documents say so, and offer five replicas. With five, the listing came after 7 s.
+
+**The three scripts that cannot run** are [those of the first check](#the-scripts). Copies with only the attribute's name or the handshake's level changed hold at f81cbebd. A first copy of `one-connection-fills-a-server` changed the wrong number, and could not run either.
+
+### What was not checked
+
+- 48 of the 137 scripts of cured bugs: all on replicas, objects and bounded work, and three on faults that last. Nor were the seven for Linux 6.1 run, or the two on missing features.
+- The other scenarios of `shoal-check`, among them `upgrade` and `recovery-storm`, and any release build.
+- These new promises: soft limits and default quotas, `df` in a project, what a scan tells during a failover, a change of the replica count under load, hot fragments, and the replacement of a silent server in 0.9 s.
+  The recorder meets delegations, short leases, splits and the read cache only by its usual loads. It triples the limits of 2 s, and holds them only beside one fault alone.
+
+### Tests that changed last
+
+| test | change | verdict |
+|---|---|---|
+| `whole_writes`: the ring (432901fd) | It waits for the completion. | As strict, by reading. It no longer reads an empty result. |
+| `a_large_write_goes_on_though_the_writes_that_wait_for_it_have_all_their_users_memory` (432901fd) | The threads are made before the stall. | As strict, by reading. The same 300 writers still wait in the kernel before the stalled write goes on. |
+| `the_servers_count_the_same_requests_as_from_a_real_mount` (71fdb2f2) | Both doors lose their locks before each scene. | As strict, by reading, since the counts must still be equal. It now compares one starting state, where chance chose between two. |
+| `a_read_that_an_eviction_overtakes_shows_a_commit_whose_answer_was_lost` (b76ab0ba) | The read comes 100 ms later. | **No guard.** It passed with [its bug](../bugs/read-misses-commit-at-eviction.md) put back. A plain read now asks its shard and fails, and so is made again anyway. |
+| The same (d13f21a6) | It reads beside writers, with no delay. | As strict as at first. The checker proposed this form, and saw it pass without the bug and fail with it. |
+| `netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one` (d13f21a6) | A real mount's writings are made again, up to ten times, if one had a `getattr`. | **Weaker,** by reading. A `getattr` in every writing still fails. One in half of them passes about 19 times in 20, and hides that writing's other requests. That a missed hint causes it is inferred, and the test does not check that. |
