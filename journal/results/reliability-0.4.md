@@ -185,4 +185,4 @@ At f81cbebd it took 3.02 and held by less than 0.01, which does not undo the fai
 | `the_servers_count_the_same_requests_as_from_a_real_mount` (71fdb2f2) | Both doors lose their locks before each scene. | As strict, by reading, since the counts must still be equal. It now compares one starting state, where chance chose between two. |
 | `a_read_that_an_eviction_overtakes_shows_a_commit_whose_answer_was_lost` (b76ab0ba) | The read comes 100 ms later. | **No guard.** It passed with [its bug](../bugs/read-misses-commit-at-eviction.md) put back. A plain read now asks its shard and fails, and so is made again anyway. |
 | The same (d13f21a6) | It reads beside writers, with no delay. | As strict as at first. The checker proposed this form, and saw it pass without the bug and fail with it. |
-| `netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one` (d13f21a6) | A real mount's writings are made again, up to ten times, if one had a `getattr`. | **Weaker,** by reading. A `getattr` in every writing still fails. One in half of them passes about 19 times in 20, and hides that writing's other requests. That a missed hint causes it is inferred, and the test does not check that. |
+| `netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one` (d13f21a6) | A real mount's writings are made again, up to ten times, if one had a `getattr`. | **Weaker,** by reading. A `getattr` in every writing still fails. One in half of them passes about 19 times in 20, and hides that writing's other requests. That a missed hint causes it is inferred, and the test does not check that. **The change was therefore undone.** The test failed once in its strict form, with two suites on the machine, and can again. A cure needs the daemon to count the hints that it misses. |

@@ -59,12 +59,10 @@ impl Rank {
 
     /// The requests of each of so many writings of one name. Each begins with every lease lapsed, and
     /// counts what is sent after its close too. If a lease may have lapsed in the midst of one, which
-    /// costs requests, all are made again under another name. So they are, a few times, if a busy daemon could not
-    /// see the path of netCDF-4's trial open in time, and so has asked for the directory's mode by itself.
+    /// costs requests, all are made again under another name.
     async fn costs(
         mut self,
         observer: &Client,
-        program: Program,
         name: &str,
         writings: usize,
     ) -> Vec<BTreeMap<String, u64>> {
@@ -72,17 +70,13 @@ impl Rank {
         self.write(&format!("/run/restart/{name}")).await;
         sleep(LEASE * 2).await;
         let (mut trial, mut costs) = (0, Vec::new());
-        let needs_hint =
-            program == Program::Netcdf4 && !matches!(self, Self::Imitated(Door::LikeMount(_), _));
         while costs.len() < writings {
             let (before, began) = (Counts::take(observer).await, Instant::now());
             self.write(&format!("/run/restart/{name}.{trial}")).await;
             let is_in_time = began.elapsed() < LEASE / 2;
             sleep(LEASE * 2).await;
-            let cost = caused_since(observer, &before).await;
-            let lacked_hint = needs_hint && cost.contains_key("getattr");
-            costs.push(cost);
-            if !is_in_time || lacked_hint && trial < 10 {
+            costs.push(caused_since(observer, &before).await);
+            if !is_in_time {
                 (trial, costs) = (trial + 1, Vec::new());
             }
         }
@@ -97,8 +91,7 @@ async fn costs_what_the_real_program_does(program: Program) {
         root(&observer).mkdir(directory, 0o755).await.unwrap();
     }
     let writings = if program == Program::Exclusive { 1 } else { 2 };
-    let real =
-        Rank::real(&cluster, program).await.costs(&observer, program, "real", writings).await;
+    let real = Rank::real(&cluster, program).await.costs(&observer, "real", writings).await;
     assert!(real.iter().all(|requests| requests.contains_key("commit")), "{real:?}");
     println!("{program}: {real:?}");
     let (new, overwritten) = (&real[0], &real[writings - 1]);
@@ -107,8 +100,7 @@ async fn costs_what_the_real_program_does(program: Program) {
     assert!(overwritten.values().sum::<u64>() <= new.values().sum::<u64>() + 1, "{real:?}");
     let mount = Door::Mount(Arc::new(Mount(cluster.mount(0))));
     for (name, door) in [("mount", mount), ("model", like_mount(&cluster).await)] {
-        let imitated =
-            Rank::Imitated(door, program).costs(&observer, program, name, writings).await;
+        let imitated = Rank::Imitated(door, program).costs(&observer, name, writings).await;
         assert_eq!(imitated, real, "on the {name}");
     }
 }
