@@ -262,7 +262,8 @@ impl ModelMount {
                 }
             }
             let lock = dir.lock.write().await;
-            call.check(&dir).await?;
+            // No shortcut leaves this check out, as it tells the daemon that a create will follow.
+            call.kernel.getattr(&dir, Purpose::Step).await?;
             if dir.child(&name).is_none() {
                 let purpose = rights.map_or(Purpose::ExclusiveCreate, Purpose::Create);
                 call.kernel.task(|it| it.purpose = purpose);

@@ -101,8 +101,8 @@ impl Processes for Threads {
         at_once(self.with(thread, |it| it.activity == Some(activity)) == Some(true))
     }
 
-    fn may_write(&self, _: Thread) -> BoxFuture<'_, bool> {
-        at_once(true)
+    fn is_unconfined(&self, _: u32) -> bool {
+        true
     }
 
     fn path_calls(&self, _: u32, threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {

@@ -150,14 +150,6 @@ pub fn lines_of(table: &[u8], device: (u32, u32)) -> BTreeSet<Vec<u8>> {
     lines(table).filter(|line| has_root && is_of_device(line)).map(Vec::from).collect()
 }
 
-/// Whether `table`, a `mountinfo`, shows that every mount of one daemon's file system may be written.
-pub fn is_writable(table: &[u8], device: (u32, u32)) -> bool {
-    // The options of the mount and those of the file system both begin with it.
-    let is_read_only = |line| fields(line).skip(5).any(|it| it == b"ro" || it.starts_with(b"ro,"));
-    let ours = lines_of(table, device);
-    !ours.is_empty() && !ours.iter().any(|line| is_read_only(line))
-}
-
 fn lines(table: &[u8]) -> impl Iterator<Item = &[u8]> {
     table.split(|&byte| byte == b'\n')
 }

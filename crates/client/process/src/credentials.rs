@@ -123,6 +123,7 @@ impl Status {
         self.ids().is_some_and(|(uid, _)| uid == 0)
             && self.is_capable(match wanted {
                 Capability::ActAsOwner => CapabilitySet::FOWNER,
+                Capability::OverrideModes => CapabilitySet::DAC_OVERRIDE,
                 Capability::KeepSetuid => CapabilitySet::FSETID,
                 Capability::Administer => CapabilitySet::SYS_ADMIN,
             })

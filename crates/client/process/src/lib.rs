@@ -1,6 +1,6 @@
 //! What `/proc` tells a mount's daemon. No other crate of the client reads about another process there.
 //!
-//! [`Procfs`] is the port [`Processes`] for this machine. `credentials` tells who a thread is. `stack`, `syscall`,
+//! [`Procfs`] is the port [`Processes`] for this machine. `credentials` and `selinux` tell who a thread is. `stack`, `syscall`,
 //! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `mount_table` and
 //! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
 //! `orphans` finds what a killed daemon still waits for.
@@ -14,6 +14,7 @@ pub mod machine;
 pub mod mount_table;
 pub mod orphans;
 mod rings;
+mod selinux;
 pub mod stack;
 pub mod syscall;
 mod workers;
@@ -21,7 +22,6 @@ mod working_directories;
 mod writers;
 
 use std::collections::BTreeSet;
-use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +40,7 @@ use crate::credentials::Callers;
 pub use crate::credentials::{Status, has_ended};
 pub use crate::fields::Device;
 pub use crate::lock_records::LockRecords;
-use crate::mount_table::{Confinement, OwnTable};
+use crate::mount_table::Confinement;
 pub use crate::workers::Workers;
 use crate::working_directories::WorkingDirectories;
 
@@ -55,15 +55,14 @@ pub struct Procfs {
     device: Device,
     workers: Arc<Workers>,
     callers: Callers,
-    own_table: OwnTable,
     working_directories: Arc<Mutex<WorkingDirectories>>,
     lock_records: Arc<LockRecords>,
 }
 
 impl Procfs {
     pub fn new(device: Device, workers: Arc<Workers>, lock_records: Arc<LockRecords>) -> Self {
-        let (callers, own_table, working_directories) = Default::default();
-        Self { device, workers, callers, own_table, working_directories, lock_records }
+        let (callers, working_directories) = Default::default();
+        Self { device, workers, callers, working_directories, lock_records }
     }
 }
 
@@ -110,16 +109,8 @@ impl Processes for Procfs {
         })
     }
 
-    fn may_write(&self, thread: Thread) -> BoxFuture<'_, bool> {
-        let device = self.device;
-        if mount_table::shares_ours(thread.id) {
-            return Box::pin(ready(self.own_table.is_writable(device)));
-        }
-        // Its user may have made the table as slow as they like.
-        let look = move || mount_table::is_writable(thread.id, device);
-        Box::pin(
-            async move { self.workers.within(SHORT_LOOK, thread.uid, look).await == Some(true) },
-        )
+    fn is_unconfined(&self, thread: u32) -> bool {
+        selinux::is_unconfined(thread)
     }
 
     fn has_nothing_covered(&self, thread: Thread, is_trusted: bool) -> BoxFuture<'_, bool> {

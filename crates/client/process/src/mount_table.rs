@@ -1,23 +1,16 @@
 //! The mounts that a thread sees.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use shoal_proto::Name;
 
 use crate::credentials::is_in_our_user_namespace;
 use crate::fields::Device;
-
-/// A longer table of mounts costs more to read than the lookup that it could save.
-const MOST_TABLE_BYTES: u64 = 32 << 10;
-/// A table tells of every change, but for a remount of the whole file system in another namespace.
-const TABLE_KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// An open `mountinfo`, which keeps its namespace alive.
 pub struct MountTable(File);
@@ -44,39 +37,6 @@ impl MountTable {
     fn has_changed(&self) -> bool {
         poll(&mut [PollFd::new(&self.0, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0)
     }
-}
-
-/// What the daemon's own table was last seen to say, and when. It may have thousands of lines.
-#[derive(Default)]
-pub(crate) struct OwnTable(Mutex<Option<(MountTable, Instant, bool)>>);
-
-impl OwnTable {
-    pub fn is_writable(&self, device: Device) -> bool {
-        let read = || {
-            let mut table = MountTable::own().ok()?;
-            let is_writable = shoal_mounts::is_writable(&table.read().ok()?, device);
-            Some((table, Instant::now(), is_writable))
-        };
-        let mut kept = self.0.lock();
-        kept.take_if(|(table, read_at, _)| {
-            read_at.elapsed() >= TABLE_KEPT_FOR || table.has_changed()
-        });
-        *kept = kept.take().or_else(read);
-        kept.as_ref().is_some_and(|it| it.2)
-    }
-}
-
-/// Whether `thread` is in the daemon's namespace of mounts.
-pub(crate) fn shares_ours(thread: u32) -> bool {
-    let namespace = |of: &str| fs::read_link(format!("/proc/{of}/ns/mnt")).ok();
-    namespace(&thread.to_string()).is_some_and(|it| Some(it) == namespace("self"))
-}
-
-/// For a thread in another namespace. To keep its table open would keep its mounts busy. This may block.
-pub(crate) fn is_writable(thread: u32, device: Device) -> Option<bool> {
-    let mut table = Vec::new();
-    let bytes = MountTable::of(thread)?.0.take(MOST_TABLE_BYTES).read_to_end(&mut table).ok()?;
-    Some((bytes as u64) < MOST_TABLE_BYTES && shoal_mounts::is_writable(&table, device))
 }
 
 /// The mounts by which a thread is confined whose paths the daemon walks without the kernel.

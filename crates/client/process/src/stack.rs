@@ -60,7 +60,8 @@ pub fn purpose(thread: u32) -> Option<Purpose> {
         true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Walk),
         true if shows("faccessat") => Some(Purpose::Access),
         true if shows("chdir") => Some(Purpose::Chdir),
-        true => Some(Purpose::Step),
+        // A stack is cut short if its thread gets a processor during the look.
+        true => (!stack.lines().next_back()?.contains("permission")).then_some(Purpose::Step),
     }
 }
 

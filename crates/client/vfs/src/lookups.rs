@@ -71,6 +71,8 @@ pub struct RecentLookups {
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
     pub retry: Option<Retry>,
+    /// The thread's last request was a [`Purpose::Step`](crate::ports::Purpose::Step) on this inode.
+    pub checked: Option<FileId>,
     /// The last name was said to be absent without asking, to an `open` that would take an old file too.
     pub is_guess: bool,
 }
@@ -147,6 +149,7 @@ impl RecentLookups {
 
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
     pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<Found>) {
+        self.checked = None;
         let last = self.last.replace(Step { dir, name: name.clone(), found, is_passed: false });
         if last.as_ref().is_some_and(|last| !last.is_of(dir, name)) {
             self.earlier = last;

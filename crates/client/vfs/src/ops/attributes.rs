@@ -160,6 +160,7 @@ impl Attributes {
             Box::pin(owners::refresh(sb, request.caller.uid, ino)).await?;
         }
         if !is_whole_call {
+            request.lookups.checked = (purpose == Purpose::Step).then(|| sb.file(ino));
             request.pass_on();
         }
         Ok(reply)

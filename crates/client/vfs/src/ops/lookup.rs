@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
 use crate::lookups::{Found, Retry};
-use crate::ports::{Activity, OwnCall, Purpose};
+use crate::ports::{Activity, Capability, OwnCall, Purpose};
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Dentry, InodeReply, Stat, unless_gone};
@@ -127,14 +127,22 @@ async fn find(
     }
 }
 
-/// The lookup before an exclusive create is answered "absent" without asking: the kernel shows
-/// that answer to nobody, and the create fails if the name exists. But the kernel sends no create
-/// for a caller who may not add names, or on a read-only mount, and still owes `EEXIST` for an old one.
+/// Whether the kernel will send a create if this lookup is answered "absent". It shows that answer to nobody, and
+/// the create fails if the name exists. But a caller who may not create is still owed the old file, or `EEXIST`.
+///
+/// The kernel's `may_o_create` has decided that just before the lookup. A read-only mount, Landlock and AppArmor
+/// refuse before the check of the directory's mode, so the request for that check shows that they have not. Only
+/// the mode itself and SELinux come later.
 async fn may_add(sb: &Superblock, request: &Request<'_>, dir: FileId) -> bool {
-    let (caller, rights) = (&request.caller, Rights::WRITE | Rights::EXECUTE);
-    let access = sb.client.directory_access(caller, dir).await;
-    access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
-        && sb.processes.may_write(request.thread).await
+    if request.lookups.checked != Some(dir) || !sb.processes.is_unconfined(request.thread.id) {
+        return false;
+    }
+    let caller = &request.caller;
+    sb.client.directory_access(caller, dir).await.is_ok_and(|access| {
+        let needs_no_capability = access.uid == caller.uid && access.mode & 0o300 == 0o300;
+        access.check(Kind::Directory, caller, Rights::WRITE | Rights::EXECUTE).is_ok()
+            && (needs_no_capability || !request.is_confined_root(Capability::OverrideModes))
+    })
 }
 
 /// Chooses the inode's number, and counts the reply.

@@ -52,9 +52,9 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(false))
     }
 
-    /// Whether `thread` surely has no read-only mount of this file system.
-    fn may_write(&self, _: Thread) -> BoxFuture<'_, bool> {
-        Box::pin(ready(false))
+    /// Whether SELinux surely refuses `thread` nothing.
+    fn is_unconfined(&self, _thread: u32) -> bool {
+        false
     }
 
     /// Whether `thread` surely has nothing mounted within this file system. Only of a user who `is_trusted` is the
@@ -140,6 +140,8 @@ pub trait Writer: Send + Sync {
 pub enum Capability {
     /// `CAP_FOWNER`
     ActAsOwner,
+    /// `CAP_DAC_OVERRIDE`
+    OverrideModes,
     /// `CAP_FSETID`
     KeepSetuid,
     /// `CAP_SYS_ADMIN`

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{chown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -22,6 +22,15 @@ use tokio::time::sleep;
 use super::{caused_since, like_mount};
 use crate::library::{Counts, root};
 
+/// Runs the command `build` among the sources, with the program's path as `$0`.
+async fn compile(cluster: &TestCluster, build: &str) -> PathBuf {
+    let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/like_mount");
+    let (mut shell, program) = (Command::new("sh"), cluster.scratch("writer"));
+    shell.args(["-c", build]).arg(&program).current_dir(sources);
+    assert!(shell.status().await.unwrap().success());
+    program
+}
+
 enum Rank {
     Real { process: Child, mount: PathBuf },
     Imitated(Door, Program),
@@ -33,11 +42,7 @@ impl Rank {
             Program::Fortran => r#"gfortran writer.f90 -o "$0""#,
             _ => r#"cc writer.c -o "$0" $(pkg-config --cflags --libs netcdf)"#,
         };
-        let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/like_mount");
-        let (mut shell, writer) = (Command::new("sh"), cluster.scratch("writer"));
-        shell.args(["-c", build]).arg(&writer).current_dir(sources);
-        assert!(shell.status().await.unwrap().success());
-        let mut writer = Command::new(writer);
+        let mut writer = Command::new(compile(cluster, build).await);
         writer.arg(program.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
         Self::Real { process: writer.kill_on_drop(true).spawn().unwrap(), mount: cluster.mount(0) }
     }
@@ -172,4 +177,31 @@ async fn a_name_that_is_taken_for_absent_without_a_lookup_is_opened_as_what_it_i
         assert_eq!(fs::read_to_string(there.join(read)).unwrap(), bytes);
     }
     assert_eq!(write("dir", false).unwrap_err().kind(), ErrorKind::IsADirectory);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_name_is_taken_for_absent_for_a_program_that_may_write_but_not_create() {
+    const OPENS: &str = "
+import errno, os
+for name, flags in ('old', 0), ('taken', os.O_EXCL), ('absent', 0):
+    try: print(os.write(os.open(name, os.O_WRONLY | os.O_CREAT | flags), b'new'))
+    except OSError as error: print(errno.errorcode[error.errno])";
+    let cluster = cluster!(mounts: 2);
+    let sandbox = compile(&cluster, r#"cc sandbox.c -o "$0""#).await;
+    let landlock = [sandbox.to_str().unwrap()];
+    let weak_root = ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override"];
+    for (dir, confinement) in [("landlock", &landlock[..]), ("weak-root", &weak_root)] {
+        let (here, there) = (cluster.mount(0).join(dir), cluster.mount(1).join(dir));
+        fs::create_dir(&there).unwrap();
+        chown(&there, Some(1000), Some(1000)).unwrap();
+        for name in ["old", "taken"] {
+            fs::write(there.join(name), "old").unwrap();
+        }
+        fs::write(here.join("first"), "").unwrap();
+        let mut program = Command::new(confinement[0]);
+        program.args(&confinement[1..]).args(["python3", "-Ic", OPENS]).current_dir(here);
+        let output = program.output().await.unwrap();
+        assert_eq!(output.stdout, b"3\nEEXIST\nEACCES\n", "{dir}: {output:?}");
+        assert_eq!(fs::read_to_string(there.join("old")).unwrap(), "new");
+    }
 }
