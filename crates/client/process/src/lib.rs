@@ -80,9 +80,9 @@ impl Processes for Procfs {
     }
 
     fn purpose(&self, thread: u32) -> BoxFuture<'_, Purpose> {
-        Box::pin(
-            async move { stack::soon(|| stack::purpose(thread)).await.unwrap_or(Purpose::Unknown) },
-        )
+        // The thread needs a processor to take its reply too, so waiting for it costs it little.
+        let look = stack::repeat(move || stack::purpose(thread), move || syscall::is_runnable(thread));
+        Box::pin(async move { look.await.unwrap_or(Purpose::Unknown) })
     }
 
     fn has_path(&self, thread: u32) -> BoxFuture<'_, bool> {
@@ -124,8 +124,15 @@ impl Processes for Procfs {
         // A process's memory cannot be read while it is in `execve`, which may be waiting for the daemon.
         let look = move || Some(threads.into_iter().filter_map(syscall::path_call).collect());
         Box::pin(
-            async move { self.workers.within(SHORT_LOOK, uid, look).await.unwrap_or_default() },
+            async move { self.workers.unless_blocked(SHORT_LOOK, uid, look).await.unwrap_or_default() },
         )
+    }
+
+    fn path_call(&self, thread: Thread) -> BoxFuture<'_, Option<PathCall>> {
+        Box::pin(async move {
+            stack::once_asleep(|| (!syscall::is_runnable(thread.id)).then_some(())).await;
+            self.path_calls(thread.uid, vec![thread.id]).await.pop()
+        })
     }
 
     fn long_read(&self, thread: Thread, request: Range<u64>) -> BoxFuture<'_, Option<Range<u64>>> {

@@ -1,8 +1,8 @@
 //! What a thread is doing, by the names of the functions on its kernel stack.
 //!
 //! A thread has no stack to show until it has left its processor, and each look gives `None` until then. That takes
-//! it microseconds after it has sent its request, unless its processor is virtual and has been taken away. The kernel
-//! has no event for it.
+//! it microseconds after it has sent its request, unless its processor is virtual and has been taken away. Its
+//! registers show only once it sleeps, so not while it is preempted. The kernel has no event for either.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -22,24 +22,36 @@ const WRITE_FRAMES: [&str; 2] = [" fuse_file_write_iter", " fuse_direct_write_it
 
 /// Repeats a look for a little while.
 pub(crate) async fn soon<T>(look: impl Fn() -> Option<T>) -> Option<T> {
-    for turn in 0..QUICK_LOOKS + SLOW_LOOKS {
-        match look() {
-            None if turn < QUICK_LOOKS => std::thread::yield_now(),
-            None => sleep(SLOW_PERIOD).await,
-            seen => return seen,
-        }
-    }
-    None
+    repeat(look, || false).await
 }
 
 /// Repeats a look at a thread that waits for the daemon, and so goes to sleep as soon as it gets a processor.
 pub(crate) async fn once_asleep<T>(look: impl Fn() -> Option<T>) -> T {
-    loop {
+    repeat(look, || true).await.expect("the looks go on until one succeeds")
+}
+
+/// Repeats a look for a little while, and for another each time that `is_worth_more` said so before the last.
+pub(crate) async fn repeat<T>(
+    look: impl Fn() -> Option<T>,
+    is_worth_more: impl Fn() -> bool,
+) -> Option<T> {
+    for _ in 0..QUICK_LOOKS {
         match look() {
-            Some(seen) => return seen,
-            None => sleep(SLOW_PERIOD).await,
+            None => std::thread::yield_now(),
+            seen => return seen,
         }
     }
+    let mut goes_on = true;
+    while goes_on {
+        goes_on = is_worth_more();
+        for _ in 0..SLOW_LOOKS {
+            match look() {
+                None => sleep(SLOW_PERIOD).await,
+                seen => return seen,
+            }
+        }
+    }
+    None
 }
 
 /// The kernel calls `fuse_permission` and `fuse_atomic_open` through pointers, so no compiler can
@@ -49,7 +61,7 @@ pub fn purpose(thread: u32) -> Option<Purpose> {
     let shows = |function| stack.contains(function);
     // The first may end by a jump to the second, which asks for the ACL.
     match shows(" fuse_permission") || shows(" generic_permission") {
-        false if shows(" fuse_") && shows("_sys_open") => Some(match syscall::intent(thread) {
+        false if shows(" fuse_") && shows("_sys_open") => Some(match syscall::intent(thread)? {
             Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
             Some(Intent::Create(it)) if shows(" fuse_atomic_open") => Purpose::Create(it),
             Some(Intent::Create(it)) if shows(" fuse_dentry_revalidate") => Purpose::Recheck(it),

@@ -18,7 +18,7 @@ const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 /// The number and the arguments of a system call.
 pub type Registers = (i64, [u64; 6]);
 
-/// `None` while `thread` is on a processor.
+/// `None` while `thread` [is runnable](is_runnable).
 pub(crate) fn in_progress(thread: u32) -> ProcResult<Option<Registers>> {
     let Syscall::Blocked { syscall_number, argument_registers, program_counter, .. } =
         Process::new(thread as i32)?.syscall()?
@@ -55,14 +55,22 @@ pub(crate) fn locks_open_file(thread: u32) -> bool {
     matches!(command as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
 }
 
-/// It comes from registers, which no other thread can change.
-pub(crate) fn intent(thread: u32) -> Option<Intent> {
-    Some(path_argument(thread)?.1)
+/// Whether `thread` is on a processor, or waits for one.
+pub(crate) fn is_runnable(thread: u32) -> bool {
+    matches!(in_progress(thread), Ok(None))
+}
+
+/// `None` while `thread` is runnable, and then the intent, if its call has one. It comes from registers, which no
+/// other thread can change.
+pub(crate) fn intent(thread: u32) -> Option<Option<Intent>> {
+    let Ok(call) = in_progress(thread) else { return Some(None) };
+    Some(path_argument(call?).map(|(_, intent)| intent))
 }
 
 /// This may block.
 pub(crate) fn path_call(thread: u32) -> Option<PathCall> {
-    let ((address, intent), mut path) = (path_argument(thread)?, [0; PATH_BYTES]);
+    let (address, intent) = path_argument(in_progress(thread).ok()??)?;
+    let mut path = [0; PATH_BYTES];
     memory(thread)?.read_at(&mut path, address).ok()?;
     Some(PathCall { path: CStr::from_bytes_until_nul(&path).ok()?.to_bytes().into(), intent })
 }
@@ -73,8 +81,8 @@ pub(crate) fn memory(thread: u32) -> Option<File> {
 }
 
 /// Where the call has its path, and what that is for.
-fn path_argument(thread: u32) -> Option<(u64, Intent)> {
-    match in_progress(thread).ok()?? {
+fn path_argument(call: Registers) -> Option<(u64, Intent)> {
+    match call {
         (libc::SYS_openat, [_, path, flags, ..]) => Some((path, Intent::of_open(flags as i32))),
         (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, Intent::Change)),
         (

@@ -6,9 +6,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_proto::HashMap;
 use shoal_vfs::ports::OwnCall;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+
+use crate::syscall;
 
 const THREADS_PER_USER: usize = 16;
 
@@ -27,9 +29,7 @@ impl Workers {
         uid: u32,
         work: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let new = || Arc::new(Semaphore::new(THREADS_PER_USER));
-        let threads = self.by_user.lock().entry(uid).or_insert_with(new).clone();
-        let thread = threads.acquire_owned().await.ok()?;
+        let thread = self.threads_of(uid).acquire_owned().await.ok()?;
         let work = move || {
             let _until_done = thread;
             work()
@@ -47,6 +47,37 @@ impl Workers {
         timeout(limit, self.run(uid, work)).await.ok()?
     }
 
+    /// The same, but waits on while the work lacks only a processor. So a busy node loses no result.
+    pub(crate) async fn unless_blocked<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        uid: u32,
+        work: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let thread = timeout(limit, self.threads_of(uid).acquire_owned()).await.ok()?.ok()?;
+        let (begun, worker) = watch::channel(None);
+        let mut done = spawn_blocking(move || {
+            let (_until_done, _) = (thread, begun.send(Some(own_thread())));
+            let result = work();
+            begun.send_replace(None);
+            result
+        });
+        loop {
+            if let Ok(result) = timeout(limit, &mut done).await {
+                return result.ok()?;
+            }
+            let at_work = || *worker.borrow();
+            if at_work().is_some_and(|it| !syscall::is_runnable(it)) && at_work().is_some() {
+                return None;
+            }
+        }
+    }
+
+    fn threads_of(&self, uid: u32) -> Arc<Semaphore> {
+        let new = || Arc::new(Semaphore::new(THREADS_PER_USER));
+        self.by_user.lock().entry(uid).or_insert_with(new).clone()
+    }
+
     /// Wraps `calls` on the daemon's own mount, so that their requests are known to be for `what`.
     pub fn as_own<T, F: FnOnce() -> T>(
         self: &Arc<Self>,
@@ -55,7 +86,7 @@ impl Workers {
     ) -> impl FnOnce() -> T + use<T, F> {
         let workers = self.clone();
         move || {
-            let thread = rustix::thread::gettid().as_raw_pid() as u32;
+            let thread = own_thread();
             workers.own_calls.lock().insert(thread, what);
             let result = calls();
             workers.own_calls.lock().remove(&thread);
@@ -66,6 +97,10 @@ impl Workers {
     pub(crate) fn own_call(&self, thread: u32) -> Option<OwnCall> {
         self.own_calls.lock().get(&thread).cloned()
     }
+}
+
+fn own_thread() -> u32 {
+    rustix::thread::gettid().as_raw_pid() as u32
 }
 
 #[cfg(test)]
@@ -84,5 +119,18 @@ mod tests {
         });
         assert!(join_all(stuck).await.iter().all(Option::is_none));
         assert_eq!(workers.within(Duration::from_secs(60), 1001, || Some(())).await, Some(()));
+    }
+
+    #[tokio::test]
+    async fn work_is_given_up_only_while_it_sleeps() {
+        let (workers, limit) = (Workers::default(), Duration::from_millis(20));
+        let spin = move || {
+            let began = std::time::Instant::now();
+            while began.elapsed() < limit * 5 {}
+            Some(())
+        };
+        assert_eq!(workers.unless_blocked(limit, 1000, spin).await, Some(()));
+        let (_open, never) = std::sync::mpsc::channel::<()>();
+        assert_eq!(workers.unless_blocked(limit, 1000, move || never.recv().ok()).await, None);
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use crate::ports::{Intent, PathCall};
 use crate::superblock::Superblock;
+use crate::types::Thread;
 
 /// For the thread that has the lock of `dir`, and is about to wait for a shard.
 ///
@@ -42,14 +43,14 @@ pub(crate) fn for_waiters(sb: &Superblock, caller: &Caller, dir: FileId) {
 pub(crate) async fn next_step(
     sb: &Superblock,
     caller: &Caller,
-    thread: u32,
+    thread: Thread,
     dir: FileId,
     name: &Name,
 ) {
     if sb.client.has_access_cached(dir) {
         return;
     }
-    let call = sb.processes.path_calls(caller.uid, vec![thread]).await.pop();
+    let call = sb.processes.path_call(thread).await;
     if let Some(call @ PathCall { intent: Intent::Look | Intent::Open(_), .. }) = &call
         && let Some(next) = call.name_after(name)
     {

@@ -157,7 +157,7 @@ async fn show(
         || entry.kind == Kind::Directory && lookups.is_displacing(name);
     let mut access = None;
     if entry.kind == Kind::Directory {
-        prefetch::next_step(sb, caller, request.thread.id, entry.file, name).await;
+        prefetch::next_step(sb, caller, request.thread, entry.file, name).await;
         // The kernel asks again before it checks, but goes by this if another thread's lookup overtakes that.
         access = unless_gone(sb.client.directory_access(caller, entry.file).await)?;
     }

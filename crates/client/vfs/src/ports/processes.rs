@@ -68,6 +68,11 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(Vec::new()))
     }
 
+    /// The same for one thread that is waiting for the daemon, and sure on a busy machine too.
+    fn path_call(&self, thread: Thread) -> BoxFuture<'_, Option<PathCall>> {
+        Box::pin(async move { self.path_calls(thread.uid, vec![thread.id]).await.pop() })
+    }
+
     /// The bytes of the read that `request` is a part of, unless `request` is all of that call.
     fn long_read(&self, _: Thread, _request: Range<u64>) -> BoxFuture<'_, Option<Range<u64>>> {
         Box::pin(ready(None))
