@@ -35,7 +35,7 @@ This covers the open file, and the [delegations and cheaper opens](real-programs
 |---|---|---|
 | Another node's writable mapping gave `SIGBUS` after a write had returned. | The writer had made the file, closed one of two descriptors, and emptied the file. Only a request for the write lock ended its belief that nobody maps the file, and a truncation's grant follows no request. | Every grant decides that anew. |
 | `open(O_CREAT)` gave `ESTALE` through a symlink. | The link's name and then its target's were both guessed absent, and the kernel retries once. | The second try guesses nothing. |
-| `open(O_CREAT)` gave `EACCES` for an old file, under a Landlock rule that forbids only making files. | After a guessed lookup the kernel sent no create. | [A known issue](../docs/known-issues.md#wrong-errors). The daemon cannot read a program's rules. |
+| `open(O_CREAT)` gave `EACCES` for an old file, under a Landlock rule that forbids only making files. | After a guessed lookup the kernel sent no create. | The daemon [guesses only after the kernel has allowed the create](bugs/guess-refuses-a-sandboxed-open.md). |
 
 **Under load,** twelve programs on the four mounts raised counters in other files under `flock` and `fcntl` locks, for 70 s. Five metadata servers were killed in turn, one mount was paused five times, and another until its eviction. No two of 3,849 holds overlapped, and no step was lost or repeated. One call failed, with `EIO` on the evicted mount. After the fixes, 2,792 holds were as clean, with three such calls.
 

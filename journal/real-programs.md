@@ -73,7 +73,7 @@ A silent node's file may count as wholly locked, in both families of lock, if on
 
 ## Guesses
 
-Three guesses come from what a client's programs have lately done (`cache/habits.rs`). The one above can change an answer, and so can the first below for a program that a security module forbids to create ([an independent check](open-files.md#an-independent-check)).
+Three guesses come from what a client's programs have lately done (`cache/habits.rs`). The one above can change an answer. The first below [did so at first](bugs/guess-refuses-a-sandboxed-open.md), for a program that a sandbox forbids to create.
 
 - **No lookup before a create,** while the last name that was asked for in the directory was absent. The create is then exclusive, and if the name exists the kernel is sent back to walk the path again. Opening the old file in the create was ruled out: the kernel would take it for new, and tell its watchers so. A wrong guess costs a refused create, which is a sync.
 - **A `stat` brings the open** while at least half of the `stat`s are followed by one. The studies of release 0.3 tried this with a real open, which moved the access times of files that nobody read. Here the client tells the shard when it uses the open. A file whose access time is a day old is left out, or a `stat` would save it from a purge.

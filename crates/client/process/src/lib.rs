@@ -81,7 +81,8 @@ impl Processes for Procfs {
 
     fn purpose(&self, thread: u32) -> BoxFuture<'_, Purpose> {
         // The thread needs a processor to take its reply too, so waiting for it costs it little.
-        let look = stack::repeat(move || stack::purpose(thread), move || syscall::is_runnable(thread));
+        let look =
+            stack::repeat(move || stack::purpose(thread), move || syscall::is_runnable(thread));
         Box::pin(async move { look.await.unwrap_or(Purpose::Unknown) })
     }
 
@@ -123,9 +124,9 @@ impl Processes for Procfs {
     fn path_calls(&self, uid: u32, threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {
         // A process's memory cannot be read while it is in `execve`, which may be waiting for the daemon.
         let look = move || Some(threads.into_iter().filter_map(syscall::path_call).collect());
-        Box::pin(
-            async move { self.workers.unless_blocked(SHORT_LOOK, uid, look).await.unwrap_or_default() },
-        )
+        Box::pin(async move {
+            self.workers.unless_blocked(SHORT_LOOK, uid, look).await.unwrap_or_default()
+        })
     }
 
     fn path_call(&self, thread: Thread) -> BoxFuture<'_, Option<PathCall>> {
