@@ -86,5 +86,5 @@ The price of either is that a pair which is lost takes about three shards along,
   The learner then wins with one witness, and the other witness with the emptied voter: two leaders in one term. Now a silent learner counts as a fourth voter, which costs a restart beside one 8 s. A learner still joins at once beside a dead voter.
 - **Votes expire as they should.** `groups/expiry.rs` stages both cases, and each gives two leaders if votes never expire.
 - **The copysets' rounds had different orders of leaders,** so four stripes on four servers could have three leaders. Each round is now sorted.
-- **Still open, by reasoning only.** A *removed* member that does not know it is as unknown to the witnesses. It could win a term twice over in the same way. It steps down before it takes office, but its appends of that term could mix with the other leader's.
+- **A removed member that does not know it** is as unknown to the witnesses. [Its cure](bugs/removed-member-wins-a-term.md) has since replaced the expiry of votes, and only acknowledgments expire.
 - Consistency votes with five were read, and nothing was found. Not tried: clocks that stop, and full disks with five.

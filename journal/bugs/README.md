@@ -84,6 +84,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) † | P5, P28, P30 | **given up** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [A removed member was elected by a vote that its giver had forgotten](removed-member-wins-a-term.md) † | P12, P13 | fixed |
 | [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
 | [A path through a moved directory gave `ESTALE` across a partition](move-gives-up-across-a-partition.md) † | P7, P11, P22 | fixed |
 | [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) † | P23 | fixed |

@@ -24,11 +24,13 @@ impl Consensus {
                 (raft.term != self.raft.term || raft.position.index <= self.last().index)
                     && self.takes_acknowledgment(now, from)
             }
+            Kind::PreVote | Kind::Vote | Kind::HandoverVote if self.has_left(from, &raft) => {
+                return self.handle_question(from);
+            }
             Kind::PreVote if self.is_stood_down(from) && !is_overdue => false,
             Kind::PreVote | Kind::Vote => is_free && self.may_elect(raft.position),
             Kind::HandoverVote => self.may_elect(raft.position),
-            Kind::PreVoteReply => true,
-            Kind::VoteReply => self.takes_votes(now),
+            Kind::PreVoteReply | Kind::VoteReply => true,
             Kind::TakeOver => self.may_stand(),
         };
         if !is_acceptable {
@@ -40,7 +42,17 @@ impl Consensus {
             Kind::VoteReply => self.note_free_voter(now, &raft),
             _ => {}
         }
-        self.step(now, from, raft.unpack());
+        if raft.kind == Kind::VoteReply && raft.refusal.is_none() {
+            self.count_vote(now, from, raft.term);
+        } else {
+            self.step(now, from, raft.unpack());
+        }
+    }
+
+    /// Whether a candidate has been removed, and has yet to hear that. It is told, and gets no vote.
+    fn has_left(&self, candidate: NodeId, request: &Raft) -> bool {
+        let membership = self.standing().membership;
+        request.committed < membership.since && !membership.contains(candidate)
     }
 
     /// How long after the first in line it stands, once `leader` is gone. The line is the placement's.
@@ -151,8 +163,8 @@ impl Consensus {
         }
         let ballot = (term, self.raft.vote);
         let has_voted = std::mem::replace(&mut self.ballot, ballot) != ballot && ballot.1 != 0;
-        if has_voted {
-            self.voted_at = now;
+        if has_voted && self.raft.state == StateRole::Candidate {
+            self.open_tally();
         }
         if has_left || has_voted {
             // An election takes two syncs. Each that fails allows longer, in case disks are slow.

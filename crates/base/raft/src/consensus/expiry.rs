@@ -1,11 +1,12 @@
-//! Votes and acknowledgments expire, so that a replica can rejoin beside a silent member.
+//! Acknowledgments expire, so that a replica can rejoin beside a silent member.
 //!
-//! A silent leader or candidate may still hold what a replica told it before a restart. Of five voters,
+//! A silent leader may still hold what a replica told it before a restart. Of five voters,
 //! that and a later word from one of the replica's witnesses would be a quorum, of which the witness's
 //! answer said nothing. Of three there is no such third party, as a quorum is two. But a silent
-//! learner may have become a fourth voter, unknown to the witnesses, and be that candidate.
+//! learner may have become a fourth voter, unknown to the witnesses, and be that leader. So may a member
+//! that has been removed, while a witness takes it for a voter.
 //!
-//! Invariant: in a large group, no quorum is made with a word that is older than [`timing::EXPIRY`]. A
+//! Invariant: in a large group, no entry is committed on a word that is older than [`timing::EXPIRY`]. A
 //! replica that cannot hear all members uses only answers that were given later than that after its start.
 
 use shoal_proto::{Membership, NodeId, Time};
@@ -28,11 +29,6 @@ pub fn may_hold_words(membership: &Membership, silent: &[NodeId]) -> bool {
 }
 
 impl Consensus {
-    /// Whether a candidate may still count the votes of this term.
-    pub(super) fn takes_votes(&self, now: Time) -> bool {
-        !is_large(&self.applied.membership) || now < self.voted_at + timing::EXPIRY
-    }
-
     /// Voids what the followers that have long been silent have acknowledged beyond the commit index.
     /// Says whether `from` is none of those.
     pub(super) fn takes_acknowledgment(&mut self, now: Time, from: NodeId) -> bool {

@@ -19,6 +19,7 @@ mod salvage;
 mod snapshot;
 mod space;
 mod standing;
+mod tally;
 pub mod timing;
 mod witness;
 mod yielding;
@@ -47,6 +48,7 @@ use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
 use self::snapshot::{Incoming, Source};
 use self::space::Intake;
+use self::tally::Tally;
 pub use self::witness::Witness;
 use self::yielding::{ChangeCounter, Yielding};
 use crate::disk::{Applied, Digest, Disk, Entry, Membership, Need, Position, Table};
@@ -127,7 +129,7 @@ pub struct Consensus {
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
-    voted_at: Time,
+    tally: Tally,
     failed_elections: u32,
 
     everyone_has: u64,
@@ -192,7 +194,7 @@ impl Consensus {
             leases: Leases::new(now),
             next_campaign: now,
             ballot: (0, 0),
-            voted_at: now,
+            tally: Tally::default(),
             failed_elections: 0,
             everyone_has: 0,
             horizon: Horizon::new(setup.limits.spare_log_bytes),
@@ -273,6 +275,7 @@ impl Consensus {
     /// Drops all that was believed of a peer's log, and all that was about to be said on that belief.
     fn forget(&mut self, peer: NodeId) {
         self.raft.msgs.retain(|message| message.to != raft_id(peer));
+        self.tally.forget(peer);
         let Some(leadership) = &mut self.leadership else { return };
         leadership.forget(peer);
         let last_index = self.raft.raft_log.last_index();

@@ -54,8 +54,18 @@ impl Inquiry {
     }
 
     pub fn fears_old_words(&self, own: &Standing) -> bool {
-        let mut known = self.answers.values().chain([own]).map(|standing| &standing.membership);
-        known.any(|membership| may_hold_words(membership, &self.silent(membership.members())))
+        self.holders_of_words(self.answers.values().chain([own]).map(|it| &it.membership)).is_some()
+    }
+
+    /// The silent members of the first of `memberships` in which they may be counting old words.
+    fn holders_of_words<'a>(
+        &self,
+        mut memberships: impl Iterator<Item = &'a Membership>,
+    ) -> Option<Vec<NodeId>> {
+        memberships.find_map(|membership| {
+            let silent = self.silent(membership.members());
+            may_hold_words(membership, &silent).then_some(silent)
+        })
     }
 
     pub fn begin_afresh(&mut self) {
@@ -100,12 +110,16 @@ impl Inquiry {
         if !self.covers(&membership, &witnesses) {
             witnesses.extend(&membership.learners);
         }
+        let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
         if !is_vouched {
             if !self.covers(&membership, &witnesses) {
                 return Err(Wait::Answers(self.silent(witnesses)));
             }
-            let silent = self.silent(membership.members());
-            if self.words_expire.is_some() && may_hold_words(&membership, &silent) {
+            let reported = testimony().map(|answer| &answer.membership);
+            if self.words_expire.is_some()
+                && let Some(silent) =
+                    self.holders_of_words([&membership].into_iter().chain(reported))
+            {
                 return Err(Wait::Answers(silent));
             }
             // A sole voter has no witness. Only the placement can say that the group has grown.
@@ -116,11 +130,12 @@ impl Inquiry {
             self.discount_the_forgetful(own, &membership, &witnesses)?;
         }
 
-        let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
         // A former member's witnesses may all lack the change that made it one again.
         let Position { term, .. } = newest.since;
+        // A member that has been removed may be the only one to know of a term in which it stood.
+        let terms = self.answers.values().map(|answer| answer.term);
         Ok(Verdict {
-            term: testimony().map(|answer| answer.term).fold(own.term.max(term).max(1), u64::max),
+            term: terms.fold(own.term.max(term).max(1), u64::max),
             floor: testimony().map(|answer| answer.last).fold(newest.since, Position::max),
             may_have_promised: self.answers.values().any(|answer| answer.is_leader)
                 || !self.silent(membership.members()).is_empty(),

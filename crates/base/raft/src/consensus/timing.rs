@@ -51,7 +51,7 @@ pub const BACKLOG: Duration = millis(300);
 pub const UNEASE: Duration = scale(HEARTBEAT, 3, 1);
 /// How often a replica in doubt asks the others.
 pub const QUESTION: Duration = millis(200);
-/// For how long a large group counts a vote or an acknowledgment. An election's two syncs must fit.
+/// For how long a large group counts an acknowledgment.
 pub const EXPIRY: Duration = millis(7000);
 /// How long after its start a replica takes those to have expired, on any clock.
 pub const EXPIRED: Duration = millis(8000);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_raft::Wait;
 use shoal_raft::memory::MemoryDisk;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ids};
 use crate::seeded::heal;
 
 const FORGETFUL: usize = 0;
@@ -90,4 +90,103 @@ fn a_learner_joins_at_once_beside_a_dead_voter() {
     cluster.run(1000);
     cluster.start(3);
     cluster.settle_by(cluster.now + Duration::from_secs(7));
+}
+
+/// [`RIVAL`] leads, and removes [`CANDIDATE`]. That one logs its removal, and the `unaware` do not.
+/// Nobody hears that it is committed. Returns the entry's index too.
+fn remove_in_silence(voters: usize, unaware: &[usize]) -> (Cluster, u64) {
+    let mut members = [RIVAL, FORGETFUL, CANDIDATE, LATE, 4, 5][..voters].to_vec();
+    let mut cluster = idle(1, 6, &members);
+    let removal = cluster.logged(RIVAL).1 + 1;
+    let aware = Vec::from_iter(members.iter().copied().filter(|node| !unaware.contains(node)));
+    members.retain(|node| *node != CANDIDATE);
+    cluster.cuts.extend(unaware.iter().map(|&node| (RIVAL, node)));
+    cluster.place(&members);
+    cluster.run_until(|it| aware.iter().all(|&node| it.logged(node).1 == removal));
+    cluster.cuts.extend((0..6).map(|node| (RIVAL, node)));
+    cluster.run_until(|it| it.status(RIVAL).unwrap().membership.voters.len() < voters);
+    (cluster, removal)
+}
+
+/// The removed member has the vote of [`FORGETFUL`], which is then emptied, and commits for the old
+/// leader. Only then do the `late` voters get the removed member's request.
+fn elect_the_leaver((mut cluster, removal): (Cluster, u64), late: &[usize]) {
+    let term = |cluster: &Cluster, node| cluster.status(node).unwrap().term;
+    let before = term(&cluster, CANDIDATE);
+    let canvassed = Vec::from_iter(late.iter().chain([&FORGETFUL]).map(|&it| (CANDIDATE, it)));
+    let loyal = Vec::from_iter((4..6).filter(|it| !late.contains(it)).map(|it| (RIVAL, it)));
+    link(&mut cluster, &[&canvassed[..], &loyal].concat());
+    cluster.run_until(|it| term(it, CANDIDATE) > before);
+    cluster.jams.extend(late.iter().map(|&voter| (CANDIDATE, voter)));
+    cluster.run_until(|it| term(it, FORGETFUL) > before);
+    cluster.nodes[CANDIDATE].is_paused = true;
+    cluster.run(50);
+
+    link(&mut cluster, &[&[RIVAL, LATE, 4, 5].map(|it| (FORGETFUL, it))[..], &loyal].concat());
+    cluster.restart_on(FORGETFUL, MemoryDisk::default());
+    cluster.nodes[RIVAL].is_idle = false;
+    let acknowledged = cluster.acknowledged;
+    cluster.run_until(|it| it.acknowledged > acknowledged);
+
+    link(&mut cluster, &canvassed);
+    cluster.lose_in_flight(RIVAL, FORGETFUL);
+    cluster.jams.clear();
+    cluster.nodes[CANDIDATE].is_paused = false;
+    let mut has_won = false;
+    for _ in 0..100 {
+        cluster.run(5);
+        has_won |= cluster.logged(CANDIDATE).1 > removal;
+    }
+    cluster.part(&[RIVAL]);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
+    cluster.run(5000);
+    assert_eq!((&cluster.breach, has_won), (&None, false));
+    heal(&mut cluster);
+    cluster.settle();
+}
+
+#[test]
+fn a_member_that_has_left_a_group_of_three_does_not_win_by_a_forgotten_vote() {
+    elect_the_leaver(remove_in_silence(4, &[LATE]), &[LATE]);
+}
+
+#[test]
+fn a_member_that_has_left_a_group_of_five_does_not_win_by_a_forgotten_vote() {
+    elect_the_leaver(remove_in_silence(6, &[LATE, 4]), &[LATE, 4]);
+}
+
+#[test]
+fn the_first_of_five_to_leave_does_not_win_by_a_forgotten_vote() {
+    elect_the_leaver(remove_in_silence(5, &[LATE]), &[LATE]);
+}
+
+#[test]
+fn a_member_that_has_left_a_group_of_two_does_not_win_by_a_forgotten_vote() {
+    elect_the_leaver(remove_in_silence(3, &[FORGETFUL]), &[]);
+}
+
+/// This and the next story hold up a removed member of release 0.3, which counts any vote.
+#[test]
+fn voters_that_know_of_a_removal_tell_the_leaver_and_give_it_no_vote() {
+    let (mut cluster, _) = remove_in_silence(4, &[]);
+    cluster.part(&[CANDIDATE]);
+    cluster.run(500);
+    let terms = |it: &Cluster| [FORGETFUL, LATE].map(|node| it.status(node).unwrap().term);
+    let before = terms(&cluster);
+    // With no news from the managers, it has no cause to ask whether it has been removed.
+    cluster.misplace(CANDIDATE, &[RIVAL, FORGETFUL, CANDIDATE]);
+    link(&mut cluster, &[(CANDIDATE, FORGETFUL), (CANDIDATE, LATE)]);
+    cluster.run(5000);
+    assert_eq!(terms(&cluster), before);
+    assert_eq!(cluster.status(CANDIDATE).unwrap().membership.voters.len(), 3);
+}
+
+#[test]
+fn an_emptied_member_waits_for_the_leaver_while_a_witness_could_still_vote_for_that() {
+    let (mut cluster, _) = remove_in_silence(4, &[LATE]);
+    link(&mut cluster, &[(FORGETFUL, RIVAL), (FORGETFUL, LATE)]);
+    cluster.restart_on(FORGETFUL, MemoryDisk::default());
+    cluster.run(7000);
+    assert_eq!(cluster.status(FORGETFUL).unwrap().wait, Some(Wait::Answers(ids(&[CANDIDATE]))));
+    cluster.run_until(|it| it.status(FORGETFUL).unwrap().wait.is_none());
 }
