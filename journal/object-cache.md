@@ -78,8 +78,23 @@ Passing it only with nothing pinned cured that too, but left a setting of 24 MiB
 | one stream again | 439 |
 | all of that twice more | 444 |
 
-So nothing leaks. Our guess is that the allocator keeps the pages of evicted small pieces. This is not cured.
+So nothing leaks. Our guess is that the allocator keeps the pages of evicted small pieces. [The arena](#the-caches-own-memory) cured it.
 
 **The cache had made tests hollow.** The simulator's auditor reads everything again after the collector has run, and got it from its cache. So could the reader that the stories of absent managers, old disks and replicas use again after each fault. These, and the checks of packs, growth and outages, now read direct, while the workloads still use the cache. The checker's auditor is a new client after a restart of all servers, so it was sound.
 
 **Decoding** gave back the encoded fragments in 10,495 cases drawn from every code of up to 16 fragments, and a test now tries every choice of inputs up to 8+3. The library's plain, SSSE3 and AVX2 engines multiply alike by every factor. NEON was not tried.
+
+## The cache's own memory
+
+One mount with the default setting of 320 MiB read a file of 1 GiB as a stream, at random by 4 KiB, as a stream, at random by 200 KB, and as a stream. The machine was busy.
+
+| | growth of the peak, MiB |
+|---|---|
+| pieces in the heap (mimalloc) | 533, 543 |
+| the same without huge pages | 502 |
+| the same, and freed pages are purged at once | 438 with huge pages, 416 without. A stream took twice the CPU. |
+| pieces in an arena, with four fifths of the setting | 321, 326 |
+
+So no option of the allocator was enough. We take it that a few hot pieces keep whole pages of their size class.
+The cache now copies each piece into a mapping of its own, where any free page serves a piece of any size. It keeps a sixteenth of the setting resident for the next pieces, and gives other freed pages back at once.
+It holds three quarters of the setting. The price is one copy of each fetched byte, which `O_DIRECT` does not pay. A stream took 2.2 to 2.7 s of the daemon's CPU for a GiB in a debug build, and 1.6 to 2.2 s in a release build without the arena; like builds were not compared.

@@ -135,11 +135,11 @@ impl Lifecycle<Key, Entry> for Policy {
 }
 
 impl Cache {
-    /// A fifth of the limit is left for the allocator, which rounds a reply of just over 1 MiB up by a quarter.
+    /// A quarter of the limit is left for the buffers of replies, and for freed pages that are about to be used again.
     pub fn new(limit_bytes: usize) -> Self {
         let mut options = OptionsBuilder::new();
         let options = options
-            .weight_capacity((limit_bytes / 5 * 4) as u64)
+            .weight_capacity((limit_bytes / 4 * 3) as u64)
             .hot_allocation(REREAD_SHARE)
             .build();
         let entries = unsync::Cache::with_options(

@@ -7,6 +7,7 @@
 //!
 //! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
 
+mod arena;
 mod batch;
 mod cache;
 mod cluster;

@@ -15,6 +15,7 @@ use shoal_proto::{Capability, Errno, FileId, HashMap, mark};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
+use crate::arena::Arena;
 use crate::cache::{Cache, Caching, Fetch, Origin, Piece};
 use crate::objects::Objects;
 use crate::pack;
@@ -29,12 +30,11 @@ const BRIDGED_BYTES: u32 = 2 * BLOCK_BYTES;
 const SMALL_FETCH_BYTES: usize = 1 << 20;
 /// Fetches of objects that cannot be read hold their room for a minute. Others wait only this long.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
-/// A reply of up to this size may share its buffer with others, which the cache must not keep alive.
-const SHARED_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Reader {
     objects: Arc<Objects>,
     cache: Mutex<Cache>,
+    arena: Arc<Arena>,
     /// For read-ahead.
     window: Arc<Window>,
     pool: Handle,
@@ -50,7 +50,7 @@ impl Reader {
     pub fn new(objects: Arc<Objects>, limit_bytes: usize, pool: Handle) -> Self {
         let (cache, window) =
             (Mutex::new(Cache::new(limit_bytes)), Arc::new(Window::new(limit_bytes)));
-        Self { objects, cache, window, pool }
+        Self { objects, cache, arena: Arena::new(limit_bytes), window, pool }
     }
 
     /// The bytes of a `range` of a file that has these `extents` there, and holes between them.
@@ -133,8 +133,9 @@ impl Reader {
         let ranges = ranges
             .map(|(object, range)| (Origin { file: capability.file, caching, object }, range));
         let fetches = self.cache.lock().read_ahead(ahead.stream, ranges, Instant::now());
-        for (Origin { object, .. }, fetch) in fetches {
-            let (objects, window) = (self.objects.clone(), self.window.clone());
+        for (origin, fetch) in fetches {
+            let (objects, arena, window) =
+                (self.objects.clone(), self.arena.clone(), self.window.clone());
             self.pool.spawn(async move {
                 let room = match fetch.range.len() {
                     ..=SMALL_FETCH_BYTES => None,
@@ -143,7 +144,9 @@ impl Reader {
                         .ok(),
                 };
                 if !fetch.pieces.iter().all(Sender::is_canceled)
-                    && deliver(&objects, capability, object, fetch, Instant::now()).await.is_ok()
+                    && deliver(&objects, &arena, capability, origin, fetch, Instant::now())
+                        .await
+                        .is_ok()
                     && let Some(room) = room
                 {
                     window.finish(room);
@@ -170,7 +173,8 @@ impl Reader {
         if fetches.is_empty() {
             mark!("a read was served from the cache of objects");
         }
-        let own = |fetch| deliver(&self.objects, capability, object, fetch, called).boxed();
+        let own =
+            |fetch| deliver(&self.objects, &self.arena, capability, origin, fetch, called).boxed();
         try_join_all(fetches.into_iter().map(own)).await?;
         let start = pieces.first().map_or(range.start, |first| first.range.start);
         match try_join_all(pieces.into_iter().map(|Piece { bytes, .. }| bytes)).await {
@@ -187,16 +191,17 @@ impl Reader {
 /// Fetches pieces, and hands them to the cache and to all who wait for them.
 async fn deliver(
     objects: &Arc<Objects>,
+    arena: &Arc<Arena>,
     capability: Capability,
-    object: Object,
+    Origin { object, caching, .. }: Origin,
     Fetch { range, pieces }: Fetch,
     called: Instant,
 ) -> Result<(), Errno> {
     let fetched = objects.get(capability, object, range, called).await?;
     assert_eq!(fetched.len(), pieces.len(), "{object:?} was not fetched by its data fragments");
     for (piece, bytes) in pieces.into_iter().zip(fetched) {
-        let is_shared = bytes.len() <= SHARED_BUFFER_BYTES;
-        let _ = piece.send(if is_shared { Bytes::copy_from_slice(&bytes) } else { bytes });
+        let kept = (caching == Caching::Cached).then(|| arena.copy(&bytes)).flatten();
+        let _ = piece.send(kept.unwrap_or(bytes));
     }
     Ok(())
 }
