@@ -197,6 +197,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [Three mappers that resized one file waited for each other for two minutes](resizing-mappers-deadlock.md) † | P48 | fixed |
 | [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) † | P56 | **partly fixed** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
+| [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) † | P2, P24 | fixed |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
 | [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |
 | [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) † | P10, P29, P39 | fixed |
