@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::data::Layout;
+use crate::undelete::Orphan;
 use crate::{Acls, Errno, FileId, Stripes, Timestamp};
 
 /// The type of an inode, as in `st_mode`.
@@ -64,9 +65,11 @@ pub struct Attr {
     /// No user has chosen this directory's count of stripes. Nor has one for a map that fills its ring.
     #[serde(skip)]
     pub has_automatic_width: bool,
+    #[serde(skip)]
+    pub orphan: Orphan,
 }
 
-crate::optional_fields!(Attr { is_mtime_set, has_automatic_width });
+crate::optional_fields!(Attr { is_mtime_set, has_automatic_width, orphan });
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -98,6 +101,7 @@ impl Attr {
             parent: is_directory.then_some(parent),
             is_mtime_set: false,
             has_automatic_width: false,
+            orphan: Orphan::Doomed,
         }
     }
 

@@ -30,6 +30,7 @@ pub mod scan;
 pub mod spread;
 mod time;
 pub mod timeouts;
+pub mod undelete;
 
 pub use acl::{Acl, AclKind, Acls, Masked};
 pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};

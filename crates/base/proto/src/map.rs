@@ -53,6 +53,12 @@ impl ClusterMap {
         lacking.map(|(_, shard)| ShardId(shard)).collect()
     }
 
+    /// Whether an object server that should take writes is full.
+    pub fn has_full_disks(&self) -> bool {
+        let takes_writes = |id| self.nodes.get(id).is_some_and(|node| node.up && node.stays());
+        self.groups.servers.iter().any(|(id, standing)| standing.is_full && takes_writes(id))
+    }
+
     /// Whether it is up, and not stood down.
     pub fn is_fit(&self, server: NodeId) -> bool {
         self.is_up(server) && !self.stood_down.contains(&server)

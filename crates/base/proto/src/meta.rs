@@ -17,6 +17,7 @@ use crate::lock::{
 };
 use crate::quota::{Account, BytesLeft, Policy, SetLimit, Usage};
 use crate::scan::{ScanNames, StripePage};
+use crate::undelete::{Deletion, DeletionId, FindDeletions};
 use crate::{
     Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
     Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -285,12 +286,22 @@ pub enum Query {
     /// From level 4 on. Without a `cut`, a split directory's stripe gives its names as they are now, with
     /// [`Page::version`]. Otherwise it is `List` or `Page`, which a crowd cannot share. Answer: `Page`.
     Names { dir: FileId, cut: Option<CutId>, after: Option<Name>, with_attrs: bool },
+    /// From level 4 on, as are the next two. Those whose inodes are on this shard. Answer: `Deletions`.
+    Deletions(FindDeletions),
+    /// For how long this project keeps deleted files. Answer: `Retention`.
+    Retention(u32),
+    /// Whether deleted files take room that a write could get. If a write `is_refused`, they begin to give way.
+    /// Answer: `Done`, or `ENOSPC` if this shard has none, or `EOPNOTSUPP` if no project has ever kept any.
+    RoomInTrash { is_refused: bool },
 }
 
 impl Query {
     /// Whether it is part of a long read that should give way to every job.
     pub fn is_background(&self) -> bool {
-        matches!(self, Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_))
+        matches!(
+            self,
+            Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_) | Self::Deletions(_)
+        )
     }
 
     /// Whether it is an operator's, who must be able to ask what is wrong and to check what is stored.
@@ -353,6 +364,9 @@ pub enum Change {
     Delegate { file: FileId, delegation: Delegation, or_else: Option<FileLock> },
     /// Returns a delegation, and sets the locks that were held under it. Answer: `Done`.
     Undelegate { file: FileId, generation: Generation, locks: Vec<FileLock> },
+    /// From level 4 on, to the shard of the deleted inode. Restores the name in `dir`. Answer: `Done`, or `ESTALE`
+    /// if the deletion has expired or been undone.
+    Undelete { id: DeletionId, dir: FileId },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -606,6 +620,11 @@ pub enum Answer {
         /// The barrier of the delegation, if that is granted.
         delegated: Option<u64>,
     },
+    Deletions {
+        page: Vec<Deletion>,
+        next: Option<DeletionId>,
+    },
+    Retention(Duration),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -798,6 +817,7 @@ impl Change {
             Self::SetAttr { set, .. } => set.rewrite.is_some(),
             Self::Commit { commit, .. } => commit.returns.is_some(),
             Self::Create { node, .. } => node.is_delegated,
+            Self::SetLimit(set) => set.retention.is_some(),
             change => matches!(change, Self::Delegate { .. } | Self::Undelegate { .. }),
         }
     }
@@ -849,12 +869,13 @@ impl Body {
                 | Query::KeepLocks
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
-                Query::ScanNames(_) | Query::ScanInodes(_) => "scan",
-                Query::Judge(_) | Query::Garbage => "collect",
+                Query::ScanNames(_) | Query::ScanInodes(_) | Query::Deletions(_) => "scan",
+                Query::Judge(_) | Query::Garbage | Query::RoomInTrash { .. } => "collect",
                 Query::Scan { .. }
                 | Query::Usage { .. }
                 | Query::Policies(_)
                 | Query::ProjectRoom(_)
+                | Query::Retention(_)
                 | Query::Report => "inspect",
             },
             Self::Change(_, change) => match change {
@@ -872,6 +893,7 @@ impl Body {
                 Change::Split { .. } => "split",
                 Change::Swept(_) | Change::BarCompactions { .. } => "collect",
                 Change::SetLimit(_) => "setquota",
+                Change::Undelete { .. } => "undelete",
             },
         }
     }

@@ -5,6 +5,7 @@ mod statistics;
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
+use std::time::Duration;
 
 pub use policy::{Grace, Policy, Rule, SetPolicy};
 use serde::{Deserialize, Serialize};
@@ -181,17 +182,32 @@ pub struct SetLimit {
     /// From level 4 on.
     #[serde(skip)]
     pub policy: Option<SetPolicy>,
+    /// From level 4 on. For how long a project keeps deleted files. It reaches the shards as its limits do.
+    #[serde(skip)]
+    pub retention: Option<Duration>,
 }
-crate::optional_fields!(SetLimit { policy });
+crate::optional_fields!(SetLimit { policy, retention });
 
 impl SetLimit {
     pub fn hard(account: Account, bytes: Option<u64>, inodes: Option<u64>) -> Self {
-        Self { account, bytes, inodes, policy: None }
+        Self { account, bytes, inodes, policy: None, retention: None }
     }
 
     /// Whether it asks only for what its account can have.
     pub fn is_valid(self) -> bool {
         match self.policy {
+            _ if self.retention.is_some() => {
+                matches!(
+                    self,
+                    Self {
+                        account: Account::Project(_),
+                        bytes: None,
+                        inodes: None,
+                        policy: None,
+                        ..
+                    }
+                )
+            }
             _ if !self.account.holds_defaults() => {
                 self.policy.is_none_or(|it| it.grace_time == [None; 2])
             }

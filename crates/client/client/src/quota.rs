@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::iter::zip;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use shoal_proto::level::Level;
@@ -42,6 +43,43 @@ impl Client {
             }
         };
         timeout(CALL_TIMEOUT, spread).await.unwrap_or(Err(Errno::TimedOut))
+    }
+
+    /// Has a project keep deleted files for `time`. Returns once every shard does.
+    pub async fn set_retention(
+        &self,
+        caller: &Caller,
+        project: u32,
+        time: Duration,
+    ) -> Result<(), Errno> {
+        self.map().has_level(Level::FOUR).then_some(()).ok_or(Errno::Unsupported)?;
+        let same_limits = SetLimit::hard(Account::Project(project), None, None);
+        let set = Change::SetLimit(SetLimit { retention: Some(time), ..same_limits });
+        let spread = async {
+            loop {
+                self.change(QUOTA_MASTER, caller, set.clone()).await?;
+                sleep(RESEND_PERIOD / 10).await;
+                let shards = (0..self.map().shards.len() as u16).map(ShardId);
+                let known = try_join_all(shards.map(|at| self.retention(at, caller, project)));
+                if known.await?.iter().all(|it| *it == time) {
+                    return Ok(());
+                }
+            }
+        };
+        timeout(CALL_TIMEOUT, spread).await.unwrap_or(Err(Errno::TimedOut))
+    }
+
+    /// For how long a project keeps deleted files, as far as `shard` knows.
+    pub async fn retention(
+        &self,
+        shard: ShardId,
+        caller: &Caller,
+        project: u32,
+    ) -> Result<Duration, Errno> {
+        if !self.map().has_level(Level::FOUR) {
+            return Ok(Duration::ZERO);
+        }
+        unpack!(self.query(shard, caller, Query::Retention(project)).await?, Retention(time) => time)
     }
 
     /// Up to `count` accounts: `first`, and the next that `caller` may see and that have a limit or have

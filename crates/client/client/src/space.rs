@@ -47,7 +47,7 @@ impl Client {
     }
 
     /// False if the managers have lately said that fewer `bytes` are free. Work must go on without them, so it
-    /// goes by their last word.
+    /// goes by their last word. Deleted files that are kept would give way.
     pub(crate) async fn may_have_space(&self, bytes: u64) -> bool {
         let is_short = |data: Space| data.total_bytes > 0 && data.free_bytes < bytes;
         let refusal = || self.0.space.lock().told.filter(|(capacity, _)| is_short(capacity.data));
@@ -55,7 +55,9 @@ impl Client {
         if refusal().is_some() {
             let _or_the_last_word_stands = timeout(CONFIRMATION_TIMEOUT, self.ask_space()).await;
         }
-        refusal().is_none_or(|(_, told_at)| told_at.elapsed() > RENEWAL_PERIOD)
+        let Some((Capacity { data, .. }, told_at)) = refusal() else { return true };
+        told_at.elapsed() > RENEWAL_PERIOD
+            || bytes < data.total_bytes && self.session().has_room_in_trash(false).await
     }
 
     /// Keeps the managers' answer, if they give one.

@@ -27,6 +27,11 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// See [`Session::suspect_congestion`].
     fn suspect_congestion(&self);
+
+    /// Tells the shards that full disks have refused a write. True if deleted files are giving way.
+    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
 }
 
 impl Cluster for Session {
@@ -56,5 +61,9 @@ impl Cluster for Session {
 
     fn suspect_congestion(&self) {
         self.suspect_congestion();
+    }
+
+    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.has_room_in_trash(true))
     }
 }

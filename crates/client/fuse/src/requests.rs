@@ -450,6 +450,13 @@ impl Filesystem for Requests {
                     vfs.directories.begin_scan(thread, handle, options?).await.and(Ok(Bytes::new()))
                 });
             }
+            (shoal_scan::ioctl::UNDELETE, true) => {
+                let wanted = codec::decode(argument).or(Err(Errno::Invalid));
+                serve!(self.names, request, reply, |vfs, thread| {
+                    let begun = vfs.directories.begin_undelete(thread, handle, wanted?);
+                    begun.await.and(Ok(Bytes::new()))
+                });
+            }
             (shoal_scan::ioctl::READ, true) => {
                 serve!(self.names, reply, |vfs| vfs.directories.read_scan(handle).await)
             }

@@ -1,50 +1,82 @@
-//! A scan through a mount, for users who have no key: two `ioctl`s on an open directory.
+//! A scan or an undelete through a mount, for users who have no key: two `ioctl`s on an open directory.
 //!
 //! The daemon runs the scan, so a user names no inode but the one that the kernel has let them open.
 //! The scan ends when the directory is closed.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::marker::PhantomData;
 use std::os::fd::AsRawFd;
 
-use shoal_proto::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shoal_proto::{Errno, codec};
 
+use crate::undelete::{Outcome, Wanted};
 use crate::{Options, Page};
 
 /// The kernel has 14 bits for the size of an argument.
 pub const READ_BYTES: usize = 16_000;
 const OPTIONS_BYTES: usize = 32;
+const WANTED_BYTES: usize = 8192;
 
 /// Takes encoded [`Options`]. If it fails, the caller must go through the kernel instead.
 pub const BEGIN: u32 = libc::_IOW::<[u8; OPTIONS_BYTES]>(b'S' as u32, 0xa0) as u32;
-/// Gives the next bytes of the [framed](Page::frame_into) pages, and returns their number: 0 at the end.
+/// Gives the next bytes of the [framed](frame_into) pages, and returns their number: 0 at the end.
 pub const READ: u32 = libc::_IOR::<[u8; READ_BYTES]>(b'S' as u32, 0xa1) as u32;
 
-impl Page {
-    /// Appends its length and its encoding.
-    pub fn frame_into(&self, bytes: &mut Vec<u8>) {
-        let encoded = codec::encode(self);
-        bytes.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
-        bytes.extend_from_slice(&encoded);
-    }
+/// Takes an encoded [`Wanted`]. [`READ`] then gives the outcomes.
+pub const UNDELETE: u32 = libc::_IOW::<[u8; WANTED_BYTES]>(b'S' as u32, 0xa2) as u32;
+
+/// Appends the length and the encoding of `value`.
+pub fn frame_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let encoded = codec::encode(value);
+    bytes.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
+    bytes.extend_from_slice(&encoded);
 }
 
-/// The pages of a scan that a mount's daemon runs. Its calls block.
-pub struct Pages(BufReader<Directory>);
+/// What a mount's daemon tells of the work that it does in a directory. Its calls block.
+pub struct Frames<T>(BufReader<Directory>, PhantomData<T>);
+
+pub type Pages = Frames<Page>;
 
 struct Directory(File);
 
 impl Pages {
     pub fn begin(dir: File, options: Options) -> io::Result<Self> {
-        let (dir, mut options) = (Directory(dir), codec::encode(&options));
-        options.resize(OPTIONS_BYTES, 0);
-        // SAFETY: the argument has the size that the request names.
-        unsafe { dir.ioctl(BEGIN, &mut options) }?;
-        Ok(Self(BufReader::with_capacity(READ_BYTES, dir)))
+        // SAFETY: the request names this size.
+        unsafe { Self::start(dir, BEGIN, OPTIONS_BYTES, &options) }
+    }
+}
+
+impl Frames<Outcome> {
+    pub fn undelete(dir: File, wanted: &Wanted) -> io::Result<Self> {
+        // SAFETY: the request names this size.
+        unsafe { Self::start(dir, UNDELETE, WANTED_BYTES, wanted) }
+    }
+}
+
+impl<T: DeserializeOwned> Frames<T> {
+    /// # Safety
+    /// `request` must take an argument of `size` bytes.
+    unsafe fn start(
+        dir: File,
+        request: u32,
+        size: usize,
+        argument: &impl Serialize,
+    ) -> io::Result<Self> {
+        let (dir, mut argument) = (Directory(dir), codec::encode(argument));
+        if argument.len() > size {
+            return Err(Errno::NameTooLong.into());
+        }
+        argument.resize(size, 0);
+        // SAFETY: promised by the caller.
+        unsafe { dir.ioctl(request, &mut argument) }?;
+        Ok(Self(BufReader::with_capacity(READ_BYTES, dir), PhantomData))
     }
 
     /// `None` at the end.
-    pub fn read(&mut self) -> io::Result<Option<Page>> {
+    pub fn read(&mut self) -> io::Result<Option<T>> {
         if self.0.fill_buf()?.is_empty() {
             return Ok(None);
         }

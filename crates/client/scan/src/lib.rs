@@ -5,10 +5,12 @@
 //!
 //! It goes depth first, and so remembers only the directories that it has found and not yet read.
 //! `round` asks the shards, `tree` gives the names their paths, and `ioctl` is the way through a mount.
+//! `undelete` walks a tree to restore what was deleted in it.
 
 pub mod ioctl;
 mod round;
 mod tree;
+pub mod undelete;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

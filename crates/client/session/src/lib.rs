@@ -24,6 +24,7 @@ mod reporter;
 mod retrier;
 mod routes;
 mod suspicion;
+mod trash;
 mod uplink;
 
 use std::sync::Arc;

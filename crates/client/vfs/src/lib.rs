@@ -63,8 +63,8 @@ pub use crate::ops::names::Names;
 pub use crate::ops::reads::Reads;
 pub use crate::ops::writes::{PendingWrite, WriteRequest, Writes};
 pub use crate::ops::xattrs::{
-    DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, PROBLEMS_XATTR, PROJECT_XATTR, STRIPES_XATTR, Xattrs,
-    usage_xattr,
+    DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, PROBLEMS_XATTR, PROJECT_XATTR, RETENTION_XATTR,
+    STRIPES_XATTR, Xattrs, usage_xattr,
 };
 use crate::ports::{Kernel, Processes};
 use crate::request::Request;
@@ -111,7 +111,7 @@ impl Vfs {
             names: Names::new(sb.clone(), fence.clone(), watches.clone()),
             attributes: Attributes::new(sb.clone(), fence.clone(), moves.clone(), watches.clone()),
             xattrs: Xattrs::new(sb.clone(), fence.clone(), files.clone()),
-            directories: Directories::new(sb.clone(), moves, watches.clone()),
+            directories: Directories::new(sb.clone(), fence.clone(), moves, watches.clone()),
             reads: Reads::new(sb.clone()),
             locks: Locks::new(sb.clone(), fence.clone()),
             mappings: Mappings::new(sb.clone(), fence.clone(), writes.clone()),

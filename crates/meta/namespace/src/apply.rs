@@ -1,5 +1,7 @@
 //! Applying the log: the only code that writes to a shard's store.
 
+mod trash;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
@@ -10,6 +12,7 @@ use shoal_proto::data::{Extent, SEGMENT_BYTES};
 use shoal_proto::lock::{FileLock, Generation, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, Committed, Scattered, SetTime};
+use shoal_proto::undelete::Orphan;
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
 };
@@ -229,6 +232,7 @@ impl Writer<'_> {
                 self.discards.ended_uses.extend(self.shard.uses.end(self.store, old))
             }
             Record::Undelegate(old) => old.into_iter().for_each(|it| self.undelegate(it, &[])),
+            Record::ExpireDeletions(ids) => ids.into_iter().for_each(|id| self.expire(id)),
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -357,7 +361,7 @@ impl Writer<'_> {
     }
 
     fn recount(&mut self, file: FileId, is_charged: bool) {
-        let Some(mut inode) = self.view().inode(file) else { return };
+        let Some(mut inode) = self.view().inode(file).filter(|it| it.is_in_grace()) else { return };
         let before = self.charge_of(&inode);
         self.recharge(&inode, before, before.ended());
         inode.counts_unlinked = is_charged;
@@ -407,7 +411,9 @@ impl Writer<'_> {
             Step::Watch(_) | Step::Idle { .. } => {}
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
             Step::Make(inode) => self.make(inode),
-            Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),
+            Step::Link(file) => self.add_link(file, None),
+            Step::Keep(keep) => self.keep(keep),
+            Step::Restore { id, project, .. } => self.restore(id, project),
             Step::Unlink(file) | Step::Replaced(file) => {
                 let has_joined = self.shard.ledger.standing().has_joined;
                 let attr = self.edit(file, |_, Inode { attr, counts_unlinked, .. }| {
@@ -675,9 +681,13 @@ impl Writer<'_> {
 
     fn reap(&mut self, file: FileId) {
         if let Some(inode) = self.view().inode(file) {
-            assert_eq!(inode.attr.links, 0, "inode {file} was reaped while it had a name");
             UNLINKED.delete(self.store, &file);
-            self.remove(inode);
+            match inode.attr.orphan {
+                // It has been restored since the leader chose it.
+                _ if inode.attr.links > 0 => {}
+                Orphan::Doomed => self.remove(inode),
+                Orphan::Kept | Orphan::Shelved => self.shelve(inode),
+            }
         } else if let Some(charge) = self.view().remains(file).as_ref().map(Charge::of_remains) {
             self.recharge_remains(file, charge, charge.ended());
             UNLINKED.delete(self.store, &file);

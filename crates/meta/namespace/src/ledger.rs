@@ -5,6 +5,7 @@
 //! counted stays a bound, however old it is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -18,7 +19,7 @@ use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
 
 use crate::step::xattr_bytes;
-use crate::tables::{ALLOWANCES, QUOTA_ROUND, QUOTA_STANDING, USAGE};
+use crate::tables::{ALLOWANCES, QUOTA_ROUND, QUOTA_STANDING, RETENTIONS, USAGE};
 use crate::{Inode, Outcome, Step, View};
 
 /// So many bytes of extended attributes come with the inode, as does the target of a symlink.
@@ -36,12 +37,18 @@ pub struct Round {
 
 /// Asks what an account uses and has left, and tells its limit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Count {
     pub account: Account,
     pub limit: Amount,
     /// What is left must be given up first. A new limit implies that.
     pub is_recall: bool,
+    /// From level 4 on. For how long a project keeps deleted files, if that has ever been set.
+    #[serde(skip)]
+    pub retention: Option<Duration>,
 }
+
+shoal_proto::optional_fields!(Count { retention });
 
 /// A shard's part of a limit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -192,7 +199,11 @@ impl Ledger {
         }
         let charges = match outcome {
             Outcome::Created { attr, .. } => {
-                Some((Charge::of_new(attr).ended(), Charge::of_new(attr)))
+                let mut charge = Charge::of_new(attr);
+                if attr.xattrs > 0 {
+                    charge.1 += Amount::new(charge_of_set_xattrs(steps), 0);
+                }
+                Some((charge.ended(), charge))
             }
             _ => steps.iter().find_map(|step| self.foresee(view, shard, step)),
         };
@@ -227,8 +238,10 @@ impl Ledger {
 
     /// The charge of the inode that `step` alters, and the most that it can be afterwards.
     fn foresee(&self, view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charge)> {
-        let (Step::Commit { file, .. } | Step::Update(file, _) | Step::SetXattr { file, .. }) =
-            step
+        let (Step::Commit { file, .. }
+        | Step::Update(file, _)
+        | Step::SetXattr { file, .. }
+        | Step::Restore { file, .. }) = step
         else {
             return None;
         };
@@ -241,6 +254,9 @@ impl Ledger {
                 self.lay(&mut inode, bytes, ends.fold(0, u64::max));
             }
             Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
+            Step::Restore { project, .. } => {
+                (inode.attr.links, inode.attr.access.project) = (1, *project)
+            }
             Step::Update(_, update) => inode.attr.access = update.access.clone(),
             Step::SetXattr { name, value: Some(value), .. } if self.standing.has_joined => {
                 let mut xattrs = view.xattrs(*file);
@@ -295,7 +311,10 @@ impl Ledger {
             self.allowances.entry(account).and_modify(|allowance| allowance.left += more);
             self.unsaved_allowances.insert(account);
         }
-        for Count { account, limit, is_recall } in round.counts {
+        for Count { account, limit, is_recall, retention } in round.counts {
+            if let Some(time) = retention {
+                RETENTIONS.put(store, &account.id(), &(account.id(), time));
+            }
             let known = self.allowances.get(&account).map(|it| it.limit);
             if account.holds_defaults() && known.unwrap_or(Amount::UNLIMITED) != limit {
                 self.recall_kind(account, limit);
@@ -360,6 +379,15 @@ pub(crate) fn xattr_charge(xattrs: &BTreeMap<Bytes, Bytes>) -> u64 {
     xattr_bytes(xattrs).saturating_sub(FREE_XATTR_BYTES) as u64
 }
 
+/// The same for a directory that `steps` restore.
+fn charge_of_set_xattrs(steps: &[Step]) -> u64 {
+    let xattrs = steps.iter().filter_map(|step| match step {
+        Step::SetXattr { name, value, .. } => Some((name.clone(), value.clone()?)),
+        _ => None,
+    });
+    xattr_charge(&xattrs.collect())
+}
+
 /// How many bytes a compaction lays where there were none, as it does in a segment with very many holes.
 fn filled_holes(view: View<'_>, inode: &Inode, commit: &Commit) -> u64 {
     let Some((segment, _)) = commit.mode.compacted() else { return 0 };
@@ -389,7 +417,7 @@ mod tests {
         let mut store = MemoryStore::default();
         let mut left_after = |round, follows| {
             let (mut ledger, count) =
-                (Ledger::load(&store), Count { account, limit, is_recall: false });
+                (Ledger::load(&store), Count { account, limit, is_recall: false, retention: None });
             let (grants, counts) = (vec![(account, grant)], vec![count]);
             ledger.heed(
                 &mut store,

@@ -21,6 +21,7 @@ mod replies;
 mod segment;
 mod step;
 mod tables;
+mod trash;
 mod uses;
 mod view;
 mod writers;
@@ -35,6 +36,7 @@ pub use record::{
     RequestId, Ticket, TxnId,
 };
 pub use step::{Author, Inode, Step, Update};
+pub use trash::{Dated, Keep};
 pub use uses::{FileUse, UseRequests, Uses};
 pub use view::{Leftovers, View};
 pub use writers::{Registration, WriterChange, Writers};

@@ -10,7 +10,7 @@ use shoal_proto::quota::{Account, Amount, Grace, Policy, Rule, SetLimit, as_limi
 use shoal_state_machine::Store;
 
 use crate::View;
-use crate::tables::{LIMITS, POLICIES};
+use crate::tables::{LIMITS, POLICIES, RETENTION_SETTINGS};
 
 /// An account's own part of a [`Rule`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,7 @@ pub(crate) fn set_limit(store: &mut dyn Store, set: SetLimit) {
         rule.grace_time = new.grace_time[part].or(rule.grace_time);
     }
     LIMITS.put(store, &account, &(account, rules.map(|(hard, _)| hard).into()));
+    set.retention.iter().for_each(|time| RETENTION_SETTINGS.put(store, &account.id(), time));
     // Replicas of level 3 write no such row.
     if set.policy.is_some() {
         store_rules(store, account, rules.map(|(_, rule)| rule));

@@ -10,6 +10,7 @@ use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::quota::{Account, Amount, Grace};
+use shoal_proto::undelete::DeletionId;
 use shoal_proto::{
     Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Stripes, Term, Timestamp,
 };
@@ -79,6 +80,8 @@ pub enum Record {
     FenceInRuns(Arc<Fences>),
     /// From level 4 on. Ends the delegations of these generations, or of earlier ones.
     Undelegate(Vec<Registration>),
+    /// From level 4 on. These deletions can no longer be undone.
+    ExpireDeletions(Vec<DeletionId>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
@@ -227,6 +230,8 @@ pub struct Discards {
     /// The files of the delegations that were returned.
     pub undelegated: Vec<FileId>,
     pub unlinked: Vec<FileId>,
+    /// Unlinked files that have got a name again. Those in `unlinked` too have lost it since.
+    pub relinked: Vec<FileId>,
     /// What inodes without a name have come to count for, in order.
     pub recharged: Vec<(FileId, Charge)>,
     pub overwritten: Vec<Object>,

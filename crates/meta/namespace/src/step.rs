@@ -9,12 +9,13 @@ use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{FencingToken, FileLock, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::quota::SetLimit;
+use shoal_proto::undelete::{DeletionId, Orphan};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Stripes, Timestamp};
 
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
-use crate::{Delegate, Fact, Probe, Registration, View, Writers, content};
+use crate::{Delegate, Fact, Keep, Probe, Registration, View, Writers, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
@@ -124,6 +125,14 @@ pub enum Step {
     },
     /// Sets [`Attr::has_automatic_width`].
     AllowWidening(FileId),
+    /// From level 4 on, as is the next. Records the deletion that the steps before it have made.
+    Keep(Keep),
+    /// Undoes a deletion of `file`, which is in `project` afterwards.
+    Restore {
+        id: DeletionId,
+        file: FileId,
+        project: u32,
+    },
 }
 
 /// Attributes to set, already judged.
@@ -160,6 +169,11 @@ impl Inode {
     /// Whether it is a regular file without a name that counts against no quota.
     pub fn is_refunded(&self) -> bool {
         self.attr.kind == Kind::File && self.attr.links == 0 && !self.counts_unlinked
+    }
+
+    /// Whether it has no name, and has not been reaped.
+    pub(crate) fn is_in_grace(&self) -> bool {
+        self.attr.links == 0 && self.attr.orphan != Orphan::Shelved
     }
 
     pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
@@ -245,10 +259,14 @@ impl Step {
                 let is_old = accessed.max(modified).max(changed) < *since;
                 is_old.then_some(()).ok_or(Errno::Busy.into())
             }
+            Self::Restore { id, file, .. } => {
+                holds(view.undoable(*id).is_ok_and(|it| it.entry.file == *file))
+            }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Unlink(_)
             | Self::Replaced(_)
+            | Self::Keep(_)
             | Self::Renamed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -11,6 +12,7 @@ use shoal_proto::data::{Extent, Object, ObjectId};
 use shoal_proto::lock::{FencingToken, Generation, HeldLock, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::quota::{Account, Amount};
+use shoal_proto::undelete::{Deletion, DeletionId};
 use shoal_proto::{Attr, Entry, FileId, Name, RequestSeq, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store, Waiter};
 use smallvec::SmallVec;
@@ -19,6 +21,7 @@ use crate::file_locks::Owner;
 use crate::ledger::{Allowance, Standing};
 use crate::policies::StoredRule;
 use crate::segment::Root;
+use crate::trash::{Dated, ExpiryKey};
 use crate::{Decision, Delegate, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
@@ -78,6 +81,19 @@ pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
 /// On the quota master, from level 4 on.
 pub const POLICIES: Table<Account, (Account, [StoredRule; 2])> = Table::new(b'P');
 
+/// On the quota master, and from level 4 on as are the next five: each project's retention time as it was set.
+pub const RETENTION_SETTINGS: Table<u32, Duration> = Table::new(b'S');
+/// The same, as the master has told this shard.
+pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
+/// The deleted names of this shard's inodes, in projects that keep deleted files.
+pub const DELETIONS: Table<DeletionId, Deletion> = Table::new(b'y');
+/// The same, by project and time.
+pub const EXPIRIES: Table<ExpiryKey, Dated> = Table::new(b'Y');
+/// For each kept inode, the deletion of its last name.
+pub const KEEPERS: Table<FileId, DeletionId> = Table::new(b'k');
+/// Each kept directory's home as `REMAINS` has it, until the directory is restored.
+pub const KEPT_DIRECTORIES: Table<FileId, (Attr, BTreeMap<Bytes, Bytes>)> = Table::new(b'K');
+
 /// The last change in each slot of each session, and what came of it.
 pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
 /// Transactions that this shard has voted for, until it knows their outcome.
@@ -87,6 +103,7 @@ pub const DECISIONS: Table<TxnId, Decision> = Table::new(b'd');
 
 /// A shard's counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Header {
     /// No file id minted here, in any applied change, has a greater serial.
     pub last_serial: u64,
@@ -94,7 +111,12 @@ pub struct Header {
     pub inodes: u64,
     /// Every session whose file locks were taken from it here has ended by this version of the fences.
     pub barrier: u64,
+    /// The serial of the latest row in `DELETIONS`.
+    #[serde(skip)]
+    pub last_deletion: u64,
 }
+
+shoal_proto::optional_fields!(Header { last_deletion });
 
 /// What is left to reclaim of a file.
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,7 +146,9 @@ macro_rules! keys {
 }
 
 keys! {
+    u32 => |number| [number];
     u64 => |number| [number];
+    DeletionId => |id| [id.dir.0, id.serial];
     FileId => |file| [file.0];
     SessionId => |session| [session.0];
     Account => |account| [account.kind().as_bytes()[0], account.id()];
@@ -295,6 +319,12 @@ fn it_is_encoded_as_listed() {
     check(QUOTA_STANDING);
     check(LIMITS);
     check(POLICIES);
+    check(RETENTION_SETTINGS);
+    check(RETENTIONS);
+    check(DELETIONS);
+    check(EXPIRIES);
+    check(KEEPERS);
+    check(KEPT_DIRECTORIES);
     check(REPLIES);
     check(PREPARED);
     check(DECISIONS);

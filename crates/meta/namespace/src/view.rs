@@ -157,6 +157,7 @@ impl View<'_> {
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
             overwritten: self.page(&GARBAGE, garbage, |_, object| object),
             reaped: Vec::new(),
+            relinked: Vec::new(),
             recharged: Vec::new(),
             backlogs: self.page(&BACKLOGS, backlogs, |key, _| FileId(number(key))),
         }
@@ -223,6 +224,6 @@ fn just_after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
-fn until(is_done: bool) -> ControlFlow<()> {
+pub(crate) fn until(is_done: bool) -> ControlFlow<()> {
     if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }

@@ -155,6 +155,7 @@ impl Host {
                 unavailable: Vec::new(),
                 level: Default::default(),
                 may_have_old_clients: true,
+                has_full_disks: false,
                 epoch: 0,
                 fenced_until: Default::default(),
                 capability_key: keys.capability_key(),

@@ -44,8 +44,12 @@ impl Collector {
     }
 
     pub fn add(&mut self, now: Time, discards: Discards) {
-        let Discards { unlinked, overwritten, reaped, backlogs, .. } = discards;
+        let Discards { relinked, unlinked, overwritten, reaped, backlogs, .. } = discards;
         self.backlogs.extend(backlogs);
+        for file in relinked {
+            self.unschedule(file);
+            self.unreported.remove(&file);
+        }
         let due = now + READER_GRACE;
         unlinked.into_iter().for_each(|file| self.schedule(file, due));
         self.ripening.extend(overwritten.into_iter().map(|object| (due, object)));

@@ -86,6 +86,9 @@ impl Footprint {
                 self.claims.push((Subject::Node(file), Shared));
                 self.spoil([Inode(file)]);
             }
+            // It comes with the step that takes the name away.
+            Step::Keep(_) => {}
+            Step::Restore { file, .. } => self.take_whole(file),
             Step::Lock(file, _) => self.claims.push((Subject::Node(file), Shared)),
             Step::Split { dir, .. } => {
                 self.claims.push((Subject::Node(dir), Exclusive));

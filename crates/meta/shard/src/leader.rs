@@ -43,6 +43,7 @@ use crate::query::QueryOp;
 use crate::quota::Quotas;
 use crate::room::{Charge, is_for_commit};
 use crate::tally::Tally;
+use crate::trash::Trash;
 use crate::unfenced::Unfenced;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
@@ -109,6 +110,7 @@ pub struct Leader {
     pub widenings: Widenings,
     pub collector: Collector,
     pub census: Census,
+    pub trash: Trash,
     pub watches: Watches,
     pub atimes: PendingAtimes,
     pub quotas: Quotas,
@@ -180,6 +182,7 @@ impl Leader {
             widenings: Widenings::default(),
             collector: Collector::default(),
             census: Census::new(now, namespace),
+            trash: Trash::default(),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
             quotas: Quotas::default(),
@@ -466,6 +469,7 @@ impl Turn<'_, '_> {
         leftovers.recharged = leftovers.unlinked.iter().filter_map(charged).collect();
         self.discard(leftovers);
         self.reap();
+        self.expire_deletions();
         if let Some(file) = self.leader.collector.begin_reclaiming() {
             self.start(Task::Reclaim(file), self.cx.now);
         }

@@ -15,6 +15,7 @@
 //! | `unfenced` | takes no evicted holder's change while it does not hear the managers |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `quota` | gets allowances, and on one shard shares the limits out |
+//! | `trash` | lets deleted files expire, and give way when disks are full |
 //! | `deadlocks` | on one shard, finds cycles among the waits for `fcntl` locks |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `forecast`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
@@ -47,6 +48,7 @@ mod quota;
 mod room;
 mod tally;
 mod thresholds;
+mod trash;
 mod unfenced;
 mod uses;
 mod waits;
@@ -81,6 +83,8 @@ pub struct Config {
     pub shards: u16,
     /// The shards that have no quorum, as far as is known. Only the placing of directories rests on it.
     pub unavailable: Vec<ShardId>,
+    /// Whether the map shows an object server that is up and full.
+    pub has_full_disks: bool,
     /// The active one, as far as is known.
     pub level: Level,
     /// Whether some session may be of release 0.3, or still take level 3 to be active.
@@ -104,7 +108,7 @@ impl Config {
     }
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `Unavailable` and the fences.
+/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `Unavailable`, `FullDisks` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -130,6 +134,8 @@ pub enum Input {
     OldClients(bool),
     /// See [`Config::unavailable`].
     Unavailable(Vec<ShardId>),
+    /// See [`Config::has_full_disks`].
+    FullDisks(bool),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -260,6 +266,7 @@ impl Machine for Shard {
                 self.config.level = self.config.level.max(level);
             }
             (Input::Unavailable(shards), _) => self.config.unavailable = shards,
+            (Input::FullDisks(are_full), _) => self.config.has_full_disks = are_full,
             (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)

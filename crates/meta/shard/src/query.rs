@@ -230,6 +230,7 @@ impl Turn<'_, '_> {
             }
             Query::Reopen { ref capability, of } => {
                 self.config.capability_key.check(of, capability, Rights(0))?;
+                self.refuse_if_shelved(capability.file)?;
                 (reader.caller.uid, reader.caller.leaves_atimes) = (0, true);
                 let intent = Intent::Open(capability.rights);
                 Answer::Node(self.node(id, reader, capability.file, intent, &[])?)
@@ -368,6 +369,9 @@ impl Turn<'_, '_> {
             Query::ProjectRoom(project) => {
                 Answer::Usage(Vec::from_iter(self.project_room(id, reader.arrived, project)?))
             }
+            Query::Deletions(ref find) => self.find_deletions(id, reader, find)?,
+            Query::Retention(project) => Answer::Retention(self.view().retention(project)),
+            Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused)?,
             Query::Report => Answer::Report(Box::new(self.report())),
         })
     }

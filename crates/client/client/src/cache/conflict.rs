@@ -44,6 +44,7 @@ impl Cache {
             Change::Lock { .. }
             | Change::Delegate { .. }
             | Change::Undelegate { .. }
+            | Change::Undelete { .. }
             | Change::Swept(_)
             | Change::BarCompactions { .. }
             | Change::SetLimit(_) => {}

@@ -12,7 +12,7 @@ use shoal_erasure::Failure;
 use shoal_proto::data::{Layout, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
-use shoal_proto::timeouts::CALL_TIMEOUT;
+use shoal_proto::timeouts::{CALL_TIMEOUT, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::{Capability, Errno, FileId, NodeId, mark};
 use shoal_session::Credit;
 use tokio::time::{Instant, timeout};
@@ -117,7 +117,14 @@ impl Objects {
                     }
                     Err(trouble) => tracing::debug!(%file, ?trouble, "writing an object again"),
                 },
-                Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
+                Err(Unplaceable::NoSpace) => {
+                    drop((credit, first_credit.take()));
+                    if called.elapsed() > TRASH_PATIENCE || !self.cluster.ask_for_room().await {
+                        return Err(Errno::NoSpace);
+                    }
+                    tokio::time::sleep(TRASH_PERIOD).await;
+                    continue;
+                }
                 Err(Unplaceable::TooFewServers) => {}
             }
             drop((credit, first_credit.take()));

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
 use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
 use shoal_scan::Scan;
+use shoal_scan::undelete::Wanted;
 use tokio::sync::Mutex;
 
 use super::scans::Feed;
+use crate::fence::Fence;
 use crate::handles::Handles;
 use crate::moves::Moves;
 use crate::request::Request;
@@ -18,6 +20,7 @@ use crate::watches::Watches;
 
 pub struct Directories {
     sb: Arc<Superblock>,
+    fence: Arc<Fence>,
     moves: Arc<Moves>,
     watches: Arc<Watches>,
     open: Handles<OpenDirectory>,
@@ -34,8 +37,13 @@ struct OpenDirectory {
 }
 
 impl Directories {
-    pub(crate) fn new(sb: Arc<Superblock>, moves: Arc<Moves>, watches: Arc<Watches>) -> Self {
-        Self { sb, moves, watches, open: Handles::default() }
+    pub(crate) fn new(
+        sb: Arc<Superblock>,
+        fence: Arc<Fence>,
+        moves: Arc<Moves>,
+        watches: Arc<Watches>,
+    ) -> Self {
+        Self { sb, fence, moves, watches, open: Handles::default() }
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino) -> Result<Handle, Errno> {
@@ -104,7 +112,20 @@ impl Directories {
         Ok(())
     }
 
-    /// The scan's next bytes, and none at its end.
+    /// Begins to restore deleted files below the directory, with the rights of `thread`.
+    pub async fn begin_undelete(
+        &self,
+        thread: Thread,
+        handle: Handle,
+        wanted: Wanted,
+    ) -> Result<(), Errno> {
+        let (directory, fence) = (self.open.get(handle)?, self.fence.clone());
+        let feed = super::undelete::begin(&self.sb, fence, thread, directory.dir, wanted).await?;
+        *directory.scan.lock().await = Some(feed);
+        Ok(())
+    }
+
+    /// The next bytes of the scan or the undelete, and none at its end.
     pub async fn read_scan(&self, handle: Handle) -> Result<Bytes, Errno> {
         self.open.get(handle)?.scan.lock().await.as_mut().ok_or(Errno::Invalid)?.read().await
     }

@@ -10,5 +10,6 @@ pub mod mappings;
 pub mod names;
 pub mod reads;
 mod scans;
+mod undelete;
 pub mod writes;
 pub mod xattrs;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shoal_client::ListingMemory;
 use shoal_proto::Errno;
 use shoal_scan::Scan;
-use shoal_scan::ioctl::READ_BYTES;
+use shoal_scan::ioctl::{READ_BYTES, frame_into};
 use tokio::sync::mpsc;
 
 /// What a scan is charged for the pages on their way, beside the directories that it has yet to read.
@@ -18,17 +18,16 @@ pub struct Feed {
     unread: Bytes,
 }
 
-async fn feed(
-    mut scan: Scan,
-    memory: &ListingMemory,
-    reader: &mpsc::Sender<Result<Bytes, Errno>>,
-) -> Result<(), Errno> {
+/// Takes the runs of a [`Feed`].
+pub type Reader = mpsc::Sender<Result<Bytes, Errno>>;
+
+async fn feed(mut scan: Scan, memory: &ListingMemory, reader: &Reader) -> Result<(), Errno> {
     loop {
         let (_charge, mut run) = (memory.charge(ROUND_BYTES + scan.unread_bytes())?, Vec::new());
         while run.len() < READ_BYTES
             && let Some(page) = scan.next().await
         {
-            page.frame_into(&mut run);
+            frame_into(&page, &mut run);
         }
         if run.is_empty() || reader.send(Ok(run.into())).await.is_err() {
             return Ok(());
@@ -40,13 +39,22 @@ impl Feed {
     /// A caller who has no memory for a scan can still go through the kernel.
     pub fn start(scan: Scan, memory: ListingMemory) -> Result<Self, Errno> {
         memory.charge(ROUND_BYTES)?;
+        Ok(Self::spawn(|reader| async move { feed(scan, &memory, &reader).await }))
+    }
+
+    /// Runs `work`, whose failure comes after all that it has sent.
+    pub fn spawn<F>(work: impl FnOnce(Reader) -> F) -> Self
+    where
+        F: Future<Output = Result<(), Errno>> + Send + 'static,
+    {
         let (sender, runs) = mpsc::channel(RUNS_AHEAD);
+        let work = work(sender.clone());
         tokio::spawn(async move {
-            if let Err(errno) = feed(scan, &memory, &sender).await {
+            if let Err(errno) = work.await {
                 let _unless_closed = sender.send(Err(errno)).await;
             }
         });
-        Ok(Self { runs, unread: Bytes::new() })
+        Self { runs, unread: Bytes::new() }
     }
 
     /// Empty at the end.

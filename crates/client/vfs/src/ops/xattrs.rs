@@ -1,6 +1,7 @@
 //! Extended attributes, in the `user` and `trusted` namespaces, ACLs, and Shoal's own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_bypass::message::SYNC_XATTR;
@@ -39,15 +40,18 @@ pub const PROBLEMS_XATTR: &str = "shoal.problems";
 pub const PROJECT_XATTR: &str = "shoal.project";
 /// Takes an encoded `SetLimit`. In `system.` the kernel asks for no right to the path.
 pub const LIMIT_XATTR: &str = "system.shoal.limit";
+/// Shows and sets for how many seconds the project keeps deleted files.
+pub const RETENTION_XATTR: &str = "system.shoal.keep_deleted";
 /// Begins the names that [`usage_xattr`] makes.
 const USAGE_XATTR: &str = "system.shoal.usage.";
-const OWN_XATTRS: [&str; 7] = [
+const OWN_XATTRS: [&str; 8] = [
     LAYOUT_XATTR,
     STRIPES_XATTR,
     DISKS_XATTR,
     PROBLEMS_XATTR,
     PROJECT_XATTR,
     LIMIT_XATTR,
+    RETENTION_XATTR,
     SYNC_XATTR,
 ];
 
@@ -204,6 +208,10 @@ impl Xattrs {
                 let (first, count) = page.ok_or(Errno::Invalid)?;
                 codec::encode(&client.usage(caller, first, count).await?).into()
             }
+            Ok(RETENTION_XATTR) => {
+                let project = client.committed(caller, file).await?.access.project;
+                client.retention(file.shard(), caller, project).await?.as_secs().to_string().into()
+            }
             Ok(SYNC_XATTR) => self.files.sync_all().await.and(Ok(Bytes::new()))?,
             Ok(DISKS_XATTR) => codec::encode(&client.disks().await?).into(),
             Ok(PROBLEMS_XATTR) => codec::encode(&client.problems().await?).into(),
@@ -239,6 +247,11 @@ impl Xattrs {
             }
             PROJECT_XATTR => {
                 set(SetAttr { project: Some(decimal(value)?), ..SetAttr::default() }).await
+            }
+            RETENTION_XATTR => {
+                let project = client.committed(caller, file).await?.access.project;
+                let time = Duration::from_secs(decimal(value)?);
+                client.set_retention(&self.for_quotas(request)?, project, time).await
             }
             LIMIT_XATTR => {
                 let caller = &self.for_quotas(request)?;

@@ -9,6 +9,7 @@
 mod inode;
 mod names;
 mod stripes;
+mod trash;
 
 use shoal_proto::level::Level;
 use shoal_proto::meta::Change;
@@ -111,6 +112,7 @@ impl Setting<'_> {
                 let policy = set.policy.or((self.level >= Level::FOUR).then(SetPolicy::default));
                 planner.here(Step::SetLimit(SetLimit { policy, ..*set }))
             }
+            Change::Undelete { id, dir } => planner.undelete(*id, *dir),
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
             Change::BarCompactions { epoch } => planner.here(Step::BarCompactions(*epoch)),
         })

@@ -103,6 +103,7 @@ impl Planner<'_> {
         require(only.is_none_or(|file| file == entry.file), Errno::Stale)?;
         self.may_alter(&place)?;
         self.discard(entry, as_directory, Step::Unlink)?;
+        self.keep(&place);
         self.bind(&place, None);
         Ok(Outcome::Done)
     }
@@ -127,6 +128,7 @@ impl Planner<'_> {
         });
         for (place, file) in places {
             self.steps.push((file.shard(), Step::Unlink(file)));
+            self.keep(&place);
             self.bind(&place, None);
         }
         Ok(Outcome::Done)
@@ -147,6 +149,7 @@ impl Planner<'_> {
         });
         if let Expiry::Remove { .. } = expiry {
             self.steps.push((file.shard(), Step::Unlink(file)));
+            self.keep(&place);
             self.bind(&place, None);
         }
         Ok(Outcome::Done)
@@ -177,6 +180,7 @@ impl Planner<'_> {
         }
         if let (Some(replaced), None) = (to.entry, returning) {
             self.discard(replaced, moving.kind == Kind::Directory, Step::Replaced)?;
+            self.keep(&to);
         }
         self.steps.extend(renamed);
         self.bind(&from, returning);

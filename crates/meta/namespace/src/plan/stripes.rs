@@ -113,7 +113,7 @@ impl Planner<'_> {
     }
 
     /// Makes those of `stripes` that the directory of `home` lacks.
-    fn add_stripes(&mut self, home: &Attr, stripes: Stripes, mut arrivals: Arrivals) {
+    pub(super) fn add_stripes(&mut self, home: &Attr, stripes: Stripes, mut arrivals: Arrivals) {
         let old = BTreeSet::from_iter(home.stripes.shards(home.file));
         for shard in stripes.shards(home.file).filter(|shard| !old.contains(shard)) {
             let attr = Attr { stripes, parent: None, ..home.clone() };

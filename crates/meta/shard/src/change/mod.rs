@@ -194,7 +194,10 @@ impl Turn<'_, '_> {
     }
 
     fn new_change(&mut self, task: Task, not_before: Time) -> ChangeOp {
-        let is_create = matches!(task, Task::Request { change: Change::Create { .. }, .. });
+        let is_create = matches!(
+            task,
+            Task::Request { change: Change::Create { .. } | Change::Undelete { .. }, .. }
+        );
         self.leader.last_serial += u64::from(is_create);
         let expects_crowd =
             task.mkdir().is_some_and(|(dir, name)| self.leader.forecast.expects_crowd(dir, name));
@@ -297,6 +300,9 @@ impl Turn<'_, '_> {
             }
             Err(Halt::Moved(stripes)) => return self.redirect(id, op, stripes),
         };
+        if matches!(outcome, Outcome::Refused(Errno::NoSpace)) {
+            self.await_room_from_trash(id, op.began).inspect_err(|_| self.retire(op))?;
+        }
         let (mut here, mut elsewhere) =
             (Vec::with_capacity(steps.len()), BTreeMap::<_, Vec<_>>::new());
         for (shard, step) in steps {

@@ -108,6 +108,9 @@ impl Master {
         self.falls = vec![Amount::ZERO; self.counting.len()];
         for (count, _) in &mut self.counting {
             count.limit = view.policy(count.account).working_limit();
+            if let Account::Project(project) = count.account {
+                count.retention = view.retention_setting(project);
+            }
             self.awaited.values_mut().for_each(|allotment| allotment.round.counts.push(*count));
         }
         graces
@@ -193,7 +196,7 @@ impl Master {
 
 /// Its limit is filled in for each round.
 fn count(account: Account) -> Count {
-    Count { account, limit: Amount::ZERO, is_recall: false }
+    Count { account, limit: Amount::ZERO, is_recall: false, retention: None }
 }
 
 /// What to add to each shard's allowance, given what it has left and may need, and whether that meets

@@ -143,6 +143,7 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         level: level::Levels::OURS.newest,
         epoch: 1,
         may_have_old_clients: true,
+        has_full_disks: false,
         unavailable: Vec::new(),
         fenced_until: Time(Duration::MAX),
         capability_key: CAPABILITY_KEY,
@@ -411,6 +412,7 @@ impl World {
             Change::BarCompactions { .. } => ShardId(0),
             Change::Swept(objects) => objects[0].file.shard(),
             Change::SetLimit(_) => quota::QUOTA_MASTER,
+            Change::Undelete { id, .. } => id.dir.shard(),
         };
         self.send(shard, Body::Change(Slot(self.last_seq as u16), change))
     }

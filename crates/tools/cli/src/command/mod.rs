@@ -46,6 +46,7 @@ mod setquota;
 mod setstripe;
 mod status;
 mod top;
+mod undelete;
 mod upgrade;
 
 commands! {
@@ -56,6 +57,7 @@ commands! {
     Find => find,
     Rm => rm,
     Purge => purge,
+    Undelete => undelete,
     Getstripe => getstripe,
     Setstripe => setstripe,
     Getdirstripe => getdirstripe,

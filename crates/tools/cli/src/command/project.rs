@@ -1,10 +1,11 @@
 use std::io::{self, Write, stdout};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::StreamExt;
-use shoal_vfs::PROJECT_XATTR;
+use shoal_vfs::{PROJECT_XATTR, RETENTION_XATTR};
 
 use crate::output::{Output, printed};
 use crate::reach;
@@ -17,6 +18,9 @@ pub struct Args {
     /// The project to set. 0 is none.
     #[arg(short, long, value_name = "ID")]
     project: Option<u32>,
+    /// Have the whole project keep deleted files for this long, for `shoal undelete`. 0 keeps none.
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    keep_deleted: Option<Duration>,
     /// Also for all that is below a directory.
     #[arg(short, long)]
     recursive: bool,
@@ -36,10 +40,12 @@ pub struct Args {
 const EXAMPLES: &str = "\
 Examples:
   shoal project -p 17 -r /scratch/ocean
+  shoal project --keep-deleted 7d /scratch/ocean
   shoal project /scratch/ocean";
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut found = serde_json::Map::new();
+    let (mut found, mut retentions) = (serde_json::Map::new(), serde_json::Map::new());
+    let is_setting = args.project.is_some() || args.keep_deleted.is_some();
     for top in &args.paths {
         let tree = Held::open(top).with_context(|| top.display().to_string())?.canonical();
         let mut meet = |item: &Item| {
@@ -49,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let Some(id) = id.with_context(shown)? else { return Ok(()) };
             match args.output.json {
                 true => drop(found.insert(shown(), id.into())),
-                false if args.project.is_some() => {}
+                false if is_setting => {}
                 false => printed(writeln!(stdout(), "{id:>5} {}", tree::escaped(item)))?,
             }
             anyhow::Ok(())
@@ -65,9 +71,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         })?;
+
+        let (open, shown) = (tree::path_of(tree.top_file()), top.display().to_string());
+        if let Some(time) = args.keep_deleted {
+            reach::locate(top)?;
+            set_retention(&open, time).context(shown.clone())?;
+        }
+        let retention = retention(&open);
+        retentions.insert(shown, retention.as_secs().into());
+        if !args.output.json && !is_setting && !retention.is_zero() {
+            eprintln!("note: deleted files are kept for {}", humantime::format_duration(retention));
+        }
     }
     if args.output.json {
-        args.output.print(&serde_json::json!({ "projects": found }))
+        args.output.print(&serde_json::json!({ "projects": found, "keep_deleted_s": retentions }))
     } else {
         Ok(())
     }
@@ -81,4 +98,22 @@ fn visit(open: &Path, new: Option<u32>) -> io::Result<u32> {
             String::from_utf8_lossy(&id).parse().map_err(io::Error::other)
         }
     }
+}
+
+fn set_retention(open: &Path, time: Duration) -> anyhow::Result<()> {
+    let seconds = time.as_secs().saturating_add((time.subsec_nanos() > 0).into());
+    xattr::set_deref(open, RETENTION_XATTR, seconds.to_string().as_bytes()).map_err(|error| {
+        let why = match error.kind() {
+            io::ErrorKind::PermissionDenied => "only root may have a project keep deleted files",
+            io::ErrorKind::Unsupported => super::undelete::TOO_OLD,
+            _ => "cannot have the project keep deleted files",
+        };
+        anyhow::Error::new(error).context(why)
+    })
+}
+
+/// A mount of release 0.3 cannot tell, which is taken for zero.
+fn retention(open: &Path) -> Duration {
+    let text = xattr::get_deref(open, RETENTION_XATTR).ok().flatten().unwrap_or_default();
+    Duration::from_secs(String::from_utf8_lossy(&text).parse().unwrap_or(0))
 }

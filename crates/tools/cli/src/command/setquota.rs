@@ -119,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let whose = if is_for_all { format!("every {}", account.kind()) } else { account.to_string() };
     let (policy, hard) = (args.policy()?, [args.block_hardlimit, args.inode_hardlimit]);
     let policy = (is_for_all || policy != SetPolicy::default()).then_some(policy);
-    let set = SetLimit { account, bytes: hard[0], inodes: hard[1], policy };
+    let set = SetLimit { account, bytes: hard[0], inodes: hard[1], policy, retention: None };
     reach::locate(path)?;
     let ask = |set| xattr::set_deref(path, shoal_vfs::LIMIT_XATTR, &codec::encode(&set));
     let is_too_new = |error: &io::Error| {

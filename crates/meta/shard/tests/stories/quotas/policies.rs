@@ -7,7 +7,7 @@ const GRACE_TIME: Duration = Duration::from_secs(8);
 fn set_inodes(world: &mut World, account: Account, soft: Option<u64>, hard: Option<u64>) {
     let grace_time = [None, account.holds_defaults().then_some(GRACE_TIME)];
     let policy = Some(SetPolicy { soft: [None, soft], grace_time, returns_to_default: false });
-    let set = SetLimit { account, bytes: None, inodes: hard, policy };
+    let set = SetLimit { account, bytes: None, inodes: hard, policy, retention: None };
     as_root(world, |world| world.change(Change::SetLimit(set))).unwrap();
     world.pass(Duration::from_millis(100));
 }

@@ -18,6 +18,7 @@ pub mod readers;
 mod stopping;
 pub mod suites;
 mod twins;
+mod undelete;
 pub mod users;
 pub mod uses;
 mod whole_writes;

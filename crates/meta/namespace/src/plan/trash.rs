@@ -1,0 +1,81 @@
+//! The rules for keeping deleted files, and for restoring them.
+
+use bytes::Bytes;
+use shoal_proto::meta::XattrMode;
+use shoal_proto::undelete::{Deletion, DeletionId};
+use shoal_proto::{Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
+
+use super::{Place, Planned, Planner, require};
+use crate::tables::KEPT_DIRECTORIES;
+use crate::{Inode, Keep, Outcome, Step};
+
+impl Planner<'_> {
+    /// Must follow the steps that take the name at `place` from its inode.
+    pub(super) fn keep(&mut self, place: &Place<'_>) {
+        let project = place.summary.access.project;
+        if let Some(entry) = place.entry
+            && !self.setting.view.retention(project).is_zero()
+        {
+            let (dir, name, deleted_by) = (place.dir, place.name.clone(), self.caller.uid);
+            let keep = Keep { dir, name, entry, project, deleted_by };
+            self.steps.push((entry.file.shard(), Step::Keep(keep)));
+        }
+    }
+
+    /// Gives a deleted file its name again, in `dir`. The file's shard coordinates that, because only a
+    /// coordinator's steps are held to quotas.
+    pub(super) fn undelete(&mut self, id: DeletionId, dir: FileId) -> Planned {
+        let view = self.setting.view;
+        let deletion = view.undoable(id)?;
+        require(deletion.may_be_undone_by(self.caller), Errno::NotPermitted)?;
+        let stripes = view.attr(dir).map_or(Stripes::ONE, |it| it.stripes);
+        let place = self.any_place(dir, &deletion.name, stripes)?;
+        require(place.entry.is_none(), Errno::Exists)?;
+        // An owner could get the right by `chmod`.
+        if !self.caller.owns(&place.summary.access) {
+            self.may(&place.summary, Rights::WRITE | Rights::EXECUTE)?;
+        }
+        self.needs_space()?;
+
+        let (file, project) = (deletion.entry.file, self.project_after(&deletion, &place)?);
+        let (entry, outcome) = if deletion.entry.kind == Kind::Directory {
+            let attr = self.remake_directory(file, dir, project)?;
+            (attr.entry(), Outcome::Created { dir: place.summary.clone().into(), attr })
+        } else {
+            (deletion.entry, Outcome::Done)
+        };
+        self.here(Step::Restore { id, file, project })?;
+        self.bind(&place, Some(entry));
+        Ok(outcome)
+    }
+
+    /// A directory may have moved to another project since. Its files follow, as `shoal project -r` has missed them.
+    fn project_after(&mut self, deletion: &Deletion, place: &Place<'_>) -> Planned<u32> {
+        let (own, is_unlinked) = match deletion.entry {
+            Entry { kind: Kind::Directory, .. } => (deletion.access.project, true),
+            Entry { file, .. } => self.node(file).map(|it| (it.access.project, it.is_unlinked))?,
+        };
+        match place.summary.access.project {
+            project if [0, own, deletion.project].contains(&project) => Ok(own),
+            project => require(is_unlinked, Errno::OtherProject).map(|()| project),
+        }
+    }
+
+    /// The directory gets a new id, since kernels take the old one for removed for good. It has the old one's home
+    /// and stripes, so that its names come to lie beside their inodes again.
+    fn remake_directory(&mut self, old: FileId, parent: FileId, project: u32) -> Planned<Attr> {
+        let setting = self.setting;
+        require(setting.serial < FileId::SERIALS, Errno::NoSpace)?;
+        let (mut attr, xattrs) = KEPT_DIRECTORIES.get(setting.view.0, &old).ok_or(Errno::Stale)?;
+        let file = FileId::new(setting.shard, setting.serial);
+        (attr.file, attr.parent, attr.changed) = (file, Some(parent), setting.now);
+        attr.access.project = project;
+
+        self.add_stripes(&Attr { stripes: Stripes::ONE, ..attr.clone() }, attr.stripes, [].into());
+        self.here(Step::Make(Inode::new(attr.clone(), Bytes::new())))?;
+        for (name, value) in xattrs {
+            self.here(Step::SetXattr { file, name, value: Some(value), mode: XattrMode::Either })?;
+        }
+        Ok(attr)
+    }
+}

@@ -1,0 +1,110 @@
+//! Reading what a shard keeps of deleted files. `apply/trash.rs` writes it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::undelete::{Deletion, DeletionId, FindDeletions, Orphan};
+use shoal_proto::{Entry, Errno, FileId, Kind, Name, Timestamp};
+
+use crate::View;
+use crate::fact::MAX_LINKS;
+use crate::tables::{DELETIONS, EXPIRIES, KEPT_DIRECTORIES, RETENTION_SETTINGS, RETENTIONS};
+use crate::view::until;
+
+/// A name that a change removes, in a project that keeps deleted files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keep {
+    pub dir: FileId,
+    pub name: Name,
+    pub entry: Entry,
+    pub project: u32,
+    pub deleted_by: u32,
+}
+
+/// A deletion, and its time.
+pub type Dated = (DeletionId, Timestamp);
+
+/// The project, then the second and the serial of a deletion.
+pub(crate) type ExpiryKey = (u32, (u64, u64));
+
+pub(crate) fn expiry_key(deletion: &Deletion) -> ExpiryKey {
+    (deletion.project, order((deletion.id, deletion.deleted_at)))
+}
+
+fn order((id, time): Dated) -> (u64, u64) {
+    (time.seconds.try_into().unwrap_or(0), id.serial)
+}
+
+impl View<'_> {
+    /// For how long the project keeps deleted files, as the quota master has told this shard.
+    pub fn retention(self, project: u32) -> Duration {
+        RETENTIONS.get(self.0, &project).map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// The same for every project that has ever kept deleted files.
+    pub fn retentions(self) -> Vec<(u32, Duration)> {
+        RETENTIONS.all(self.0, &())
+    }
+
+    /// On the quota master: what an operator has last set.
+    pub fn retention_setting(self, project: u32) -> Option<Duration> {
+        RETENTION_SETTINGS.get(self.0, &project)
+    }
+
+    pub fn deletion(self, id: DeletionId) -> Option<Deletion> {
+        DELETIONS.get(self.0, &id)
+    }
+
+    /// The deletion, if its file can still get the name back.
+    pub(crate) fn undoable(self, id: DeletionId) -> Result<Deletion, Errno> {
+        let deletion = self.deletion(id).ok_or(Errno::Stale)?;
+        let Entry { file, kind } = deletion.entry;
+        if kind == Kind::Directory {
+            return KEPT_DIRECTORIES.get(self.0, &file).and(Some(deletion)).ok_or(Errno::Stale);
+        }
+        let inode = self.inode(file).ok_or(Errno::Stale)?;
+        match inode.attr.links {
+            0 if inode.attr.orphan == Orphan::Doomed => Err(Errno::Stale),
+            links if links + inode.reserved_links >= MAX_LINKS => Err(Errno::TooManyLinks),
+            _ => Ok(deletion),
+        }
+    }
+
+    /// One page of deletions, and the first that it has no room for.
+    pub fn deletions(
+        self,
+        find: &FindDeletions,
+        now: Timestamp,
+    ) -> (Vec<Deletion>, Option<DeletionId>) {
+        let (mut page, mut first_serial) = (Vec::<Deletion>::new(), find.first_serial);
+        for dir in &find.dirs {
+            if page.len() > PAGE_ITEMS {
+                break;
+            }
+            DELETIONS.scan(self.0, dir, &std::mem::take(&mut first_serial), |_, deletion| {
+                page.push(deletion);
+                until(page.len() > PAGE_ITEMS)
+            });
+        }
+        let next = page.drain(PAGE_ITEMS.min(page.len())..).next().map(|it| it.id);
+        page.retain(|it| it.deleted_at + find.since >= now);
+        (page, next)
+    }
+
+    /// Up to `limit` of a project's deletions before `end`, the oldest first, beginning at `first`.
+    pub fn oldest_deletions(
+        self,
+        project: u32,
+        first: Option<Dated>,
+        end: Timestamp,
+        limit: usize,
+    ) -> Vec<Dated> {
+        let mut oldest = Vec::new();
+        EXPIRIES.scan(self.0, &project, &first.map(order).unwrap_or_default(), |_, dated| {
+            oldest.extend((dated.1 < end).then_some(dated));
+            until(dated.1 >= end || oldest.len() >= limit)
+        });
+        oldest
+    }
+}

@@ -1,0 +1,118 @@
+//! Getting deleted files back, as their owners, as strangers and as root.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use shoal_testkit::{TestCluster, chmod, cluster, run};
+
+use super::users::as_user;
+use super::{on_both, with_own_descriptors};
+
+const OWNER: u32 = 1000;
+const STRANGER: u32 = 1001;
+
+/// A directory that anybody may change, in a project that keeps deleted files.
+fn keeping_project(cluster: &TestCluster) -> [PathBuf; 2] {
+    let [here, there] = on_both(cluster, "project");
+    fs::create_dir(&here).unwrap();
+    chmod(&here, 0o777);
+    run(cluster.tool("project -p 7 --keep-deleted 1h").arg(&here));
+    fs::copy(cluster.tool("").get_program(), cluster.scratch("shoal")).unwrap();
+    [here, there]
+}
+
+fn tool_as(cluster: &TestCluster, uid: u32, arguments: &str, path: &Path) -> std::process::Output {
+    let mut tool = Command::new(cluster.scratch("shoal"));
+    tool.args(arguments.split(' ')).arg(path).uid(uid).gid(uid).output().unwrap()
+}
+
+/// Whether it succeeds, and how many names were restored, taken and refused.
+fn undelete(cluster: &TestCluster, uid: u32, path: &Path) -> (bool, [u64; 3]) {
+    let output = tool_as(cluster, uid, "undelete --json --since 1h", path);
+    let said: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    (output.status.success(), ["restored", "taken", "failed"].map(|it| said[it].as_u64().unwrap()))
+}
+
+fn describe(tree: &Path) -> String {
+    let script = "find . -printf '%p %y %m %U %G %n %s %l\\n' -type f -printf '%p %i %T@\\n' | sort
+        find . -type f | sort | xargs cksum";
+    run(Command::new("sh").args(["-ec", script]).current_dir(tree))
+}
+
+#[test]
+fn an_owner_gets_a_removed_tree_back_as_it_was_and_a_stranger_gets_nothing() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    with_own_descriptors(|| {
+        let [here, there] = keeping_project(&cluster).map(|it| it.join("tree"));
+        as_user(OWNER, || {
+            for dir in ["deep/er", "split", "empty"] {
+                fs::create_dir_all(here.join(dir)).unwrap();
+            }
+            xattr::set(here.join("split"), shoal_vfs::STRIPES_XATTR, b"0").unwrap();
+            (0..40).for_each(|it| fs::write(here.join(format!("split/{it}")), [it]).unwrap());
+            fs::write(here.join("large"), vec![7; 3 << 20]).unwrap();
+            fs::hard_link(here.join("large"), here.join("deep/linked")).unwrap();
+            fs::rename(here.join("split/0"), here.join("deep/er/moved")).unwrap();
+            symlink("large", here.join("symlink")).unwrap();
+            xattr::set(here.join("deep"), "user.note", b"text").unwrap();
+            chmod(&here.join("deep/er"), 0o555);
+            chmod(&here, 0o2750);
+        });
+        let before = describe(&here);
+        run(cluster.tool("rm -r").arg(&here));
+
+        assert_eq!(undelete(&cluster, STRANGER, &there), (false, [0, 0, 0]));
+        as_user(STRANGER, || fs::create_dir(&there)).unwrap();
+        chmod(&there, 0o777);
+        assert_eq!(undelete(&cluster, OWNER, &there), (false, [0, 1, 0]));
+        fs::rename(&there, there.with_file_name("the stranger's")).unwrap();
+
+        assert_eq!(undelete(&cluster, OWNER, &there.join("deep/er/moved")), (true, [1, 0, 0]));
+        assert!(!here.join("large").exists());
+        assert_eq!(undelete(&cluster, OWNER, &there), (true, [44, 0, 0]));
+        assert_eq!([describe(&here), describe(&there)], [before.clone(), before]);
+        assert_eq!(xattr::get(here.join("deep"), "user.note").unwrap().unwrap(), b"text");
+        assert_eq!(undelete(&cluster, 0, &there), (false, [0, 0, 0]));
+        assert_eq!(cluster.json("fsck")["files"], 42);
+    });
+}
+
+#[test]
+fn undelete_overwrites_nothing_and_keeps_to_rights_and_quotas() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    with_own_descriptors(|| {
+        let [here, there] = keeping_project(&cluster);
+        assert!(!tool_as(&cluster, OWNER, "project --keep-deleted 0s", &here).status.success());
+        run(cluster.tool("setquota -u 1000 -B 3M").arg(&here));
+        let (file, next) = (here.join("file"), here.join("next"));
+        as_user(OWNER, || {
+            fs::write(&file, vec![1; 2 << 20]).unwrap();
+            fs::write(&next, "new").unwrap();
+            fs::rename(&next, &file).unwrap();
+        });
+        assert_eq!(undelete(&cluster, OWNER, &there), (false, [0, 1, 0]));
+        assert_eq!(fs::read(&file).unwrap(), b"new");
+
+        as_user(OWNER, || {
+            fs::rename(&file, &next).unwrap();
+            fs::write(&next, vec![2; 2 << 20]).expect("a kept file takes none of the quota");
+        });
+        assert_eq!(undelete(&cluster, STRANGER, &there), (false, [0, 0, 0]));
+        assert_eq!(undelete(&cluster, OWNER, &there), (false, [0, 0, 1]));
+        as_user(OWNER, || fs::write(&next, "")).unwrap();
+        chmod(&here, 0o755);
+        assert_eq!(undelete(&cluster, OWNER, &there), (false, [0, 0, 1]));
+        chmod(&here, 0o777);
+        assert_eq!(undelete(&cluster, OWNER, &there), (true, [1, 0, 0]));
+        assert!(fs::read(&file).unwrap() == vec![1; 2 << 20]);
+
+        let outside = cluster.mount(0).join("outside");
+        fs::write(&outside, "text").and_then(|()| fs::remove_file(&outside)).unwrap();
+        assert_eq!(undelete(&cluster, 0, &outside), (false, [0, 0, 0]));
+    });
+}
