@@ -1,6 +1,7 @@
 //! Sees each call through to a final answer, whatever happens to connections and relays.
 
 mod hedge;
+mod returns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use shoal_proto::timeouts::{
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 
+use self::returns::Returns;
 use crate::Outcome;
 use crate::calls::{Call, Calls, Expiry, NewCall, Waiter};
 use crate::credit::Account;
@@ -55,6 +57,7 @@ pub struct Retrier<W> {
     credit_heartbeat_due: Time,
     links: Links,
     routes: Routes,
+    returns: Returns,
     chance: fastrand::Rng,
     /// Stretches every pause. It differs between sessions, so that they do not act as one, but not
     /// between calls, so that a burst is repeated in one packet.
@@ -86,6 +89,7 @@ impl<W: Wires> Retrier<W> {
             credit_heartbeat_due: now,
             links,
             routes,
+            returns: Returns::default(),
             chance,
             skew,
         };
@@ -114,6 +118,9 @@ impl<W: Wires> Retrier<W> {
         // A shortcut may lead to a leader that has died in silence. Its successor must still hear us.
         if server != relay && *releases == Releases::Pending {
             self.wires.send(relay, ToRelay::Release { shard }, &payload);
+        }
+        if let Releases::Delegations(_) = releases {
+            self.returns.note(shard, payload);
         }
     }
 
@@ -223,6 +230,7 @@ impl<W: Wires> Retrier<W> {
             self.adopt_relay(now, next.unwrap_or(server), pause);
         } else {
             self.routes.shortcut_lost(server);
+            self.repeat_returns();
         }
         stranded.into_iter().for_each(|seq| self.send_again(now, seq));
     }
@@ -264,12 +272,14 @@ impl<W: Wires> Retrier<W> {
         let is_news = map.epoch > self.map.epoch && routes::other_relay(map, None, 0).is_some();
         if is_news {
             self.map = map.clone();
+            self.repeat_returns();
         }
         is_news
     }
 
     /// Goes back to the rightful relay when that disturbs nothing, and closes unused shortcuts.
     pub fn tidy_links(&mut self, now: Time) {
+        self.returns.expire(now);
         let (old, map) = (self.links.relay, self.map.clone());
         if let Some(rightful) = routes::rightful_relay(self.session, &map)
             && rightful != old
@@ -380,6 +390,7 @@ impl<W: Wires> Retrier<W> {
         self.connect(now, relay, pause);
         self.count_debt(now, relay, demands);
         self.send_heartbeat(now);
+        self.repeat_returns();
         if self.links.finds_no_relay() {
             self.with_account(now, |account| account.receive(0, false));
         }
