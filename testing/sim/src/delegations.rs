@@ -226,6 +226,55 @@ fn a_return_that_was_lost_is_asked_for_before_anybody_needs_it() {
 }
 
 #[test]
+fn a_return_is_repeated_whichever_server_fails_as_it_is_sent() {
+    for is_closed in [true, false] {
+        tell(|cluster, holder, rival| {
+            for server in cluster.hosts_of(Some(Role::Meta)) {
+                cluster.world.run_for(15_000);
+                let file = hold(cluster, holder, FLOCK);
+                cluster.world.set_paused(server, true);
+                let _open = holder.run(cluster, async move |_| {
+                    file.try_lock(UNLOCK).await.unwrap();
+                    (!is_closed).then_some(file)
+                });
+                cluster.world.run_for(10_000);
+                cluster.world.set_paused(holder.host, true);
+                assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+                [server, holder.host]
+                    .into_iter()
+                    .for_each(|it| cluster.world.set_paused(it, false));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_delegate_excludes_others_through_a_failover_and_in_silence_only_from_its_own_family() {
+    let whole = FileLock { family: LockFamily::Fcntl, ..FLOCK };
+    for (held, other) in [(FLOCK, whole), (whole, FLOCK)] {
+        tell(|cluster, holder, rival| {
+            for server in cluster.hosts_of(Some(Role::Meta)) {
+                cluster.world.run_for(15_000);
+                let file = hold(cluster, holder, held);
+                cluster.world.set_paused(holder.host, true);
+                assert_eq!(try_lock(cluster, rival, other), Ok(()));
+                assert_eq!(try_lock(cluster, rival, held), Err(Errno::WouldBlock));
+                cluster.kill(server);
+                cluster.world.set_paused(holder.host, false);
+                assert_eq!(try_lock(cluster, rival, held), Err(Errno::WouldBlock));
+                let rivals = hold(cluster, rival, other);
+                assert_eq!(try_lock(cluster, holder, other), Err(Errno::WouldBlock));
+                for (user, file, lock) in [(holder, file, held), (rival, rivals, other)] {
+                    let unlock = FileLock { mode: LockMode::Unlocked, ..lock };
+                    user.run(cluster, async move |_| file.try_lock(unlock).await.unwrap());
+                }
+                cluster.start(server);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_client_that_is_evicted_unawares_grants_no_lock_beside_its_successors() {
     tell(|cluster, victim, rival| {
         let (old, file) = (session(cluster, victim), hold(cluster, victim, FLOCK));

@@ -242,7 +242,7 @@ pub enum LockMode {
     Unlocked,
 }
 
-/// From level 4 on, a session's right to decide its own locks on one file, of both families. The shard does not
+/// From level 4 on, a session's right to decide its own locks of one family on one file. The shard does not
 /// know those locks, so it recalls the delegation before it grants any that could conflict with them.
 ///
 /// A delegation is logged. It ends only when its session returns it, or as that session's locks do.
@@ -250,16 +250,29 @@ pub enum LockMode {
 pub struct Delegation {
     /// The session chooses it, so a late return cannot end a newer delegation.
     pub generation: Generation,
+    /// A silent session then keeps nobody from a lock of the other.
+    pub family: LockFamily,
     /// Otherwise it covers only shared locks, and other sessions may have one too.
     pub is_exclusive: bool,
 }
 
 impl Delegation {
     /// What a create grants.
-    pub const CREATOR: Self = Self { generation: Generation::CREATOR, is_exclusive: true };
+    pub const CREATOR: Self = Self::of_empty_file(Generation::CREATOR);
 
-    pub fn covers(self, mode: LockMode) -> bool {
-        self.is_exclusive || mode != LockMode::Exclusive
+    /// What a create or a truncation grants. It is for the `flock` that HDF5 takes next.
+    pub const fn of_empty_file(generation: Generation) -> Self {
+        Self { generation, family: LockFamily::Flock, is_exclusive: true }
+    }
+
+    /// The weakest that covers `lock`.
+    pub fn for_lock(generation: Generation, lock: FileLock) -> Self {
+        Self { generation, family: lock.family, is_exclusive: lock.mode == LockMode::Exclusive }
+    }
+
+    pub fn covers(self, FileLock { family, mode, .. }: FileLock) -> bool {
+        mode == LockMode::Unlocked
+            || family == self.family && (self.is_exclusive || mode == LockMode::Shared)
     }
 
     /// The strongest lock that it covers.

@@ -1,13 +1,13 @@
 //! Which sessions decide their own locks on which files.
 //!
 //! Invariant: no other session has a lock or a delegation that conflicts with the strongest lock that a delegation
-//! covers. So an exclusive delegation is its file's only one. `file_locks` keeps that, and ends a delegation with
-//! its session's locks.
+//! covers. All of a file's delegations are of one family, so an exclusive one is the only one. `file_locks` keeps
+//! that, and ends a delegation with its session's locks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::lock::{Delegation, Generation, LockMode};
+use shoal_proto::lock::{Delegation, Generation, HeldLock};
 use shoal_proto::{FileId, SessionId};
 use shoal_state_machine::{Read, Store};
 
@@ -49,17 +49,31 @@ impl Delegations {
         all.map(|(&(file, session), &delegation)| Delegate { file, session, delegation })
     }
 
-    /// The others that may have a lock which stands in the way of one of `asker`'s in this mode.
+    /// The others that may have a lock which stands in the way of this one.
     pub fn rivals(
         &self,
         file: FileId,
-        asker: SessionId,
-        mode: LockMode,
+        HeldLock { session, lock }: HeldLock,
     ) -> impl Iterator<Item = Delegate> {
-        // All of a file's delegations have one mode, so a shared lock looks at one of a job's thousands.
-        self.starting_at((file, SessionId(0)))
-            .take_while(move |it| it.file == file && it.delegation.mode().conflicts_with(mode))
-            .filter(move |it| it.session != asker)
+        // All of a file's delegations are alike, so a shared lock looks at one of a job's thousands.
+        self.of_others(file, session).take_while(move |it| {
+            it.delegation.family == lock.family && it.delegation.mode().conflicts_with(lock.mode)
+        })
+    }
+
+    /// Whether other sessions' delegations leave room for `new`.
+    pub(crate) fn admit(&self, new: Delegate) -> bool {
+        self.of_others(new.file, new.session).next().is_none_or(
+            |Delegate { delegation, .. }| {
+                delegation.family == new.delegation.family
+                    && !delegation.mode().conflicts_with(new.delegation.mode())
+            },
+        )
+    }
+
+    fn of_others(&self, file: FileId, session: SessionId) -> impl Iterator<Item = Delegate> {
+        let all = self.starting_at((file, SessionId(0))).take_while(move |it| it.file == file);
+        all.filter(move |it| it.session != session)
     }
 
     pub fn has_any_of(&self, session: SessionId) -> bool {

@@ -114,13 +114,12 @@ impl FileLocks {
 
     /// Whether `wanted` would be granted but for delegations that must come back first.
     pub fn awaits_recall(&self, file: FileId, wanted: HeldLock) -> bool {
-        self.delegations.rivals(file, wanted.session, wanted.lock.mode).next().is_some()
+        self.delegations.rivals(file, wanted).next().is_some()
             && self.conflict(file, wanted).is_none()
     }
 
     /// Whether [`Self::delegate`] may follow. A request that comes late replaces no newer or stronger delegation.
-    pub fn may_delegate(&self, Delegate { file, session, delegation }: Delegate) -> bool {
-        let mode = delegation.mode();
+    pub fn may_delegate(&self, new @ Delegate { file, session, delegation }: Delegate) -> bool {
         let is_locked = |family| {
             let has = |held: LockMode| self.by_range.contains_key(&(file, family, held));
             has(LockMode::Exclusive) || delegation.is_exclusive && has(LockMode::Shared)
@@ -128,10 +127,10 @@ impl FileLocks {
         self.is_settled(file)
             && !is_locked(LockFamily::Flock)
             && !is_locked(LockFamily::Fcntl)
-            && self.delegations.rivals(file, session, mode).next().is_none()
+            && self.delegations.admit(new)
             && self.delegations.get(file, session).is_none_or(|own| {
                 own.generation < delegation.generation
-                    || own.generation == delegation.generation && delegation.is_exclusive
+                    || delegation == Delegation { is_exclusive: true, ..own }
             })
             // A creator is not told whether it has got one, so it always does.
             && (delegation == Delegation::CREATOR
@@ -149,7 +148,7 @@ impl FileLocks {
         locks: &[FileLock],
     ) -> Result<(), Errno> {
         let delegation = self.delegations.ended_by(file, session, generation);
-        if delegation.is_some_and(|it| locks.iter().any(|lock| !it.covers(lock.mode))) {
+        if delegation.is_some_and(|it| locks.iter().any(|lock| !it.covers(*lock))) {
             return Err(Errno::Invalid);
         }
         let has_room = locks.is_empty() || self.by_owner.len() + locks.len() <= SHARD_LOCKS;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shoal_proto::Time;
-use shoal_proto::lock::{Delegation, Generation, LockMode};
+use shoal_proto::lock::{Delegation, FileLock, Generation, LockMode};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
 
@@ -22,7 +22,7 @@ pub struct Authority {
     /// The latest that was asked for. Its recall may overtake its grant.
     asked: Option<Generation>,
     asks_from: Time,
-    /// The session has made or emptied the file, and has yet to lock it exclusively.
+    /// The session has made or emptied the file, and has yet to take an exclusive `flock` on it.
     pub is_new: bool,
 }
 
@@ -50,14 +50,15 @@ pub enum Route {
 }
 
 impl Authority {
-    /// For a call that sets `mode`, while the session has so many `locks` on the file.
-    pub fn route(&self, now: Time, mode: LockMode, locks: usize, may_ask: bool) -> Route {
+    /// For a call that sets `lock`, while the session has so many `locks` on the file.
+    pub fn route(&self, now: Time, lock: FileLock, locks: usize, may_ask: bool) -> Route {
         match &self.held {
             Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
-            Some(held) if held.delegation.covers(mode) => Route::Local,
+            Some(held) if held.delegation.covers(lock) => Route::Local,
+            Some(held) if held.delegation.family != lock.family => Route::HandBack,
             Some(held) => Route::Upgrade(held.delegation.generation),
             None if may_ask
-                && mode != LockMode::Unlocked
+                && lock.mode != LockMode::Unlocked
                 && locks == 0
                 && self.asks_from <= now =>
             {

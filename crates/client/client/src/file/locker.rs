@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
-use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockMode, Releases};
+use shoal_proto::lock::{
+    Delegation, FileLock, Generation, HeldLock, LockFamily, LockMode, Releases,
+};
 use shoal_proto::meta::{Answer, Change, Query};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Time, mark};
@@ -14,6 +16,16 @@ use tokio::time::{sleep, timeout};
 use super::delegation::{Authority, IDLE, Route};
 use super::held::{HandleId, HeldLocks, Hold, Turn};
 use crate::connection::{Connection, errno, unpack};
+
+/// The lock that the delegation of an empty file is for.
+const HDF5_LOCK: FileLock = FileLock {
+    family: LockFamily::Flock,
+    mode: LockMode::Exclusive,
+    owner: 0,
+    pid: 0,
+    first: 0,
+    last: u64::MAX,
+};
 
 pub struct Locker {
     pub held: HeldLocks,
@@ -54,12 +66,12 @@ impl Locker {
         turn: &Turn<'_>,
         lock: FileLock,
     ) -> Result<(), Errno> {
-        if lock.mode == LockMode::Exclusive {
+        if (lock.family, lock.mode) == (HDF5_LOCK.family, HDF5_LOCK.mode) {
             self.note_habit(true);
         }
         loop {
             let share = self.transition.read().await;
-            match self.route(lock.mode) {
+            match self.route(lock) {
                 Route::Local => return self.set_here(asker, turn, lock).await,
                 Route::Shard => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
                 Route::Ask | Route::Upgrade(_) | Route::HandBack => drop(share),
@@ -81,13 +93,13 @@ impl Locker {
         }
     }
 
-    fn route(&self, mode: LockMode) -> Route {
+    fn route(&self, lock: FileLock) -> Route {
         let (authority, session) = (self.authority.lock(), &self.connection.session);
         if session.is_ended() {
             return Route::Shard;
         }
         let may_ask = session.map().has_level(Level::FOUR);
-        authority.route(self.connection.now(), mode, self.held.count(), may_ask)
+        authority.route(self.connection.now(), lock, self.held.count(), may_ask)
     }
 
     async fn set_here(
@@ -148,7 +160,7 @@ impl Locker {
         lock: FileLock,
     ) -> Result<Option<()>, Errno> {
         let alone = self.transition.write().await;
-        let (generation, or_else) = match self.route(lock.mode) {
+        let (generation, or_else) = match self.route(lock) {
             Route::Local | Route::Shard => return Ok(None),
             Route::HandBack => return self.hand_back_for_call(&alone).await,
             Route::Upgrade(_) if self.held.conflict(lock).is_some() => {
@@ -157,7 +169,7 @@ impl Locker {
             Route::Upgrade(generation) => (generation, None),
             Route::Ask => (self.connection.new_generation(), Some(lock)),
         };
-        let delegation = Delegation { generation, is_exclusive: lock.mode == LockMode::Exclusive };
+        let delegation = Delegation::for_lock(generation, lock);
         self.authority.lock().on_asking(generation);
         let sent = self.connection.now();
         let answer =
@@ -197,7 +209,7 @@ impl Locker {
             let is_kept = authority.is_kept(self.connection.now());
             (
                 delegation.and_then(|_| self.held.conflict(lock)),
-                is_kept && delegation.is_some_and(|it| it.covers(lock.mode)),
+                is_kept && delegation.is_some_and(|it| it.covers(lock)),
             )
         };
         if local.is_some() && wait {
@@ -235,8 +247,8 @@ impl Locker {
     /// Lets a request of another kind ask for the delegation, if nobody has or wants a lock here.
     pub fn begin_asking(self: &Arc<Self>) -> Option<Asking<'_>> {
         let _alone = self.transition.try_write().ok()?;
-        let generation = (self.route(LockMode::Exclusive) == Route::Ask)
-            .then(|| self.connection.new_generation())?;
+        let generation =
+            (self.route(HDF5_LOCK) == Route::Ask).then(|| self.connection.new_generation())?;
         self.authority.lock().on_asking(generation);
         Some(Asking { locker: self, generation, sent: self.connection.now(), _alone })
     }
@@ -319,7 +331,7 @@ impl Locker {
             } else {
                 let alone = self.transition.write().await;
                 let is_idle = self.authority.lock().idle_at() == Some(idle_at);
-                if is_idle && Box::pin(self.hand_back(&alone, false)).await.is_err() {
+                if is_idle && Box::pin(self.hand_back(&alone, true)).await.is_err() {
                     drop(alone);
                     if self.connection.session.is_ended() {
                         return;
@@ -341,8 +353,7 @@ pub struct Asking<'a> {
 
 impl Asking<'_> {
     pub fn grant(self) {
-        self.locker
-            .on_granted(self.sent, Delegation { generation: self.generation, is_exclusive: true });
+        self.locker.on_granted(self.sent, Delegation::of_empty_file(self.generation));
     }
 }
 

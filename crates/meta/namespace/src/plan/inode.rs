@@ -63,7 +63,7 @@ impl Planner<'_> {
         if let Some(Rewrite { generation, delegation }) = set.rewrite {
             self.here(Step::Register(Registration { file, session, generation }))?;
             if let Some(generation) = delegation {
-                self.delegate(session, file, Delegation { generation, is_exclusive: true }, None)?;
+                self.delegate(session, file, Delegation::of_empty_file(generation), None)?;
             }
         }
         Ok(Outcome::Done)

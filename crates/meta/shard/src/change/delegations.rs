@@ -63,9 +63,9 @@ impl Turn<'_, '_> {
         &mut self,
         id: OpId,
         file: FileId,
-        wanted @ HeldLock { session, lock }: HeldLock,
+        wanted: HeldLock,
     ) -> Result<Option<HeldLock>, Blocked> {
-        let rivals = self.namespace.delegations().rivals(file, session, lock.mode);
+        let rivals = self.namespace.delegations().rivals(file, wanted);
         let rivals = Vec::from_iter(rivals.take(RECALLED_AT_ONCE));
         if rivals.is_empty() || self.namespace.lock_conflict(file, wanted).is_some() {
             return Ok(None);
@@ -80,7 +80,7 @@ impl Turn<'_, '_> {
                 || self.namespace.fences().has_ended(it.session)
         };
         if let Some(Delegate { session, delegation, .. }) = rivals.iter().find(is_silent) {
-            let lock = FileLock { mode: delegation.mode(), owner: 0, pid: 0, ..lock };
+            let lock = FileLock { mode: delegation.mode(), owner: 0, pid: 0, ..wanted.lock };
             return Ok(Some(HeldLock { session: *session, lock }));
         }
         self.leader.waits.wake_at(id, self.cx.now + RESEND_PERIOD);

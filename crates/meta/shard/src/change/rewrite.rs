@@ -34,7 +34,7 @@ impl Turn<'_, '_> {
         let token = registration.filter(|it| it.0 == generation && knows_mappers).map(|it| it.1);
         let lock =
             token.and_then(|it| Some((it, self.leader.write_locks.grant_if_alone(file, session)?)));
-        let wanted = delegation.map(|generation| Delegation { generation, is_exclusive: true });
+        let wanted = delegation.map(Delegation::of_empty_file);
         let is_delegated =
             wanted.is_some() && wanted == self.namespace.delegations().get(file, session);
         let locks = lock.iter().map(|_| LockKey::Inode(file)).collect();
