@@ -39,7 +39,7 @@ This covers the open file, and the [delegations and cheaper opens](real-programs
 
 **Under load,** twelve programs on the four mounts raised counters in other files under `flock` and `fcntl` locks, for 70 s. Five metadata servers were killed in turn, one mount was paused five times, and another until its eviction. No two of 3,849 holds overlapped, and no step was lost or repeated. One call failed, with `EIO` on the evicted mount. After the fixes, 2,792 holds were as clean, with three such calls.
 
-**A paused mount** held up no lock on a file that it had closed, or left without a lock for 2.5 s, nor beside a range that it had held for that long. It did hold up a free `fcntl` lock beside its `flock`, and on a file that it had just made and never locked. Both are more than "a lock that it let go in its last second", and [the manual](../docs/use/semantics.md#when-another-client-goes-silent) lists them.
+**A paused mount** held up no lock on a file that it had closed, or left without a lock for 2.5 s, nor beside a range that it had held for that long. It did hold up a free `fcntl` lock beside its `flock`, and on a file that it had just made and never locked. Both are more than "a lock that it let go in its last second", and [only the first has a cure](bugs/silent-delegate-holds-free-locks.md).
 
 **These held:** 1,100 ranges on one file; a deadlock between two delegated files of one node; `EIO` for writes and locks that an eviction took; another user's open after a `stat` or an open to write; access times; `ETXTBSY` just after a cached open; and a wrong guess at a FIFO, at another user's file, and at a full inode quota.
 

@@ -88,6 +88,7 @@ A model that had not written it read the new code beside the old: every request'
 
 **Left as it is.** A walk's `ESTALE` is not noted, so `enter_directory` may ask for a retry that is spent. By our knowledge of Linux, which was not staged, that affects only the `open` of a directory: other calls have one retry for the walk and another for the rest.
 It needs a move that the kernel has refused for 10 s. To note the retry would take theirs from `link` and `stat`, and let that `open` have an inode whose `flock` excludes nobody.
+A second reading found no third choice, as no reply gives an `open` another try. The loud error is the better one, and its trigger and effect are those of [the known issue](../docs/known-issues.md#wrong-errors) of a refused move.
 
 **Not tried.** Kernels before 6.18, the block mount, the tripwire, the private mounts' set-up, and idleness with `kernel_cache`.
 

@@ -198,6 +198,8 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) † | P56 | **partly fixed** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
 | [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) † | P2, P24 | fixed |
+| [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) † | P43, P48 | **partly fixed** |
+| [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) † | P14 | fixed |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
 | [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |
 | [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) † | P10, P29, P39 | fixed |
