@@ -57,7 +57,7 @@ impl Call<'_> {
     async fn make(&self, request: Request<'_>) -> Result<Reply, Stop> {
         let Self { bypass, peer, .. } = *self;
         Ok(match request {
-            Request::Open { path, flags, mode, umask } => {
+            Request::Open { path, flags, mode, umask, .. } => {
                 let (dir, name) = self.walk_to_parent(path).await?;
                 let is_new = bypass.open(peer, (dir, name), flags, (mode, umask)).await?;
                 Reply::Opened { dir: dir.0, is_new: is_new.ok_or(Stop::Declined)? }
@@ -66,7 +66,7 @@ impl Call<'_> {
                 let (dir, name) = self.walk_to_parent(path).await?;
                 Reply::Stat(shown(bypass.stat(peer, dir, &name).await?))
             }
-            Request::Unlink { path } => {
+            Request::Unlink { path, .. } => {
                 let (dir, name) = self.walk_to_parent(path).await?;
                 bypass.unlink(peer, dir, &name).await.and(Ok(Reply::Done))?
             }
@@ -79,7 +79,7 @@ impl Call<'_> {
                 let dir = self.descend(&self.way(dir)?).await?;
                 Reply::Removed(bypass.remove(peer, dir, names, how).await?)
             }
-            Request::Abandon | Request::Reach { .. } => Reply::Done,
+            Request::Abandon | Request::Reach { .. } | Request::Mirror { .. } => Reply::Done,
         })
     }
 

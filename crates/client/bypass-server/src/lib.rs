@@ -12,14 +12,14 @@ mod listed;
 mod socket;
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, openat, statx};
 use shoal_bypass::message::{
     Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Reply, Request, VERSION, private_name,
     user_namespace,
@@ -194,11 +194,26 @@ impl Server {
             };
             let request = codec::decode(&buffer[..length]).map_err(io::Error::other)?;
             let start = match request {
-                Request::Stat { from: Some(open), .. } => {
-                    if last_opened != Some(open.inode) {
-                        last_opened = self.has_open(peer, mounts, open).await.then_some(open.inode);
+                Request::Open { from: Some(open), .. }
+                | Request::Unlink { from: Some(open), .. }
+                    if !mounts.is_writable(open.mount) =>
+                {
+                    None
+                }
+                Request::Stat { from: Some(open), .. }
+                | Request::Open { from: Some(open), .. }
+                | Request::Unlink { from: Some(open), .. } => {
+                    let opened = (open.mount, open.inode);
+                    if last_opened != Some(opened) {
+                        last_opened = self.has_open(peer, mounts, open).await.then_some(opened);
                     }
-                    last_opened.map(|inode| self.vfs.file(Ino(inode)))
+                    last_opened.map(|(_, inode)| self.vfs.file(Ino(inode)))
+                }
+                Request::Mirror { ticket } => {
+                    let mirror = self.vfs.client().mirror(ticket);
+                    let file = mirror.and_then(|it| read_only(it.descriptor()));
+                    connection.send_with(&Reply::Done, file.as_ref().map(AsFd::as_fd))?;
+                    continue;
                 }
                 Request::Reach { descriptor } => {
                     let file = self.reach(peer, descriptor).await;
@@ -230,7 +245,10 @@ impl Server {
     async fn has_open(&self, peer: &Peer, mounts: &Confinement, open: OpenDirectory) -> bool {
         let (thread, uid) = (peer.thread, peer.caller.uid);
         let look = move || descriptors::mount_of(thread, uid, open.descriptor, open.inode);
-        self.workers.run(uid, look).await.is_some_and(|id| mounts.mounts().contains(&id))
+        self.workers
+            .run(uid, look)
+            .await
+            .is_some_and(|id| id == open.mount && mounts.mounts().contains(&id))
     }
 
     /// An `O_PATH` descriptor of the peer's new file, by way of a directory that the peer has open. It gives
@@ -250,4 +268,8 @@ impl Server {
         // Or a file that has this name in earnest might have been found.
         found.filter(|_| self.vfs.bypass.new_file(peer) == Some(file))
     }
+}
+
+fn read_only(file: BorrowedFd) -> Option<OwnedFd> {
+    open(descriptors::path_of(file), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
 }

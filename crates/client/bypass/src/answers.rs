@@ -4,18 +4,16 @@
 //! which only the daemon can write.
 
 use std::os::fd::OwnedFd;
-use std::ptr;
+use std::rc::Rc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags, Statx};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-use rustix::time::{ClockId, clock_gettime};
-use shoal_proto::board::Board;
 use shoal_proto::timeouts::RENEWAL_NOTICE;
 use shoal_proto::{HashMap, Time};
 
 use crate::Outcome;
+use crate::board::{MappedBoard, now};
 use crate::hidden::Hidden;
 use crate::message::{Known, Stat};
 use crate::places::Place;
@@ -25,7 +23,7 @@ const MOST_PATH_BYTES: usize = 4 << 20;
 const MOST_ANSWERS: usize = 1 << 15;
 
 pub struct Answers {
-    board: *const Board,
+    pub board: Rc<MappedBoard>,
     /// The thread's `mountinfo`. Something may be mounted on a name that an answer has passed.
     pub mounts: Hidden,
     known: HashMap<(Start, Vec<u8>), Known>,
@@ -40,20 +38,13 @@ fn start(dir: &Statx) -> Start {
     (dir.stx_mnt_id, dir.stx_ino)
 }
 
-pub fn now() -> Time {
-    Time(clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted"))
-}
-
 impl Answers {
     pub fn new(board: OwnedFd) -> Option<Self> {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC;
         let mounts = rustix::fs::open(c"/proc/thread-self/mountinfo", flags, Mode::empty()).ok();
-        let (mounts, bytes) = (mounts.and_then(Hidden::new)?, size_of::<Board>());
-        // SAFETY: the kernel chooses the address.
-        let board =
-            unsafe { mmap(ptr::null_mut(), bytes, ProtFlags::READ, MapFlags::SHARED, board, 0) };
+        let (mounts, board) = (mounts.and_then(Hidden::new)?, Rc::new(MappedBoard::new(board)?));
         let (known, path_bytes, last_asked) = Default::default();
-        Some(Self { board: board.ok()?.cast(), mounts, known, path_bytes, last_asked })
+        Some(Self { board, mounts, known, path_bytes, last_asked })
     }
 
     /// What `lstat` gives now, if that is known.
@@ -61,8 +52,7 @@ impl Answers {
         // The daemon renews only the leases that it sees being used.
         let now = Some(now()).filter(|now| *now < self.last_asked + RENEWAL_NOTICE)?;
         let Known { answer, proof, .. } = self.known.get(&(start(dir), path.into()))?;
-        // SAFETY: it is mapped for as long as we live, cannot shrink, and is a board whatever it holds.
-        let answer = unsafe { &*self.board }.upholds(proof, now).then_some(*answer)?;
+        let answer = self.board.upholds(proof, now).then_some(*answer)?;
         if self.may_have_new_mounts() {
             self.clear();
             return None;
@@ -94,12 +84,5 @@ impl Answers {
 
     fn clear(&mut self) {
         (self.known, self.path_bytes) = Default::default();
-    }
-}
-
-impl Drop for Answers {
-    fn drop(&mut self) {
-        // SAFETY: this is its last use.
-        let _cannot_fail = unsafe { munmap(self.board.cast_mut().cast(), size_of::<Board>()) };
     }
 }

@@ -3,6 +3,8 @@
 //! The kernel's walk costs two messages for each component, so a thread that opens many files keeps
 //! their directories open. That also keeps the mount busy, which is why one that opens few does not.
 
+use std::os::fd::BorrowedFd;
+
 use crate::hidden::Hidden;
 
 /// From this open on, a thread holds so many [`Directories`].
@@ -20,7 +22,7 @@ impl Directories {
     /// The daemon has found `dir` at `lead`. Runs `call` in it, if it is held or is still there.
     pub fn within<T>(
         &mut self,
-        lead: &[u8],
+        (from, lead): (BorrowedFd, &[u8]),
         dir: (u32, u32, u64),
         call: impl FnOnce(&Hidden) -> T,
     ) -> Option<T> {
@@ -28,7 +30,8 @@ impl Directories {
         let known = self.held.iter().position(|(path, _)| path == lead);
         let known = known.map(|at| self.held.remove(at).1);
         let is_right = |held: &Hidden| held.identity == dir && held.is_ours();
-        let held = known.filter(is_right).or_else(|| Hidden::directory(lead).filter(is_right))?;
+        let held =
+            known.filter(is_right).or_else(|| Hidden::directory(from, lead).filter(is_right))?;
         let result = call(&held);
         if self.held.len() == MOST_HELD {
             self.held.remove(0);

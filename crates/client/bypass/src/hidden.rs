@@ -27,9 +27,9 @@ impl Hidden {
     }
 
     /// Has the kernel walk to a directory. It stays the same, whatever becomes of the path.
-    pub fn directory(path: &[u8]) -> Option<Self> {
+    pub fn directory(at: BorrowedFd, path: &[u8]) -> Option<Self> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        Self::new(rustix::fs::open(path, flags, Mode::empty()).ok()?)
+        Self::new(rustix::fs::openat(at, path, flags, Mode::empty()).ok()?)
     }
 
     pub fn number(&self) -> RawFd {

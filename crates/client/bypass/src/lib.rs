@@ -8,13 +8,16 @@
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
 mod answers;
+mod board;
 mod directories;
 mod hidden;
 mod inside;
 mod link;
+mod loans;
 pub mod message;
 mod open;
 mod places;
+mod read;
 mod stat;
 
 use std::ffi::{CStr, c_int};
@@ -25,9 +28,10 @@ use rustix::io::Errno;
 
 use inside::Inside;
 use link::Link;
-use message::{OpenDirectory, Removal, Reply, Request, SYNC_XATTR, Stat};
-pub use open::open;
+use message::{Removal, Reply, Request, SYNC_XATTR, Stat};
+pub use open::{open, open_at};
 use places::Place;
+pub use read::{ask_for_loan, read};
 pub use stat::Status;
 
 /// What a system call would have come to.
@@ -48,14 +52,11 @@ pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {
 /// As `fstatat(2)`.
 pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>> {
     let _inside = Inside::enter()?;
-    let from_descriptor = at != libc::AT_FDCWD && !path.to_bytes().starts_with(b"/");
-    let place = if from_descriptor { Place::of_descriptor(at, path) } else { Place::of(path) }?;
+    let place = Place::from(at, path)?;
     let ask = || {
-        let open = OpenDirectory { descriptor: at, inode: place.start.stx_ino };
-        let request = Request::Stat { path: place.rest, from: from_descriptor.then_some(open) };
-        let linked = if from_descriptor { place.mountpoints().next()? } else { place };
+        let request = Request::Stat { path: place.rest, from: place.open_directory() };
         let call = |link: &mut Link| link.shares_ids.then(|| link.call(&place, &request))?;
-        Some(match link::with(&linked, call)? {
+        Some(match link::with(&place, call)? {
             Ok(Reply::Stat(stat)) => Ok(stat),
             other => other.and(Err(Errno::IO)),
         })
@@ -72,7 +73,7 @@ pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>>
 pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
     let is_acl = [c"system.posix_acl_access", c"system.posix_acl_default"].contains(&xattr);
     let known = || {
-        let (_inside, place) = (Inside::enter()?, Place::of(path)?);
+        let (_inside, place) = (Inside::enter()?, Place::from(libc::AT_FDCWD, path)?);
         link::known(&place.start, place.rest)?.ok()
     };
     let lacks = |it: Stat| !it.has_acl && !FileType::from_raw_mode(it.mode.into()).is_symlink();
@@ -81,11 +82,15 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
 
 /// As `unlink(2)`.
 pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
+    unlink_at(libc::AT_FDCWD, path)
+}
+
+/// As `unlinkat(2)` without flags.
+pub fn unlink_at(at: c_int, path: &CStr) -> Option<Outcome<()>> {
     let _inside = Inside::enter()?;
-    let place = Place::of(path)?;
-    let reply =
-        link::with(&place, |link| link.call(&place, &Request::Unlink { path: place.rest }))?;
-    Some(reply.map(drop))
+    let place = Place::from(at, path)?;
+    let request = Request::Unlink { path: place.rest, from: place.open_directory() };
+    Some(link::with(&place, |link| link.call(&place, &request))?.map(drop))
 }
 
 /// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.

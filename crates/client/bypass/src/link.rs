@@ -9,6 +9,7 @@ use std::io::{IoSlice, IoSliceMut};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::OwnedFd;
 use std::ptr;
+use std::rc::Rc;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -24,10 +25,12 @@ use serde::de::DeserializeOwned;
 use shoal_proto::codec;
 
 use crate::Outcome;
-use crate::answers::{Answers, now};
+use crate::answers::Answers;
+use crate::board::{MappedBoard, now};
 use crate::directories::Directories;
 use crate::hidden::Hidden;
 use crate::inside::Inside;
+use crate::loans;
 use crate::message::{
     Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
 };
@@ -85,6 +88,7 @@ pub fn exit_key() -> Option<libc::pthread_key_t> {
     extern "C" fn at_exit(_: *mut c_void) {
         if let Some(_inside) = Inside::enter() {
             SLOTS.with(|slots| slots.take());
+            loans::clear();
         }
     }
     *EXIT_KEY.get_or_init(|| {
@@ -106,6 +110,9 @@ static ON_UNLOAD: extern "C" fn() = {
 
 /// Runs `call` on the link that serves `place`, if there can be one.
 pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Option<T> {
+    // Open directories are many, and all are served from the root.
+    let place =
+        &if place.open_directory().is_some() { Place::root_beside(&place.start)? } else { *place };
     let key = Key::current(&place.start)?;
     // SAFETY: the value is never read.
     (unsafe { libc::pthread_setspecific(exit_key()?, ptr::dangling()) } == 0).then_some(())?;
@@ -181,7 +188,7 @@ impl Slot {
 impl Link {
     fn connect(place: &Place, key: &Key) -> Option<Self> {
         // A symlink on the way may move, and another thread may change the working directory.
-        let start = Hidden::directory(place.lead)?;
+        let start = Hidden::directory(place.at, place.lead)?;
         Key::current(&places::look_into(start.number())?).filter(|now| now == key)?;
         let lead = format!("/proc/thread-self/fd/{}", start.number());
         let mut address = [0; 108];
@@ -233,11 +240,14 @@ impl Link {
         }
     }
 
-    /// As [`Request::Reach`].
-    pub fn reach(&mut self, dir: Hidden) -> Option<OwnedFd> {
-        let request = Request::Reach { descriptor: dir.number() };
+    pub fn board(&self) -> Option<Rc<MappedBoard>> {
+        Some(self.answers.as_ref()?.board.clone())
+    }
+
+    /// For a request that is answered with a descriptor.
+    pub fn fetch(&mut self, request: &Request) -> Option<OwnedFd> {
         self.is_broken = true;
-        self.socket.send(&codec::encode(&request), self.credentials).ok()?;
+        self.socket.send(&codec::encode(request), self.credentials).ok()?;
         let file = self.socket.receive_descriptor()?;
         self.is_broken = false;
         file

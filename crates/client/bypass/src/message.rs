@@ -8,7 +8,9 @@
 
 use std::time::Duration;
 
+use rustix::ioctl::{Opcode, opcode};
 use serde::{Deserialize, Serialize};
+use shoal_mirror::Ticket;
 use shoal_proto::board::Proof;
 use shoal_proto::meta::Expiry;
 use shoal_proto::{Errno, Name, Timestamp};
@@ -19,7 +21,10 @@ pub const XATTR: &str = "system.shoal.bypass";
 /// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
 pub const SYNC_XATTR: &str = "system.shoal.sync";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
+/// An `ioctl` on an open file. It takes an encoded range of bytes to mirror, and gives the [`Terms`].
+pub const LEND: Opcode = opcode::read_write::<[u8; LEND_BYTES]>(b'S', 0xb0);
+pub const LEND_BYTES: usize = 128;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
 /// Marks an alias: a number that a lookup has given the kernel in place of a file's id, and that a `stat`
@@ -52,23 +57,34 @@ pub struct Greeting {
     pub now: Duration,
 }
 
-/// Paths are from the connection's directory.
+/// Paths are from the connection's directory, or `from` another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
     /// kernel. Answer: `Opened`.
-    Open { path: &'a [u8], flags: i32, mode: u16, umask: u16 },
+    Open { path: &'a [u8], from: Option<OpenDirectory>, flags: i32, mode: u16, umask: u16 },
     /// That `open` has failed. Answer: `Done`.
     Abandon,
-    /// As `lstat`, from another directory if `from` says so. Answer: `Stat`.
+    /// As `lstat`. Answer: `Stat`.
     Stat { path: &'a [u8], from: Option<OpenDirectory> },
     /// Answer: `Done`.
-    Unlink { path: &'a [u8] },
+    Unlink { path: &'a [u8], from: Option<OpenDirectory> },
     /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed`.
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
     /// Has the daemon look the thread's new file up by its [`private_name`], in the directory that the thread has
     /// open as `descriptor` and may no longer search. Answer: `Done` alone, with an `O_PATH` descriptor if it could.
     Reach { descriptor: i32 },
+    /// Answer: `Done` alone, with a read-only descriptor if the mirror is still there.
+    Mirror { ticket: Ticket },
+}
+
+/// While the proof holds, a file has this size, and the bytes of this mirror.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub ticket: Ticket,
+    pub inode: u64,
+    pub size: u64,
+    pub proof: Proof,
 }
 
 /// What a [`Request::Remove`] does to each name.
@@ -83,6 +99,8 @@ pub enum Removal {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OpenDirectory {
     pub descriptor: i32,
+    /// The id of the mount that it was opened through.
+    pub mount: u64,
     pub inode: u64,
 }
 

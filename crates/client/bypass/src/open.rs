@@ -1,7 +1,7 @@
 //! Has the daemon open a file, and then fetches it through the kernel.
 
 use std::ffi::{CStr, c_int};
-use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
 use rustix::fs::{CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
@@ -11,8 +11,9 @@ use crate::Outcome;
 use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::link::{self, Link};
+use crate::loans;
 use crate::message::{Reply, Request, private_name};
-use crate::places::Place;
+use crate::places::{Place, is_standalone};
 
 /// How often a new file is asked for by its private name. The kernel may refuse it for a moment, as
 /// when another thread has just been told of a `chmod`.
@@ -23,6 +24,11 @@ const SPARE_DESCRIPTORS: u64 = 64;
 
 /// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
 pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
+    open_at(libc::AT_FDCWD, path, flags, mode)
+}
+
+/// As `openat(2)`.
+pub fn open_at(at: c_int, path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
     let is_plain = match flags & libc::O_ACCMODE {
         _ if flags & (libc::O_PATH | libc::O_DIRECTORY) != 0 => false,
         libc::O_RDONLY => flags & libc::O_TRUNC == 0,
@@ -33,12 +39,17 @@ pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<Raw
         let may_miss = flags & libc::O_CREAT == 0;
         match may_miss.then(|| link::known(&place.start, place.rest)).flatten() {
             Some(Err(errno)) => Some(Err(errno)),
+            // The fetch would cost all that the kernel's own open does.
+            _ if may_miss && !is_standalone(at, path) && Place::split_last(path).is_none() => None,
             _ => link::with(&place, |link| open_on(link, &place, path, flags, mode)),
         }
     };
     // A create is worth having the kernel find its directory, wherever the path may lead.
-    let by_parent = || (flags & libc::O_CREAT != 0).then(|| Place::of_parent(path)).flatten();
-    Place::of(path).and_then(open_at).or_else(|| by_parent().and_then(open_at))
+    let is_worth_a_walk = flags & libc::O_CREAT != 0 && is_standalone(at, path);
+    let by_parent = || is_worth_a_walk.then(|| Place::of_parent(path)).flatten();
+    let opened =
+        Place::from(at, path).and_then(open_at).or_else(|| by_parent().and_then(open_at))?;
+    Some(opened.inspect(|descriptor| loans::forget_habit(*descriptor)))
 }
 
 /// The call takes effect in the daemon. What follows must reach that very file, and must not fail if
@@ -52,7 +63,8 @@ fn open_on(
 ) -> Option<Outcome<RawFd>> {
     let (mode, umask) =
         if flags & libc::O_CREAT != 0 { (mode as u16 & 0o7777, umask()?) } else { (0, 0) };
-    let request = Request::Open { path: place.rest, flags, mode, umask };
+    let request =
+        Request::Open { path: place.rest, from: place.open_directory(), flags, mode, umask };
     let (dir, is_new) = match link.call(place, &request)? {
         Ok(Reply::Opened { dir, is_new }) => (dir, is_new),
         other => return Some(other.and(Err(Errno::IO))),
@@ -63,7 +75,11 @@ fn open_on(
     let flags = OFlags::from_bits_retain((flags & !done) as u32);
     let (lead, name) = Place::split_last(path).unwrap_or((b".", path.to_bytes()));
     let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
-    let by_name = link.directories.within(lead, dir, |dir| openat(dir, name, flags, Mode::empty()));
+    let fetch_in = |dir: BorrowedFd| openat(dir, name, flags, Mode::empty());
+    let by_name = match place.open_directory() {
+        Some(_) if name == place.rest => Some(fetch_in(place.at)),
+        _ => link.directories.within((place.at, lead), dir, |dir| fetch_in(dir.as_fd())),
+    };
     let fetched = match by_name.unwrap_or(Err(Errno::NOENT)) {
         Err(errno) if is_new => Some(fetch_privately(link, place, flags).ok_or(match errno {
             // These would say that nothing was made. It is the mount that has gone out of reach.
@@ -86,13 +102,13 @@ fn fetch_privately(link: &mut Link, place: &Place, flags: OFlags) -> Option<Owne
     let name = private_name(&link.nonce);
     let fetch = |from: &Place| {
         let path = [from.lead, b"/", name.as_bytes()].concat();
-        openat(CWD, path, flags, Mode::empty()).ok()
+        openat(from.at, path, flags, Mode::empty()).ok()
     };
     let places = || root.iter().chain([place]);
     (0..PRIVATE_TRIES).find_map(|_| places().find_map(fetch)).or_else(|| {
         // The daemon takes the step that we may not. The open is still ours, and through our own mount.
-        let dir = places().find_map(|it| Hidden::directory(it.lead))?;
-        let file = Hidden::new(link.reach(dir)?)?;
+        let dir = places().find_map(|it| Hidden::directory(it.at, it.lead))?;
+        let file = Hidden::new(link.fetch(&Request::Reach { descriptor: dir.number() })?)?;
         let path = format!("/proc/thread-self/fd/{}", file.number());
         openat(CWD, path, flags - OFlags::NOFOLLOW, Mode::empty()).ok()
     })

@@ -1,7 +1,7 @@
 //! Which paths lead into a Shoal mount.
 
 use std::ffi::CStr;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -11,12 +11,13 @@ use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
 use rustix::time::{ClockId, clock_gettime};
 use shoal_mounts::Mounted;
 
-use crate::message::PATH_BYTES;
+use crate::message::{OpenDirectory, PATH_BYTES};
 
 /// A path, cut where the kernel's part ends and the daemon's begins.
 #[derive(Clone, Copy)]
 pub struct Place<'a> {
-    /// Leads to a directory of a Shoal mount.
+    pub at: BorrowedFd<'a>,
+    /// Leads from there to a directory of a Shoal mount.
     pub lead: &'a [u8],
     /// That directory, as the kernel has it.
     pub start: Statx,
@@ -25,7 +26,7 @@ pub struct Place<'a> {
 
 impl<'a> Place<'a> {
     /// Cuts at a mount point, or at the working directory. Neither costs the daemon a request.
-    pub fn of(path: &'a CStr) -> Option<Self> {
+    fn of(path: &'a CStr) -> Option<Self> {
         let (path, mounts) = (path.to_bytes(), mounts());
         if !path.starts_with(b"/") {
             return Self::cut(mounts, b".", path);
@@ -36,14 +37,30 @@ impl<'a> Place<'a> {
         })
     }
 
-    /// A path from an open directory. It has no `lead`, so no link can begin there.
-    pub fn of_descriptor(at: RawFd, path: &'a CStr) -> Option<Self> {
-        let start = look_into(at).filter(is_directory)?;
-        Some(Self { lead: b"", start, rest: path.to_bytes() })
+    /// As `of`, but a relative path begins at the directory that is open as `at`.
+    pub fn from(at: RawFd, path: &'a CStr) -> Option<Self> {
+        if is_standalone(at, path) {
+            return Self::of(path);
+        }
+        let (start, rest) = (look_into(at).filter(is_directory)?, path.to_bytes());
+        // SAFETY: it is the caller's to use, and each call fails if it is not open.
+        let at = unsafe { BorrowedFd::borrow_raw(at) };
+        (1..PATH_BYTES).contains(&rest.len()).then_some(Self { at, lead: b".", start, rest })
+    }
+
+    /// A mount point of the same file system as `inode`.
+    pub fn root_beside(inode: &Statx) -> Option<Self> {
+        Self { at: CWD, lead: b"", start: *inode, rest: b"." }.mountpoints().next()
+    }
+
+    pub fn open_directory(&self) -> Option<OpenDirectory> {
+        let (descriptor, mount, inode) =
+            (self.at.as_raw_fd(), self.start.stx_mnt_id, self.start.stx_ino);
+        (descriptor != libc::AT_FDCWD).then_some(OpenDirectory { descriptor, mount, inode })
     }
 
     /// The same `rest`, from each mount point of the same file system.
-    pub fn mountpoints(&self) -> impl Iterator<Item = Self> {
+    pub fn mountpoints(&self) -> impl Iterator<Item = Self> + use<'a> {
         let (mounts, ours, rest) = (mounts(), device(&self.start), self.rest);
         mounts.iter().filter(move |mount| mount.device == ours).filter_map(move |mount| {
             Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
@@ -75,8 +92,13 @@ impl<'a> Place<'a> {
         }
         let start = look_at(lead)?;
         let is_ours = mounts.iter().any(|mount| mount.device == device(&start));
-        (is_ours && is_directory(&start)).then_some(Self { lead, start, rest })
+        (is_ours && is_directory(&start)).then_some(Self { at: CWD, lead, start, rest })
     }
+}
+
+/// Whether `path` means the same without `at`.
+pub fn is_standalone(at: RawFd, path: &CStr) -> bool {
+    at == libc::AT_FDCWD || path.to_bytes().starts_with(b"/")
 }
 
 /// What the kernel knows of `path` without asking for its attributes.

@@ -13,6 +13,7 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter, unsync};
+use shoal_mirror::Ticket;
 use shoal_proto::data::Object;
 use shoal_proto::{FileId, HashMap};
 use tokio::time::Instant;
@@ -30,6 +31,9 @@ const UNREAD_LIFE: Duration = Duration::from_secs(15);
 const PARTLY_READ_LIFE: Duration = Duration::from_secs(1);
 /// About what the tables take for each range.
 const OVERHEAD_BYTES: usize = 512;
+/// A mirror's copies share an entry if they begin in the same MiB of its region.
+const COPY_SLOT_BYTES: u64 = 1 << 20;
+const COPY_SLOTS: u64 = 64;
 
 /// Whether a read may use the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,7 +72,7 @@ pub struct Fetch {
 }
 
 pub struct Cache {
-    entries: unsync::Cache<Key, Entry, Policy, FixedState, Policy>,
+    entries: unsync::Cache<Slot, Entry, Policy, FixedState, Policy>,
     /// Invariant: these are the pinned entries.
     ahead: HashMap<Key, Ahead>,
 }
@@ -76,10 +80,18 @@ pub struct Cache {
 /// An origin, and the index of a data fragment.
 type Key = (Origin, u32);
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Slot {
+    Fragment(Key),
+    Copies(Ticket, u64),
+}
+
 #[derive(Default)]
 struct Entry {
     /// Disjoint, by their starts.
     pieces: BTreeMap<u32, Piece>,
+    /// Bytes of a mirror that no piece holds: holes, inline bytes, shares of packs, and parts of pieces.
+    copies: Vec<Bytes>,
     held_bytes: usize,
     /// Once this passes `held_bytes`, some byte has been read twice. Many small reads in a row are
     /// one use, or every stream would count as hot.
@@ -120,16 +132,16 @@ impl Room {
 #[derive(Clone)]
 struct Policy;
 
-impl Weighter<Key, Entry> for Policy {
-    fn weight(&self, _: &Key, entry: &Entry) -> u64 {
+impl Weighter<Slot, Entry> for Policy {
+    fn weight(&self, _: &Slot, entry: &Entry) -> u64 {
         entry.weight() as u64
     }
 }
 
-impl Lifecycle<Key, Entry> for Policy {
+impl Lifecycle<Slot, Entry> for Policy {
     type RequestState = ();
 
-    fn is_pinned(&self, _: &Key, entry: &Entry) -> bool {
+    fn is_pinned(&self, _: &Slot, entry: &Entry) -> bool {
         entry.is_pinned
     }
 }
@@ -168,7 +180,7 @@ impl Cache {
                 entry.served_bytes > entry.held_bytes
             });
             if is_reread {
-                self.entries.get(&key);
+                self.entries.get(&Slot::Fragment(key));
             }
             if let Some(ahead) = self.ahead.get_mut(&key) {
                 ahead.unread_bytes = ahead.unread_bytes.saturating_sub(wanted.len());
@@ -217,12 +229,65 @@ impl Cache {
         self.unpin_if(|origin, _| origin.file == file);
     }
 
-    fn lacking_bytes(&self, origin: Origin, range: &Range<u32>) -> usize {
-        let lacking =
-            |(index, _, blocks): (_, _, Range<u32>)| match self.entries.peek(&(origin, index)) {
-                Some(entry) => entry.gaps(&blocks).iter().map(Range::len).sum(),
-                None => blocks.len(),
+    /// `range`, widened to the whole pieces that a read of it would use.
+    pub fn pieces_around(&self, origin: Origin, range: &Range<u32>) -> Range<u32> {
+        let mut around = range.clone();
+        for (index, _, blocks) in by_fragment(origin.object, range) {
+            let entry = self.entries.peek(&Slot::Fragment((origin, index)));
+            let pieces =
+                entry.into_iter().flat_map(|it| it.overlapping(&blocks)).map(|it| &it.range);
+            for piece in pieces.chain([&blocks]) {
+                around = around.start.min(piece.start)..around.end.max(piece.end);
+            }
+        }
+        around
+    }
+
+    /// Has each fetched piece within `range` take the equal bytes that are `elsewhere`, and free its own.
+    pub fn relocate(
+        &mut self,
+        origin: Origin,
+        range: &Range<u32>,
+        mut elsewhere: impl FnMut(&Range<u32>) -> Option<Bytes>,
+    ) {
+        for (index, wanted, _) in by_fragment(origin.object, range) {
+            let Some(mut entry) = self.entries.peek_mut(&Slot::Fragment((origin, index))) else {
+                continue;
             };
+            for (_, piece) in entry.pieces.range_mut(wanted.clone()) {
+                if piece.range.end <= wanted.end
+                    && matches!(piece.bytes.peek(), Some(Ok(_)))
+                    && let Some(bytes) = elsewhere(&piece.range)
+                {
+                    let (sender, receiver) = oneshot::channel();
+                    sender.send(bytes).expect("the receiver is here");
+                    piece.bytes = receiver.shared();
+                }
+            }
+        }
+    }
+
+    /// Holds a mirror's `bytes` at `offset` of its file, until they are evicted like any others.
+    pub fn keep_copy(&mut self, mirror: Ticket, offset: u64, bytes: Bytes) {
+        let slot = Slot::Copies(mirror, offset / COPY_SLOT_BYTES % COPY_SLOTS);
+        let mut entry = self.entries.remove(&slot).map(|(_, entry)| entry).unwrap_or_default();
+        entry.held_bytes += bytes.len();
+        entry.copies.push(bytes);
+        self.entries.insert(slot, entry);
+    }
+
+    pub fn drop_copies(&mut self, mirror: Ticket) {
+        (0..COPY_SLOTS).for_each(|index| drop(self.entries.remove(&Slot::Copies(mirror, index))));
+    }
+
+    fn lacking_bytes(&self, origin: Origin, range: &Range<u32>) -> usize {
+        let lacking = |(index, _, blocks): (_, _, Range<u32>)| match self
+            .entries
+            .peek(&Slot::Fragment((origin, index)))
+        {
+            Some(entry) => entry.gaps(&blocks).iter().map(Range::len).sum(),
+            None => blocks.len(),
+        };
         by_fragment(origin.object, range).map(lacking).sum()
     }
 
@@ -265,7 +330,7 @@ impl Cache {
         self.ahead.remove(&key);
         match key.0.caching {
             Caching::Cached => self.update(key, |entry| entry.is_pinned = false),
-            Caching::Direct => drop(self.entries.remove(&key)),
+            Caching::Direct => drop(self.entries.remove(&Slot::Fragment(key))),
         }
     }
 
@@ -278,13 +343,13 @@ impl Cache {
 
     /// Changes an entry without counting that as a use.
     fn update<T>(&mut self, key: Key, change: impl FnOnce(&mut Entry) -> T) -> T {
-        if let Some(mut entry) = self.entries.peek_mut(&key) {
+        if let Some(mut entry) = self.entries.peek_mut(&Slot::Fragment(key)) {
             return change(&mut entry);
         }
         let mut entry = Entry::default();
         let outcome = change(&mut entry);
         if entry.is_pinned || key.0.caching == Caching::Cached {
-            self.entries.insert(key, entry);
+            self.entries.insert(Slot::Fragment(key), entry);
         }
         outcome
     }
@@ -299,7 +364,7 @@ impl Cache {
 
 impl Entry {
     fn weight(&self) -> usize {
-        self.held_bytes + (1 + self.pieces.len()) * OVERHEAD_BYTES
+        self.held_bytes + (1 + self.pieces.len() + self.copies.len()) * OVERHEAD_BYTES
     }
 
     fn overlapping(&self, range: &Range<u32>) -> impl Iterator<Item = &Piece> {

@@ -2,10 +2,12 @@
 
 mod commit;
 mod evacuate;
+mod mirror;
 mod read;
 mod seek;
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::data::{MAX_FILE_BYTES, Segment};
@@ -26,6 +28,9 @@ pub use seek::Sought;
 const MOST_RANGES: usize = 95_000;
 /// From so many on the caller should commit. What is left is for the rest of the calls that it is in.
 const SCATTERED: usize = 90_000;
+
+/// Ends the loans of a file's mirrors. It takes no lock.
+pub type Withdrawal = Arc<dyn Fn() + Send + Sync>;
 
 /// The way to a file's shard, for one open handle. The caller keeps the locks and leases.
 pub trait Link: Sync {
@@ -67,6 +72,7 @@ struct State {
     /// When the latest write was made, by both of our clocks. It is set only with the turn.
     last_write: (Time, Timestamp),
     streams: Streams,
+    loan: Option<Withdrawal>,
 }
 
 enum Unflushed {
@@ -108,8 +114,13 @@ impl FileData {
     /// `head` is segment 0, if it came with `attr`.
     pub fn new(data: &Data, attr: &Attr, head: Option<Segment>) -> Self {
         let (committed, (last_write, streams)) = (Segments::new(attr), Default::default());
-        let state =
-            Mutex::new(State { committed, unflushed: Unflushed::None, last_write, streams });
+        let state = Mutex::new(State {
+            committed,
+            unflushed: Unflushed::None,
+            last_write,
+            streams,
+            loan: None,
+        });
         let file = Self { data: data.clone(), file: attr.file, turn: RwLock::new(()), state };
         file.refresh(attr, head);
         file
@@ -253,6 +264,7 @@ impl FileData {
     }
 
     fn note_write(&self, state: &mut State) {
+        state.loan.take().inspect(|withdraw| withdraw());
         let env = self.data.0.objects.env();
         state.last_write = (env.now(), env.wall());
     }

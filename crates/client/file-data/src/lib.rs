@@ -4,6 +4,7 @@
 //! which makes immutable objects of them, or a share of a `pack`; `objects` stores those where `place`
 //! says, and goes around servers that `health` doubts. One commit then makes them all visible. Reads look up
 //! `segments`, and the `reader` fetches what they point to into the `cache`, ahead of time for `streams`.
+//! The cache keeps its bytes in an `arena`, or in one of the `mirrors` that programs read by themselves.
 //!
 //! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
 
@@ -16,6 +17,7 @@ mod dirty;
 mod file;
 mod health;
 mod memory;
+mod mirrors;
 mod objects;
 mod pack;
 mod place;
@@ -34,9 +36,10 @@ use tokio::time::Instant;
 
 pub use cache::Caching;
 pub use cluster::Cluster;
-pub use file::{FileData, Link, Snapshot, Sought};
+pub use file::{FileData, Link, Snapshot, Sought, Withdrawal};
 pub use segments::SegmentPage;
 pub use shoal_config::DataSettings as Settings;
+pub use shoal_mirror::{Mirror, Ticket};
 
 use memory::Memory;
 use objects::{Objects, wait_in_line};
@@ -71,6 +74,10 @@ impl Data {
     /// Above the serial of every object that the session has begun to store.
     pub fn next_serial(&self) -> u64 {
         self.0.objects.next_serial()
+    }
+
+    pub fn mirror(&self, ticket: Ticket) -> Option<Arc<Mirror>> {
+        self.0.reader.find_mirror(ticket)
     }
 
     /// Gives up the session's uncommitted objects of a file with serials below `abandon_below`, so

@@ -10,6 +10,8 @@ use futures_channel::oneshot::Sender;
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
+use shoal_mirror::{Mirror, Ticket};
 use shoal_proto::data::{BLOCK_BYTES, Extent, Object, Source};
 use shoal_proto::{Capability, Errno, FileId, HashMap, mark};
 use tokio::runtime::Handle;
@@ -17,8 +19,10 @@ use tokio::time::{Instant, timeout};
 
 use crate::arena::Arena;
 use crate::cache::{Cache, Caching, Fetch, Origin, Piece};
+use crate::mirrors::Mirrors;
 use crate::objects::Objects;
 use crate::pack;
+use crate::segments::clip;
 use crate::streams::ReadAhead;
 use crate::window::Window;
 
@@ -35,6 +39,7 @@ pub struct Reader {
     objects: Arc<Objects>,
     cache: Mutex<Cache>,
     arena: Arc<Arena>,
+    mirrors: Mutex<Mirrors>,
     /// For read-ahead.
     window: Arc<Window>,
     pool: Handle,
@@ -50,7 +55,14 @@ impl Reader {
     pub fn new(objects: Arc<Objects>, limit_bytes: usize, pool: Handle) -> Self {
         let (cache, window) =
             (Mutex::new(Cache::new(limit_bytes)), Arc::new(Window::new(limit_bytes)));
-        Self { objects, cache, arena: Arena::new(limit_bytes), window, pool }
+        Self {
+            objects,
+            cache,
+            arena: Arena::new(limit_bytes),
+            mirrors: Mutex::default(),
+            window,
+            pool,
+        }
     }
 
     /// The bytes of a `range` of a file that has these `extents` there, and holes between them.
@@ -159,6 +171,64 @@ impl Reader {
         self.cache.lock().close(file);
     }
 
+    pub fn open_mirror(
+        &self,
+        file: FileId,
+        version: u64,
+        region: &Range<u64>,
+    ) -> Option<Arc<Mirror>> {
+        let (mirror, replaced) = self.mirrors.lock().open(file, version, region)?;
+        replaced.inspect(|ticket| self.cache.lock().drop_copies(*ticket));
+        Some(mirror)
+    }
+
+    pub fn find_mirror(&self, ticket: Ticket) -> Option<Arc<Mirror>> {
+        self.mirrors.lock().find(ticket)
+    }
+
+    /// The `wanted` bytes of a file, widened to whole pieces as far as its `extents` go.
+    pub fn pieces_around(
+        &self,
+        file: FileId,
+        wanted: &Range<u64>,
+        extents: &[Extent],
+    ) -> Range<u64> {
+        let (cache, mut around) = (self.cache.lock(), wanted.clone());
+        for (offset, origin, range) in clip(extents, wanted).filter_map(|it| as_cached(file, &it)) {
+            let whole = &extents[extents.partition_point(|it| it.end() <= offset)];
+            let pieces = cache.pieces_around(origin, &range);
+            let start =
+                offset.saturating_sub((range.start - pieces.start).into()).max(whole.offset);
+            let end = whole.end().min(offset + u64::from(pieces.end - range.start));
+            around = around.start.min(start)..around.end.max(end);
+        }
+        around
+    }
+
+    /// Has the cache hold the `span` of a file that a mirror has just been filled with. A piece that the
+    /// mirror has whole lives there from now on, and so takes its memory only once.
+    pub fn move_to_mirror(
+        &self,
+        file: FileId,
+        mirror: &Mirror,
+        span: Range<u64>,
+        extents: &[Extent],
+    ) {
+        let (mut cache, mut copied) = (self.cache.lock(), RangeSet::from_iter([span]));
+        for (offset, origin, range) in extents.iter().filter_map(|it| as_cached(file, it)) {
+            let in_file = |at: u32| offset + u64::from(at - range.start);
+            cache.relocate(origin, &range, |piece| {
+                copied.remove(in_file(piece.start)..in_file(piece.end));
+                mirror.hold(in_file(piece.start)..in_file(piece.end))
+            });
+        }
+        for (offset, bytes) in
+            copied.into_iter().filter_map(|it| Some((it.start, mirror.hold(it)?)))
+        {
+            cache.keep_copy(mirror.ticket(), offset, bytes);
+        }
+    }
+
     async fn fetch_range(
         &self,
         capability: Capability,
@@ -204,6 +274,14 @@ async fn deliver(
         let _ = piece.send(kept.unwrap_or(bytes));
     }
     Ok(())
+}
+
+/// An extent's offset and where the cache has its bytes, if it has them just as they are read.
+fn as_cached(file: FileId, extent: &Extent) -> Option<(u64, Origin, Range<u32>)> {
+    let Source::Object { object, skip, len, key: None } = extent.source else { return None };
+    let (origin, range) =
+        (Origin { file, caching: Caching::Cached, object }, skip..skip.saturating_add(len));
+    lies_in(object, &range).then_some((extent.offset, origin, range))
 }
 
 fn lies_in(object: Object, range: &Range<u32>) -> bool {

@@ -460,6 +460,13 @@ impl Filesystem for Requests {
             (shoal_scan::ioctl::READ, true) => {
                 serve!(self.names, reply, |vfs| vfs.directories.read_scan(handle).await)
             }
+            (shoal_bypass::message::LEND, false) => {
+                let bytes = codec::decode(argument).or(Err(Errno::Invalid));
+                serve!(self.bytes, reply, |vfs| {
+                    let terms = vfs.bypass.lend(handle, bytes?).await.ok_or(Errno::WouldBlock)?;
+                    Ok(Bytes::from(codec::encode(&terms)))
+                });
+            }
             _ => reply.error(fuser::Errno::ENOTTY),
         }
     }

@@ -1,11 +1,11 @@
 //! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
 //!
-//! Those that take a descriptor are not here, but for a few. The descriptor is the kernel's, so they work as
+//! Those that take a descriptor are not here, but for reads and a few more. The descriptor is the kernel's, so they work as
 //! they are, and the kernel runs them in parallel.
 
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
 
-use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::os::fd::BorrowedFd;
 use std::ptr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
@@ -71,6 +71,16 @@ macro_rules! replace {
     };
 }
 
+// A read is a point of cancellation, even if it makes no call that is. `replace` tells why there are two forms.
+#[cfg(panic = "unwind")]
+unsafe extern "C-unwind" {
+    fn pthread_testcancel();
+}
+#[cfg(not(panic = "unwind"))]
+unsafe extern "C" {
+    fn pthread_testcancel();
+}
+
 type Text = *const c_char;
 type Offset = *mut libc::off_t;
 
@@ -104,6 +114,24 @@ replace! {
             0 => try_stat(at, path, flags, to, Status::to_statx),
             _ => None,
         };
+
+    [read](descriptor: c_int, to: *mut u8, len: usize) -> isize = {
+        pthread_testcancel();
+        try_read(descriptor, to, len, None)
+    };
+    [pread, pread64](descriptor: c_int, to: *mut u8, len: usize, at: libc::off_t) -> isize = {
+        pthread_testcancel();
+        try_read(descriptor, to, len, Some(at as u64))
+    };
+    // What `_FORTIFY_SOURCE` makes of those.
+    [__read_chk](descriptor: c_int, to: *mut u8, len: usize, room: usize) -> isize = {
+        pthread_testcancel();
+        if len <= room { try_read(descriptor, to, len, None) } else { None }
+    };
+    [__pread_chk, __pread64_chk](descriptor: c_int, to: *mut u8, len: usize, at: libc::off_t, room: usize) -> isize = {
+        pthread_testcancel();
+        if len <= room { try_read(descriptor, to, len, Some(at as u64)) } else { None }
+    };
 
     [getxattr, lgetxattr](path: Text, name: Text, to: *mut c_void, room: usize) -> isize =
         c_path(path).zip(c_path(name)).filter(|it| shoal_bypass::lacks_acl(it.0, it.1)).map(|_| {
@@ -147,15 +175,9 @@ fn catch_up(source: c_int) -> Option<isize> {
     None
 }
 
-/// A path that means the same without `at`.
-unsafe fn standalone<'a>(at: c_int, path: Text) -> Option<&'a CStr> {
-    // SAFETY: passed on from the caller.
-    unsafe { c_path(path) }.filter(|path| at == AT_FDCWD || path.to_bytes().starts_with(b"/"))
-}
-
 unsafe fn try_open(at: c_int, path: Text, flags: c_int, mode: mode_t) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    shoal_bypass::open(unsafe { standalone(at, path) }?, flags, mode).map(finish)
+    shoal_bypass::open_at(at, unsafe { c_path(path) }?, flags, mode).map(finish)
 }
 
 /// The C library's own call of `open` cannot be replaced. Only the modes that make a new file are
@@ -199,9 +221,16 @@ unsafe fn try_stat<T>(
     Some(finish(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0))))
 }
 
+unsafe fn try_read(descriptor: c_int, to: *mut u8, len: usize, at: Option<u64>) -> Option<isize> {
+    (is_addressable(to) && isize::try_from(len).is_ok()).then_some(())?;
+    // SAFETY: passed on from the caller. The bytes are only written.
+    let to = unsafe { std::slice::from_raw_parts_mut(to, len) };
+    Some(finish(shoal_bypass::read(descriptor, to, at)?.map(|count| count as c_int)) as isize)
+}
+
 unsafe fn try_unlink(at: c_int, path: Text) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    Some(finish(shoal_bypass::unlink(unsafe { standalone(at, path) }?)?.and(Ok(0))))
+    Some(finish(shoal_bypass::unlink_at(at, unsafe { c_path(path) }?)?.and(Ok(0))))
 }
 
 /// The next function of this name: the C library's, or another preloaded library's.

@@ -89,6 +89,14 @@ impl Confinement {
         self.ours.iter().filter_map(id).collect()
     }
 
+    /// Whether the mount with this id is of this file system, and may be written.
+    pub fn is_writable(&self, mount: u64) -> bool {
+        // The options of the mount and those of the file system both begin with it.
+        let is_read_only = |field: &[u8]| field == b"ro" || field.starts_with(b"ro,");
+        let line = self.ours.iter().find(|line| line.starts_with(format!("{mount} ").as_bytes()));
+        line.is_some_and(|line| !line.split(|&byte| byte == b' ').skip(5).any(is_read_only))
+    }
+
     /// Whether anything has been mounted, unmounted or remounted since. It says so once.
     pub fn has_changed(&self) -> bool {
         self.table.has_changed()

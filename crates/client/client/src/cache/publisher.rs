@@ -4,7 +4,9 @@
 //! in the same step as the cache does, and before any release is sent.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
+use shoal_file_data::Withdrawal;
 use shoal_proto::board::{Board, Proof};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Intent;
@@ -25,6 +27,10 @@ pub struct Publisher {
 impl Publisher {
     fn slot(&self, key: LockKey) -> u16 {
         (self.secret.hash_one(key) as u16).max(EVERYTHING + 1)
+    }
+
+    fn begin_proof(&self) -> Proof {
+        Proof { leases: Vec::new(), versions: vec![(EVERYTHING, self.board.version(EVERYTHING))] }
     }
 
     fn extend(&self, proof: &mut Proof, shard: ShardId, keys: &[LockKey]) {
@@ -57,8 +63,7 @@ impl Cache {
         dir: FileId,
         names: &[Name],
     ) -> Option<(Result<Attr, Errno>, Proof)> {
-        let everything = (EVERYTHING, self.publisher.as_ref()?.board.version(EVERYTHING));
-        let mut proof = Proof { leases: Vec::new(), versions: vec![everything] };
+        let mut proof = self.publisher.as_ref()?.begin_proof();
         let (mut file, mut kind) = (dir, Kind::Directory);
         for name in names {
             let found = self.lookup(now, file, name).filter(|_| kind == Kind::Directory)?;
@@ -73,6 +78,16 @@ impl Cache {
         let attr = self.inode(now, file.shard(), file)?.answer(Intent::Stat)?.attr;
         self.publisher.as_ref()?.extend(&mut proof, file.shard(), &[LockKey::Inode(file)]);
         (attr.links > 0 && !attr.stripes.is_split()).then_some((Ok(attr), proof))
+    }
+
+    /// A regular file as last committed, the proof of that, and a way to end the proof early.
+    pub fn prove_file(&mut self, now: Time, file: FileId) -> Option<(Attr, Proof, Withdrawal)> {
+        let (attr, key) = (self.open_file(now, file)?.attr, LockKey::Inode(file));
+        let publisher = self.publisher.as_ref()?;
+        let (mut proof, board, slot) =
+            (publisher.begin_proof(), publisher.board, publisher.slot(key));
+        publisher.extend(&mut proof, file.shard(), &[key]);
+        Some((attr, proof, Arc::new(move || board.invalidate(slot))))
     }
 
     /// Ends the proofs that rest on this lock.

@@ -4,7 +4,7 @@
 //! 2. `driver` sends what that asks for, and has calls wait. For `flock` and `fcntl` locks, `delegation`
 //!    and `held` are the state, and `locker` is the driver.
 //! 3. `table` has a session's open files, and its timer.
-//! 4. `handle` is one open, which outlives sessions. `open`, `read`, `write`, `long_write`, `lock` and
+//! 4. `handle` is one open, which outlives sessions. `open`, `read`, `loan`, `write`, `long_write`, `lock` and
 //!    `announce` are its calls.
 
 mod allowance;
@@ -15,6 +15,7 @@ mod driver;
 mod handle;
 mod held;
 mod latest;
+mod loan;
 mod lock;
 mod locker;
 mod long_write;
@@ -31,6 +32,7 @@ mod write;
 mod write_lock;
 
 pub use handle::{Create, File, OpenFlags};
+pub use loan::Loan;
 pub use long_write::LongWrite;
 pub use loss::Losses;
 pub use open::Opening;

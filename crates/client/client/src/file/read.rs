@@ -160,7 +160,7 @@ impl File {
 
     /// Brings the file's data up to the shard's answer to `intent`. Every commit and every grant of
     /// a write lock first recalls the inode's cache lock, so a file that nobody writes takes no request.
-    async fn learn(&self, binding: &Binding, intent: Intent) -> Result<(), Errno> {
+    pub(super) async fn learn(&self, binding: &Binding, intent: Intent) -> Result<(), Errno> {
         let Binding { inode, permit, .. } = binding;
         let node = match binding.link().cached() {
             Some(node) => Ok(node),

@@ -126,7 +126,7 @@ impl FileData {
     }
 
     /// The committed extents within `range`, and the size of the same version of the file.
-    async fn committed(
+    pub(super) async fn committed(
         &self,
         link: &impl Link,
         range: &Range<u64>,
@@ -176,7 +176,7 @@ impl FileData {
     }
 
     /// Notes a read, and if it continues earlier ones starts to fetch what comes next.
-    async fn read_ahead(&self, link: &impl Link, caching: Caching, read: &Range<u64>) {
+    pub(super) async fn read_ahead(&self, link: &impl Link, caching: Caching, read: &Range<u64>) {
         let Some(ahead) = self.state.lock().streams.note(read) else { return };
         let (mut extents, end) = (Vec::new(), self.size().min(MAX_FILE_BYTES));
         for range in ahead.ranges.iter().filter(|range| range.start < end) {

@@ -190,3 +190,31 @@ async fn a_restart_on_slow_servers_asks_for_no_more_than_its_window() {
     };
     tokio::join!(ranks, watch);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mirrored_file_takes_its_memory_once_and_is_evicted_like_any_other() {
+    for (servers, memory) in [(3, 64), (6, 64), (12, 64), (6, 24)] {
+        let servers = Servers::start(servers);
+        let (shard, mut bytes) = new_file(&servers, 1, 33 * MIB + 77).await;
+        Handle::open(&servers, &shard).save(5_000_001, &[7; 3000]).await;
+        bytes[5_000_001..][..3000].fill(7);
+        let handle = Handle::of(&client_with(&servers, memory * MIB), &shard);
+        let records = || {
+            let starts = (0..).step_by(10_000).zip(bytes.chunks(10_000));
+            starts.map(|(start, record)| (start..start + record.len() as u64, record))
+        };
+        let mirror =
+            async |range| handle.file.mirror(&shard, shard.attr().version, range).await.unwrap();
+        for (range, record) in records() {
+            assert!(mirror(range.clone()).await.hold(range).unwrap() == record);
+        }
+        let mirror = mirror(0..1).await;
+        let present: usize = records().filter_map(|it| mirror.hold(it.0)).map(|it| it.len()).sum();
+        if memory * MIB < bytes.len() {
+            assert!(present <= memory * MIB / 4 * 3);
+        } else {
+            assert_eq!(present, bytes.len());
+            assert_eq!(fetched_by(&servers, handle.assert_holds(&bytes)).await, 0);
+        }
+    }
+}

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
-use shoal_client::{Charge, Client, File, MappingHold, RunHold};
+use shoal_client::{Charge, Client, File, Loan, MappingHold, RunHold, Withdrawal};
 use shoal_proto::{Errno, FileId, Rights, SessionId};
 use tokio::sync::OnceCell;
 
@@ -54,6 +54,8 @@ pub struct OpenInode {
     /// How many losses of the file's writes the pages have been voided for.
     voided_losses: Mutex<u64>,
     opens: Opens<OpenFile>,
+    /// Set while programs may read the file from a mirror.
+    loans: Mutex<Option<Withdrawal>>,
 }
 
 /// What an open has brought.
@@ -124,7 +126,7 @@ impl OpenInode {
         cached: Arc<CachedCell>,
     ) -> Self {
         let (twin, resizer, dropping, has_own_pages, hold, caught_up) = Default::default();
-        let (has_had_mappable, voided_losses, opens) = Default::default();
+        let (has_had_mappable, voided_losses, opens, loans) = Default::default();
         Self {
             client,
             kernel,
@@ -139,6 +141,7 @@ impl OpenInode {
             has_had_mappable,
             voided_losses,
             opens,
+            loans,
         }
     }
 
@@ -182,6 +185,27 @@ impl OpenInode {
             self.cached.with(|cached| cached.pages.void());
             self.twin().inspect(|twin| twin.expect_stores(copies));
         }
+        drop(has_had_mappable);
+        self.end_loans_if_mapped();
+    }
+
+    /// Returns whether a program may have the loan. It serves any of the program's descriptors of the file, so none
+    /// must be due to fail.
+    pub fn allow(&self, loan: &Loan) -> bool {
+        *self.loans.lock() = Some(loan.withdraw.clone());
+        !self.may_have_stores() && self.opens.newest(|it| it.file.is_lost()).is_none()
+    }
+
+    /// Before a mapping gets a page. A mirror would not show what is stored there.
+    pub fn end_loans_if_mapped(&self) {
+        if self.may_have_stores() {
+            let mut loans = self.loans.lock();
+            loans.take().inspect(|withdraw| withdraw());
+        }
+    }
+
+    fn may_have_stores(&self) -> bool {
+        *self.has_had_mappable.lock() && self.twin().is_some_and(|it| it.first_fetch().is_some())
     }
 
     /// The handle of the open in whose midst `thread` opens the twin. `None` for an open of the daemon's own.

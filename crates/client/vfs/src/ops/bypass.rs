@@ -2,11 +2,12 @@
 //!
 //! `None` declines a call: nothing was done, and it is a case for the kernel.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use shoal_bypass::message::Removal;
-use shoal_client::{Create, OpenFlags};
+use shoal_bypass::message::{Removal, Terms};
+use shoal_client::{Create, Loan, OpenFlags};
 use shoal_proto::board::Proof;
 use shoal_proto::{Access, AclKind, Attr, Caller, Errno, FileId, Kind, Name};
 
@@ -15,7 +16,7 @@ use crate::fence::Fence;
 use crate::handoffs::{Handoff, Peer};
 use crate::request::Request;
 use crate::superblock::Superblock;
-use crate::types::{Stat, Thread, open_flags};
+use crate::types::{Handle, Stat, Thread, open_flags};
 use crate::watches::Watches;
 
 pub struct Bypass {
@@ -121,6 +122,14 @@ impl Bypass {
             (Ok(attr), proof) => Some((Ok(self.show(attr).await.ok()?), proof)),
             (Err(errno), proof) => Some((Err(errno), proof)),
         }
+    }
+
+    /// Mirrors these `bytes` of a file, for a program that the kernel says has it open.
+    pub async fn lend(&self, handle: Handle, bytes: Range<u64>) -> Option<Terms> {
+        let open = self.sb.files.get(handle).ok()?;
+        let Loan { ticket, size, proof, .. } =
+            open.file().lend(bytes).await.filter(|it| open.inode().allow(it))?;
+        Some(Terms { ticket, inode: open.file().id().0, size, proof })
     }
 
     pub async fn unlink(&self, peer: &Peer, dir: FileId, name: &Name) -> Result<(), Errno> {

@@ -48,6 +48,7 @@ impl Mappings {
         let (inode, file) = (open.inode(), open.file());
         inode.hold_mapping(file).await?;
         let pages = twin.fetch(file, offset, len).await;
+        inode.end_loans_if_mapped();
         self.fetched.notify_one();
         // The first descriptor that can store may have been opened meanwhile.
         inode.hold_mapping(file).await?;

@@ -15,7 +15,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{CWD, FallocateFlags, FileType, Mode, inotify};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, FileType, Mode, StatxFlags, inotify};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::net::{
     self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -86,6 +86,17 @@ fn filled_directory(cluster: &TestCluster, names: usize) -> PathBuf {
 struct Intruder(OwnedFd);
 
 impl Intruder {
+    fn receive_descriptor(&self) -> Option<File> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, mut done) = (net::RecvAncillaryBuffer::new(&mut space), [0]);
+        let flags = RecvFlags::CMSG_CLOEXEC;
+        net::recvmsg(&self.0, &mut [io::IoSliceMut::new(&mut done)], &mut control, flags).unwrap();
+        let net::RecvAncillaryMessage::ScmRights(mut passed) = control.drain().next()? else {
+            return None;
+        };
+        passed.next().map(File::from)
+    }
+
     fn connect(dir: &Path) -> Self {
         let address = xattr::get(dir, XATTR).unwrap().unwrap();
         let socket = net::socket(AddressFamily::UNIX, SocketType::SEQPACKET, None).unwrap();
@@ -107,7 +118,7 @@ impl Intruder {
     }
 
     fn unlinks(&self, path: &str) -> bool {
-        let request = codec::encode(&Request::Unlink { path: path.as_bytes() });
+        let request = codec::encode(&Request::Unlink { path: path.as_bytes(), from: None });
         net::send(&self.0, &request, SendFlags::NOSIGNAL).is_ok()
             && matches!(self.receive(), Some(Reply::Done))
     }
@@ -439,13 +450,7 @@ fn nobody_can_write_the_board_or_ask_from_a_directory_that_they_do_not_have_open
     fs::write(dir.join("file"), "text").unwrap();
     let intruder = Intruder::connect(&root);
     xattr::set(&root, XATTR, &intruder.receive::<Greeting>().unwrap().nonce).unwrap();
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = net::RecvAncillaryBuffer::new(&mut space);
-    net::recvmsg(&intruder.0, &mut [], &mut control, RecvFlags::empty()).unwrap();
-    let Some(net::RecvAncillaryMessage::ScmRights(mut passed)) = control.drain().next() else {
-        panic!("no board")
-    };
-    let board = File::from(passed.next().unwrap());
+    let board = intruder.receive_descriptor().expect("no board");
     let reopened = File::options().read(true).write(true).open(path_of(&board)).unwrap();
     for board in [board, reopened] {
         assert!(board.write_at(&[0xff], 0).is_err() && board.set_len(0).is_err());
@@ -457,13 +462,49 @@ fn nobody_can_write_the_board_or_ask_from_a_directory_that_they_do_not_have_open
     let (open_root, open_dir) = (File::open(&root).unwrap(), File::open(&dir).unwrap());
     let ask = |open: &File| {
         let (descriptor, inode) = (open.as_raw_fd(), open_dir.metadata().unwrap().ino());
+        let mount = rustix::fs::statx(open, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)
+            .unwrap()
+            .stx_mnt_id;
         let request =
-            Request::Stat { path: b"file", from: Some(OpenDirectory { descriptor, inode }) };
+            Request::Stat { path: b"file", from: Some(OpenDirectory { descriptor, mount, inode }) };
         net::send(&intruder.0, &codec::encode(&request), SendFlags::NOSIGNAL).unwrap();
         intruder.receive().unwrap()
     };
     assert!(matches!(ask(&open_root), Reply::Declined));
     assert!(matches!(ask(&open_dir), Reply::Stat(_)));
+}
+
+#[test]
+fn a_mirror_takes_its_ticket_and_cannot_be_changed() {
+    let cluster = cluster!(mounts: 1);
+    let (root, path) = (cluster.mount(0), cluster.mount(0).join("file"));
+    fs::write(&path, "text").unwrap();
+    chmod(&path, 0o644);
+    as_user(1000, || {
+        let (file, intruder, mut terms) =
+            (File::open(&path).unwrap(), Intruder::enter(&root).unwrap(), None);
+        eventually("the file is lent", Duration::from_secs(60), || {
+            terms = shoal_bypass::ask_for_loan(file.as_raw_fd(), 0..4);
+            terms.is_some()
+        });
+        let fetch = |ticket| {
+            net::send(
+                &intruder.0,
+                &codec::encode(&Request::Mirror { ticket }),
+                SendFlags::NOSIGNAL,
+            )
+            .unwrap();
+            intruder.receive_descriptor()
+        };
+        assert!(fetch([0; 16]).is_none());
+        let mirror = fetch(terms.unwrap().ticket).unwrap();
+        assert!(io::read_to_string(&mirror).unwrap().ends_with("text"));
+        assert!(
+            mirror.write_at(b"x", 0).is_err()
+                && mirror.set_permissions(Permissions::from_mode(0o666)).is_err()
+        );
+        assert!(File::options().write(true).open(path_of(&mirror)).is_err());
+    });
 }
 
 #[test]

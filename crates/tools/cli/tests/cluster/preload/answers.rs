@@ -34,7 +34,7 @@ pub fn await_service(dir: &Path) {
 }
 
 /// How often `work` has waited for anything, such as the daemon.
-fn waits(work: impl FnOnce()) -> i64 {
+pub fn waits(work: impl FnOnce()) -> i64 {
     let count = || {
         // SAFETY: it has only integers, and the call fills them in.
         unsafe {

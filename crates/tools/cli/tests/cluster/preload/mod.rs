@@ -1,7 +1,9 @@
 //! Programs that have the preload library, or link its C interface.
 
 pub mod answers;
+mod descriptors;
 mod races;
+mod reads;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

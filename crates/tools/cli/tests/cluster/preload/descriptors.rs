@@ -1,0 +1,62 @@
+//! Opens and unlinks whose paths begin at an open directory.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::thread;
+
+use libc::{O_CLOEXEC, O_CREAT, O_EXCL, O_WRONLY};
+use nix::mount::{MsFlags, mount};
+use rustix::io::Errno;
+use shoal_bypass::{open_at, unlink_at};
+use shoal_testkit::cluster;
+
+use super::answers::await_service;
+
+const CREATE: i32 = O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC;
+
+#[test]
+fn they_follow_a_directory_that_another_mount_moves() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount));
+    fs::create_dir_all(there.join("dir/below")).unwrap();
+    await_service(&here);
+    let dir = File::open(here.join("dir")).unwrap();
+    fs::rename(there.join("dir"), there.join("moved")).unwrap();
+    for path in [c"file", c"below/file"] {
+        let made = open_at(dir.as_raw_fd(), path, CREATE, 0o644).unwrap().unwrap();
+        // SAFETY: it is new, and ours alone.
+        unsafe { File::from_raw_fd(made) }.write_all(b"text").unwrap();
+        let seen = there.join("moved").join(path.to_str().unwrap());
+        assert_eq!(fs::read(&seen).unwrap(), b"text");
+        assert_eq!(open_at(dir.as_raw_fd(), path, CREATE, 0o644), Some(Err(Errno::EXIST)));
+        assert_eq!(unlink_at(dir.as_raw_fd(), path), Some(Ok(())));
+        assert_eq!(unlink_at(dir.as_raw_fd(), path), Some(Err(Errno::NOENT)));
+        assert!(!seen.exists());
+    }
+}
+
+#[test]
+fn they_are_left_to_the_kernel_in_a_read_only_bind_mount() {
+    let cluster = cluster!(mounts: 1);
+    let (dir, bound) = (cluster.mount(0).join("dir"), cluster.scratch("bound"));
+    [&dir, &bound].into_iter().try_for_each(fs::create_dir).unwrap();
+    fs::write(dir.join("kept"), "text").unwrap();
+    await_service(&dir);
+    let confined = thread::spawn(move || {
+        // SAFETY: it concerns only this thread's mounts.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+        let change = |place: &std::path::Path, flags| {
+            mount(Some(&dir), place, None::<&str>, flags, None::<&str>).unwrap()
+        };
+        change("/".as_ref(), MsFlags::MS_REC | MsFlags::MS_SLAVE);
+        change(&bound, MsFlags::MS_BIND);
+        change(&bound, MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY);
+        let [writable, read_only] = [&dir, &bound].map(|it| File::open(it).unwrap());
+        assert_eq!(unlink_at(writable.as_raw_fd(), c"none"), Some(Err(Errno::NOENT)));
+        assert_eq!(unlink_at(read_only.as_raw_fd(), c"kept"), None);
+        assert_eq!(open_at(read_only.as_raw_fd(), c"new", CREATE, 0o644), None);
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    });
+    confined.join().unwrap();
+}
