@@ -306,7 +306,11 @@ impl OpenInode {
         let is_first = self.gate.available_permits() + gate.num_permits() == ALONE as usize
             && !state.is_committing()
             && !self.data.is_dirty();
-        state.on_write(self.connection().now(), by.permit, is_first);
+        let now = self.connection().now();
+        state.on_write(now, by.permit, is_first);
+        if let Span::Tail = span {
+            state.append_turn.on_append(now);
+        }
         Ok(gate)
     }
 
@@ -409,6 +413,7 @@ impl OpenInode {
             shoal_proto::mark!("a recall overtook the grant that it was to end");
             self.briefly_until(|it| !it.expects_grant(stamp)).await;
         }
+        self.finish_append_turn().await;
         let _gate = self.enter_in_a_lull(ALONE).await;
         let free = match self.data.clean_around(&bytes) {
             Some(clean) => Some(clean),
@@ -416,6 +421,16 @@ impl OpenInode {
         };
         let gaps = |rest: &Range<u64>| self.data.clean_within(rest, u8::MAX.into());
         self.state.lock().give_way((file, stamp), free, gaps, self.connection().new_generation())
+    }
+
+    async fn finish_append_turn(&self) {
+        let (recalled, mut is_first) = (self.connection().now(), true);
+        let mut pause = self.state.lock().append_turn.on_recall(recalled);
+        while let Some(span) = pause {
+            tokio::time::sleep(span).await;
+            let (now, is_first) = (self.connection().now(), std::mem::take(&mut is_first));
+            pause = self.state.lock().append_turn.on_wake(recalled, now, is_first);
+        }
     }
 
     /// Gives up the pieces of a shared file once they are committed, so that they do not pile up.

@@ -1,6 +1,6 @@
 //! Open files, in four layers. Each uses only those before it.
 //!
-//! 1. `state` is the state machine of one open file, with `write_lock` and `allowance` as its parts.
+//! 1. `state` is the state machine of one open file, with `write_lock`, `append_turn` and `allowance` as its parts.
 //! 2. `driver` sends what that asks for, and has calls wait. For `flock` and `fcntl` locks, `delegation`
 //!    and `held` are the state, and `locker` is the driver.
 //! 3. `table` has a session's open files, and its timer.
@@ -9,6 +9,7 @@
 
 mod allowance;
 mod announce;
+mod append_turn;
 mod closed;
 mod delegation;
 mod driver;

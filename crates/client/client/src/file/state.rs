@@ -13,6 +13,7 @@ use shoal_proto::quota::BytesLeft;
 use shoal_proto::{FileId, Time};
 
 use super::allowance::{Allowance, Known};
+use super::append_turn::AppendTurn;
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
 
@@ -20,6 +21,7 @@ pub struct FileState {
     pub write_lock: HeldBytes,
     pub allowance: Allowance,
     pub long_writes: LongWrites,
+    pub append_turn: AppendTurn,
     /// How many handles are open to write.
     writers: usize,
     /// That of any of them, or of the author of an unflushed write that clears more.
@@ -78,6 +80,7 @@ impl FileState {
             write_lock,
             allowance,
             long_writes: LongWrites::default(),
+            append_turn: AppendTurn::default(),
             writers: 0,
             permit: None,
             writes: 0,
