@@ -1,6 +1,6 @@
 # The independent checks of release 0.4
 
-The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns, and is the later word.
+The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns. [A third run](#what-the-second-check-left-out) covered what that left out.
 
 A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.
 The recorder and the scripts are those of [the check of release 0.3](reliability.md), and share no code with `shoal-check`. Every run is listed, and no limit, load or judge was changed.
@@ -186,3 +186,27 @@ At f81cbebd it took 3.02 and held by less than 0.01, which does not undo the fai
 | `a_read_that_an_eviction_overtakes_shows_a_commit_whose_answer_was_lost` (b76ab0ba) | The read comes 100 ms later. | **No guard.** It passed with [its bug](../bugs/read-misses-commit-at-eviction.md) put back. A plain read now asks its shard and fails, and so is made again anyway. |
 | The same (d13f21a6) | It reads beside writers, with no delay. | As strict as at first. The checker proposed this form, and saw it pass without the bug and fail with it. |
 | `netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one` (d13f21a6) | A real mount's writings are made again, up to ten times, if one had a `getattr`. | **Weaker,** by reading. A `getattr` in every writing still fails. One in half of them passes about 19 times in 20, and hides that writing's other requests. That a missed hint causes it is inferred, and the test does not check that. **The change was therefore undone.** The test failed once in its strict form, with two suites on the machine, and can again. A cure needs the daemon to count the hints that it misses. |
+
+## What the second check left out
+
+The model that ran these also wrote the cures of [the sandboxed open](../bugs/guess-refuses-a-sandboxed-open.md), [the missed hints](../bugs/busy-node-misses-hints.md) and [the silent delegate](../bugs/silent-delegate-holds-free-locks.md), so it is no independent check of those. The load average was 15 to 105. Every run is listed.
+
+**Two scripts failed, both on a ratio of costs. None gave a wrong answer or lost data.**
+
+| build | run | hold | fail | cannot run |
+|---|---|---|---|---|
+| ce697046, release | All 137 scripts of bugs that were cured before | 134 | | [The same 3](#the-scripts), whose tests pass |
+| ce697046, release | `many-flocks`, twice more | 1 | **1** | |
+| 12fe3728, development | The 124 tests of `make test-kernel`, under Linux 6.1.0-61. Its runner was called directly, and took 22 minutes with four and then nine machines. | 124 | | |
+| 12fe3728, development | The two tests of an upgrade from release 0.3 under running mounts | 2 | | |
+| 12fe3728, development | `real-ranks-cost-more` | | **1** | |
+| 90c4ddff with 53b35339 and f11bf9ff, release | `make demo`, with 80,000 files read back | 1 | | |
+| The same | The 14 on wrong answers | 14 | | |
+| The same | The 7 for Linux 6.1 | 7 | | |
+| The same | `lone-sqlite-asks-the-shard`, `lost-lock-counter`, `lost-lock-sqlite-staged`, `closed-file-lock` | 4 | | |
+| The same | `many-flocks`, three times | 2 | **1** | |
+
+**`many-flocks` now sits at its limit.** A lock and an unlock on a crowded file may cost twice what they do on a quiet one. The first build gave 1.4, 3.1 and 1.8 times, and the last 1.9, 2.2 and 1.9. The later runs were made in pairs, to see whether the 1.9 was a regression.
+By reading, delegations have halved the quiet file's cost: its unlock is local, so it takes one synced request where the crowded file takes two. The cost does not grow with the crowd: one run gave 2.0 times with 20,000 holders, and 1.9 with 72,000. This is open.
+
+**`real-ranks-cost-more`** took 3.05 requests for a new netCDF-4 file, against a limit of 3.03. The cause is that of the second check.
