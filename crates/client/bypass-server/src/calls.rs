@@ -42,9 +42,10 @@ impl Call<'_> {
         let result = self.make(request).await;
         let known = match (request, &result) {
             (Request::Stat { path, .. }, Ok(_) | Err(Stop::Failed(_)))
-            | (Request::Open { path, .. }, Err(Stop::Failed(Errno::NotFound))) => {
-                self.known_around(path).await
-            }
+            | (
+                Request::Open { path, .. },
+                Ok(Reply::Opened { is_new: false, .. }) | Err(Stop::Failed(Errno::NotFound)),
+            ) => self.known_around(path).await,
             _ => Vec::new(),
         };
         let reply = result.unwrap_or_else(|stop| match stop {
@@ -94,12 +95,17 @@ impl Call<'_> {
             let proven = self.bypass.prove(self.peer, self.dir, &names).await;
             let name = names.pop().expect("it was just pushed");
             let Some((answer, proof)) = proven else { continue };
-            let known = Known { name, answer: answer.map(shown), proof };
+            let known = Known { name, answer: answer.map(shown), dir: Some(u64::MAX), proof };
             bytes += codec::encoded_len(&known);
             all.push(known);
             if bytes > KNOWN_BYTES {
                 break;
             }
+        }
+        if !all.is_empty() {
+            // It comes after the proofs, so that any change of the way since has ended them.
+            let dir = self.descend(&names).await.ok().map(|dir| dir.0);
+            all.iter_mut().for_each(|known| known.dir = dir);
         }
         all
     }

@@ -29,6 +29,14 @@ pub struct Answers {
     known: HashMap<(Start, Vec<u8>), Known>,
     path_bytes: usize,
     last_asked: Time,
+    /// The path that was opened last.
+    opened: Option<(Start, Vec<u8>)>,
+}
+
+pub struct Found {
+    pub stat: Stat,
+    /// The inode number of the directory that it is in.
+    pub dir: u64,
 }
 
 /// Where a path begins: a mount's id, and a directory's inode number.
@@ -44,20 +52,39 @@ impl Answers {
         let mounts = rustix::fs::open(c"/proc/thread-self/mountinfo", flags, Mode::empty()).ok();
         let (mounts, board) = (mounts.and_then(Hidden::new)?, Rc::new(MappedBoard::new(board)?));
         let (known, path_bytes, last_asked) = Default::default();
-        Some(Self { board, mounts, known, path_bytes, last_asked })
+        Some(Self { board, mounts, known, path_bytes, last_asked, opened: None })
     }
 
     /// What `lstat` gives now, if that is known.
-    pub fn get(&mut self, dir: &Statx, path: &[u8]) -> Option<Outcome<Stat>> {
+    pub fn get(&mut self, place: &Place) -> Option<Outcome<Found>> {
+        self.look_up(&(start(&place.start), place.rest.into()))
+    }
+
+    /// What `fstat` gives now for the file that the kernel says is `open`, if it is the one that was opened last.
+    pub fn get_opened(&mut self, open: &Statx) -> Option<Stat> {
+        let path = self.opened.clone().filter(|((mount, _), _)| *mount == open.stx_mnt_id)?;
+        Some(self.look_up(&path)?.ok()?.stat).filter(|stat| stat.inode == open.stx_ino)
+    }
+
+    /// Returns the size that the file was last known to have.
+    pub fn note_opened(&mut self, place: &Place) -> Option<u64> {
+        let path = self.opened.insert((start(&place.start), place.rest.into()));
+        Some(self.known.get(path)?.answer.ok()?.size)
+    }
+
+    fn look_up(&mut self, path: &(Start, Vec<u8>)) -> Option<Outcome<Found>> {
         // The daemon renews only the leases that it sees being used.
         let now = Some(now()).filter(|now| *now < self.last_asked + RENEWAL_NOTICE)?;
-        let Known { answer, proof, .. } = self.known.get(&(start(dir), path.into()))?;
-        let answer = self.board.upholds(proof, now).then_some(*answer)?;
+        let Known { answer, dir, .. } =
+            *self.known.get(path).filter(|it| self.board.upholds(&it.proof, now))?;
         if self.may_have_new_mounts() {
             self.clear();
             return None;
         }
-        Some(answer.map_err(|errno| Errno::from_raw_os_error(errno.code())))
+        Some(match answer {
+            Ok(stat) => Ok(Found { stat, dir: dir? }),
+            Err(errno) => Err(Errno::from_raw_os_error(errno.code())),
+        })
     }
 
     /// Takes what came with the reply to a request about `place`.

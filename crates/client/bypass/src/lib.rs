@@ -10,6 +10,7 @@
 mod answers;
 mod board;
 mod directories;
+mod fresh;
 mod hidden;
 mod inside;
 mod link;
@@ -23,9 +24,10 @@ mod stat;
 use std::ffi::{CStr, c_int};
 
 use rustix::fd::BorrowedFd;
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fgetxattr, fstat, getxattr};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fgetxattr, getxattr};
 use rustix::io::Errno;
 
+pub use fresh::fstat;
 use inside::Inside;
 use link::Link;
 use message::{Removal, Reply, Request, SYNC_XATTR, Stat};
@@ -61,7 +63,7 @@ pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>>
             other => other.and(Err(Errno::IO)),
         })
     };
-    match link::known(&place.start, place.rest).or_else(ask)? {
+    match link::known(|answers| Some(answers.get(&place)?.map(|it| it.stat))).or_else(ask)? {
         // Only the kernel knows where it leads.
         Ok(stat) if follows && FileType::from_raw_mode(stat.mode.into()).is_symlink() => None,
         found => Some(found.map(|stat| Status::new(place.start, &stat))),
@@ -74,7 +76,7 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
     let is_acl = [c"system.posix_acl_access", c"system.posix_acl_default"].contains(&xattr);
     let known = || {
         let (_inside, place) = (Inside::enter()?, Place::from(libc::AT_FDCWD, path)?);
-        link::known(&place.start, place.rest)?.ok()
+        link::known(|answers| answers.get(&place))?.ok().map(|it| it.stat)
     };
     let lacks = |it: Stat| !it.has_acl && !FileType::from_raw_mode(it.mode.into()).is_symlink();
     is_acl && known().is_some_and(lacks)
@@ -134,7 +136,7 @@ pub fn catch_up(descriptor: c_int) {
         // SAFETY: it is only asked about, which fails if it is not open.
         let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
         if fcntl_getfl(descriptor).is_ok_and(|it| it.contains(OFlags::RDWR)) {
-            let _left_to_the_call = fstat(descriptor);
+            let _left_to_the_call = rustix::fs::fstat(descriptor);
         }
     }
 }

@@ -32,7 +32,7 @@ use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::loans;
 use crate::message::{
-    Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
+    Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, VERSION, XATTR, user_namespace,
 };
 use crate::places::{self, Place};
 
@@ -61,10 +61,18 @@ struct Socket {
 /// All that a link is good for.
 #[derive(PartialEq)]
 struct Key {
-    thread: Pid,
-    /// With the effective capabilities, if it is root.
-    user: (Uid, Gid, Vec<Gid>, Option<u64>),
+    owner: Owner,
     start: (u64, u32, u32, u64),
+}
+
+#[derive(PartialEq)]
+struct Owner {
+    thread: Pid,
+    uid: Uid,
+    gid: Gid,
+    groups: Vec<Gid>,
+    /// The effective ones, if it is root.
+    capabilities: Option<u64>,
 }
 
 enum Slot {
@@ -118,7 +126,7 @@ pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Opti
     (unsafe { libc::pthread_setspecific(exit_key()?, ptr::dangling()) } == 0).then_some(())?;
     SLOTS.with(|slots| {
         let mut slots = slots.borrow_mut();
-        slots.retain(|(other, _)| other.has_owner_of(&key));
+        slots.retain(|(other, _)| other.owner == key.owner);
         let known = slots.iter().position(|(other, _)| *other == key).map(|at| slots.remove(at).1);
         let mut slot = known.filter(Slot::is_current).unwrap_or_else(|| {
             // Links that the program has closed must not take the new one's descriptors for theirs.
@@ -140,39 +148,32 @@ pub fn end_if(due: impl Fn(&Link) -> bool) {
     SLOTS.with(|slots| slots.borrow_mut().retain(|(_, slot)| !is_due(slot)));
 }
 
-/// What `lstat` gives for `path` from `start`, if no daemon need be asked.
-pub fn known(start: &Statx, path: &[u8]) -> Option<Outcome<Stat>> {
-    let key = Key::current(start)?;
+/// The first that `ask` finds among the answers that the thread has been given.
+pub fn known<T>(ask: impl Fn(&mut Answers) -> Option<T>) -> Option<T> {
+    let owner = Owner::current()?;
     SLOTS.with(|slots| {
-        slots.borrow_mut().iter_mut().rev().find_map(|(other, slot)| match slot {
-            Slot::Linked(link) if other.has_owner_of(&key) => {
-                link.answers.as_mut()?.get(start, path)
-            }
+        slots.borrow_mut().iter_mut().rev().find_map(|(key, slot)| match slot {
+            Slot::Linked(link) if key.owner == owner => ask(link.answers.as_mut()?),
             _ => None,
         })
     })
 }
 
 impl Key {
-    fn has_owner_of(&self, other: &Self) -> bool {
-        self.thread == other.thread && self.user == other.user
-    }
-
     fn current(start: &Statx) -> Option<Self> {
+        let start = (start.stx_mnt_id, start.stx_dev_major, start.stx_dev_minor, start.stx_ino);
+        Some(Self { owner: Owner::current()?, start })
+    }
+}
+
+impl Owner {
+    fn current() -> Option<Self> {
         // SAFETY: these have no preconditions, and with an id that is invalid they only report.
         let (uid, gid) = unsafe { (libc::setfsuid(u32::MAX), libc::setfsgid(u32::MAX)) };
         let (uid, gid) = (Uid::from_raw(uid as u32), Gid::from_raw(gid as u32));
         let powers = uid.is_root().then(|| rustix::thread::capabilities(None)).transpose().ok()?;
-        Some(Self {
-            thread: rustix::thread::gettid(),
-            user: (
-                uid,
-                gid,
-                rustix::process::getgroups().ok()?,
-                powers.map(|it| it.effective.bits()),
-            ),
-            start: (start.stx_mnt_id, start.stx_dev_major, start.stx_dev_minor, start.stx_ino),
-        })
+        let (thread, groups) = (rustix::thread::gettid(), rustix::process::getgroups().ok()?);
+        Some(Self { thread, uid, gid, groups, capabilities: powers.map(|it| it.effective.bits()) })
     }
 }
 
@@ -208,7 +209,11 @@ impl Link {
         Some(Self {
             socket,
             nonce: greeting.nonce,
-            credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
+            credentials: UCred {
+                pid: rustix::process::getpid(),
+                uid: key.owner.uid,
+                gid: key.owner.gid,
+            },
             shares_ids,
             directories: Directories::default(),
             answers: board.filter(|_| shares_clock && shares_ids).and_then(Answers::new),
@@ -238,6 +243,11 @@ impl Link {
             Reply::Failed(errno) => Some(Err(Errno::from_raw_os_error(errno.code()))),
             reply => Some(Ok(reply)),
         }
+    }
+
+    /// As [`Answers::note_opened`].
+    pub fn note_opened(&mut self, place: &Place) -> Option<u64> {
+        self.answers.as_mut()?.note_opened(place)
     }
 
     pub fn board(&self) -> Option<Rc<MappedBoard>> {

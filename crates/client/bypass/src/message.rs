@@ -21,7 +21,7 @@ pub const XATTR: &str = "system.shoal.bypass";
 /// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
 pub const SYNC_XATTR: &str = "system.shoal.sync";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 /// An `ioctl` on an open file. It takes an encoded range of bytes to mirror, and gives the [`Terms`].
 pub const LEND: Opcode = opcode::read_write::<[u8; LEND_BYTES]>(b'S', 0xb0);
 pub const LEND_BYTES: usize = 128;
@@ -110,6 +110,8 @@ pub struct OpenDirectory {
 pub struct Known {
     pub name: Name,
     pub answer: Result<Stat, Errno>,
+    /// The inode number of the directory that the name is in, if the path leads that far.
+    pub dir: Option<u64>,
     pub proof: Proof,
 }
 

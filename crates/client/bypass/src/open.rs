@@ -3,7 +3,7 @@
 use std::ffi::{CStr, c_int};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::fs::{CWD, FileType, Mode, OFlags, openat};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
@@ -11,9 +11,9 @@ use crate::Outcome;
 use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::link::{self, Link};
-use crate::loans;
 use crate::message::{Reply, Request, private_name};
 use crate::places::{Place, is_standalone};
+use crate::{fresh, loans};
 
 /// How often a new file is asked for by its private name. The kernel may refuse it for a moment, as
 /// when another thread has just been told of a `chmod`.
@@ -37,12 +37,29 @@ pub fn open_at(at: c_int, path: &CStr, flags: c_int, mode: libc::mode_t) -> Opti
     let _inside = Inside::enter().filter(|_| is_plain)?;
     let open_at = |place: Place| {
         let may_miss = flags & libc::O_CREAT == 0;
-        match may_miss.then(|| link::known(&place.start, place.rest)).flatten() {
-            Some(Err(errno)) => Some(Err(errno)),
+        let known = match may_miss.then(|| link::known(|answers| answers.get(&place))).flatten() {
+            Some(Err(errno)) => return Some(Err(errno)),
+            Some(Ok(found)) if FileType::from_raw_mode(found.stat.mode.into()).is_file() => {
+                Some(found.dir)
+            }
+            Some(Ok(_)) => return None,
             // The fetch would cost all that the kernel's own open does.
-            _ if may_miss && !is_standalone(at, path) && Place::split_last(path).is_none() => None,
-            _ => link::with(&place, |link| open_on(link, &place, path, flags, mode)),
-        }
+            None if may_miss && !is_standalone(at, path) && Place::split_last(path).is_none() => {
+                return None;
+            }
+            None => None,
+        };
+        link::with(&place, |link| {
+            let opened = match known {
+                // If that fails it has done nothing, and the kernel's own open tells why.
+                Some(dir) => Ok(open_in(link, &place, path, dir, flags).ok()?.into_raw_fd()),
+                None => open_on(link, &place, path, flags, mode)?,
+            };
+            if let (Ok(descriptor), Some(size)) = (opened, link.note_opened(&place)) {
+                fresh::note(descriptor, size);
+            }
+            Some(opened)
+        })
     };
     // A create is worth having the kernel find its directory, wherever the path may lead.
     let is_worth_a_walk = flags & libc::O_CREAT != 0 && is_standalone(at, path);
@@ -72,15 +89,8 @@ fn open_on(
 
     // To truncate a new file would cost a request, and its mode may not allow it.
     let done = libc::O_CREAT | libc::O_EXCL | if is_new { libc::O_TRUNC } else { 0 };
-    let flags = OFlags::from_bits_retain((flags & !done) as u32);
-    let (lead, name) = Place::split_last(path).unwrap_or((b".", path.to_bytes()));
-    let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
-    let fetch_in = |dir: BorrowedFd| openat(dir, name, flags, Mode::empty());
-    let by_name = match place.open_directory() {
-        Some(_) if name == place.rest => Some(fetch_in(place.at)),
-        _ => link.directories.within((place.at, lead), dir, |dir| fetch_in(dir.as_fd())),
-    };
-    let fetched = match by_name.unwrap_or(Err(Errno::NOENT)) {
+    let flags = flags & !done;
+    let fetched = match open_in(link, place, path, dir, flags) {
         Err(errno) if is_new => Some(fetch_privately(link, place, flags).ok_or(match errno {
             // These would say that nothing was made. It is the mount that has gone out of reach.
             Errno::NOENT | Errno::ACCESS => Errno::CONNABORTED,
@@ -96,8 +106,29 @@ fn open_on(
     Some(fetched?.map(IntoRawFd::into_raw_fd))
 }
 
+/// Has the kernel open the last name of `path` in `dir`, to which the daemon says that the rest leads.
+fn open_in(
+    link: &mut Link,
+    place: &Place,
+    path: &CStr,
+    dir: u64,
+    flags: c_int,
+) -> Outcome<OwnedFd> {
+    let (lead, name) = Place::split_last(path).unwrap_or((b".", path.to_bytes()));
+    let open =
+        |dir: BorrowedFd| openat(dir, name, OFlags::from_bits_retain(flags as u32), Mode::empty());
+    if place.open_directory().is_some() && name == place.rest {
+        return open(place.at);
+    }
+    let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
+    link.directories
+        .within((place.at, lead), dir, |dir| open(dir.as_fd()))
+        .unwrap_or(Err(Errno::NOENT))
+}
+
 /// Any directory of the mount will do. Its root is the least likely to have been removed or shut.
-fn fetch_privately(link: &mut Link, place: &Place, flags: OFlags) -> Option<OwnedFd> {
+fn fetch_privately(link: &mut Link, place: &Place, flags: c_int) -> Option<OwnedFd> {
+    let flags = OFlags::from_bits_retain(flags as u32);
     let root = place.mountpoints().find(|root| root.start.stx_mnt_id == place.start.stx_mnt_id);
     let name = private_name(&link.nonce);
     let fetch = |from: &Place| {

@@ -19,7 +19,7 @@ use crate::inside::Inside;
 use crate::loans::{self, Identity, Loan, Loans};
 use crate::message::{LEND, LEND_BYTES, Request, Terms};
 use crate::places::{self, Place};
-use crate::{Outcome, link};
+use crate::{Outcome, fresh, link};
 
 /// For a longer read, a crossing costs less than it does to fill a mirror.
 const LONGEST_READ: usize = 128 << 10;
@@ -35,6 +35,9 @@ pub fn read(descriptor: c_int, to: &mut [u8], offset: Option<u64>) -> Option<Out
     loans::with(|loans| {
         let file = identify(loans, open)?;
         let at = offset.or_else(|| tell(open).ok())?;
+        if fresh::ends_by(descriptor, at) {
+            return Some(Ok(0));
+        }
         let loan = find_or_borrow(loans, open, file, at, to.len())?;
         let (count, holds) = (loan.count(at, to.len()), loan.holds(now()));
         let outcome = match offset {

@@ -11,8 +11,8 @@ use std::ptr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::{
-    AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, FILE, O_CLOEXEC, O_CREAT, O_EXCL, O_RDWR,
-    O_TRUNC, O_WRONLY, STATX_BASIC_STATS, STATX_BTIME, STATX_MNT_ID, mode_t,
+    AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, FILE, O_CLOEXEC, O_CREAT,
+    O_EXCL, O_RDWR, O_TRUNC, O_WRONLY, STATX_BASIC_STATS, STATX_BTIME, STATX_MNT_ID, mode_t,
 };
 use shoal_bypass::{Status, c_path, finish, is_addressable};
 
@@ -100,11 +100,15 @@ replace! {
         try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
     [lstat, lstat64](path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
+    [fstat, fstat64](descriptor: c_int, to: *mut libc::stat) -> c_int =
+        try_stat(descriptor, c"".as_ptr(), AT_EMPTY_PATH, to, Status::to_stat);
     // What programs built before glibc 2.33 call instead.
     [__xstat, __xstat64](version: c_int, path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
     [__lxstat, __lxstat64](version: c_int, path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
+    [__fxstat, __fxstat64](version: c_int, descriptor: c_int, to: *mut libc::stat) -> c_int =
+        try_stat(descriptor, c"".as_ptr(), AT_EMPTY_PATH, to, Status::to_stat);
     [__fxstatat, __fxstatat64](version: c_int, at: c_int, path: Text, to: *mut libc::stat, flags: c_int) -> c_int =
         try_stat(at, path, flags, to, Status::to_stat);
     [fstatat, fstatat64](at: c_int, path: Text, to: *mut libc::stat, flags: c_int) -> c_int =
@@ -211,12 +215,16 @@ unsafe fn try_stat<T>(
     to: *mut T,
     form: fn(&Status) -> T,
 ) -> Option<c_int> {
-    if flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0 || !is_addressable(to) {
+    if flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH) != 0 || !is_addressable(to)
+    {
         return None;
     }
     // SAFETY: passed on from the caller.
     let path = unsafe { c_path(path) }?;
-    let status = shoal_bypass::stat_at(at, path, flags & AT_SYMLINK_NOFOLLOW == 0)?;
+    let status = match path.is_empty() && flags & AT_EMPTY_PATH != 0 {
+        true => Ok(shoal_bypass::fstat(at)?),
+        false => shoal_bypass::stat_at(at, path, flags & AT_SYMLINK_NOFOLLOW == 0)?,
+    };
     // SAFETY: as is the room at `to`.
     Some(finish(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0))))
 }

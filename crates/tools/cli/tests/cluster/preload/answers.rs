@@ -3,7 +3,7 @@
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, FromRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::thread;
@@ -186,4 +186,39 @@ fn an_absent_acl_is_known_in_the_process_until_another_mount_sets_one() {
     shoal_testkit::run(std::process::Command::new("setfacl").args(["-m", "u:7:r"]).arg(there));
     assert!(!shoal_bypass::lacks_acl(&path, c"system.posix_acl_access"));
     assert!(!lacks(c"system.posix_acl_access"));
+}
+
+#[test]
+fn a_file_just_opened_has_its_size_and_its_end_known_until_another_mount_changes_them() {
+    let cluster = with_a_file();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("dir"));
+    let path = CString::new(here.join("file").as_os_str().as_bytes()).unwrap();
+    let known_size =
+        |file: &File| shoal_bypass::fstat(file.as_raw_fd()).map(|it| it.to_stat().st_size);
+    let ends_at =
+        |file: &File, at| shoal_bypass::read(file.as_raw_fd(), &mut [0], Some(at)) == Some(Ok(0));
+    let open_known = |text: &str| {
+        let (mut opened, size) = (None, text.len());
+        eventually("the thread knows", Duration::from_secs(60), || {
+            let descriptor = shoal_bypass::open(&path, libc::O_CLOEXEC, 0).unwrap().unwrap();
+            // SAFETY: it is new, and ours alone.
+            let file = &*opened.insert(unsafe { File::from_raw_fd(descriptor) });
+            assert_eq!(std::io::read_to_string(file).unwrap(), text);
+            known_size(file) == Some(size as i64) && ends_at(file, size as u64)
+        });
+        opened.unwrap()
+    };
+    // So many that the thread holds the directory open.
+    (0..40).for_each(|_| drop(open_known("text")));
+    let old = open_known("text");
+    fs::rename(&there, cluster.mount(1).join("moved"))
+        .and_then(|()| fs::create_dir(&there))
+        .unwrap();
+    fs::write(there.join("file"), "another").unwrap();
+    learn(|| assert_eq!(size(here.join("file")), Some(Ok(7))));
+    assert_eq!(known_size(&old), None);
+
+    let new = open_known("another");
+    File::options().append(true).open(there.join("file")).unwrap().write_all(b"!").unwrap();
+    assert!(!ends_at(&new, 7) && known_size(&new).is_none());
 }
