@@ -17,7 +17,7 @@ const MOST_LOANS: usize = 16;
 /// Descriptors whose numbers are this far apart share a [`Habit`].
 const HABITS: usize = 16;
 /// A loan costs about as much as this many reads through the kernel, so those come first.
-const LEAST_PATIENCE: u16 = 6;
+const LEAST_PATIENCE: u16 = 16;
 /// A descriptor whose loans are refused, or end soon, makes up to this many between two requests.
 const MOST_PATIENCE: u16 = 128;
 

@@ -22,7 +22,7 @@ use crate::places::{self, Place};
 use crate::{Outcome, fresh, link};
 
 /// For a longer read, a crossing costs less than it does to fill a mirror.
-const LONGEST_READ: usize = 128 << 10;
+const LONGEST_READ: usize = 32 << 10;
 /// From Linux 6.8 on, an id that no later mount gets.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 

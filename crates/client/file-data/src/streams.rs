@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use crate::cache::StreamId;
 
+/// A file of up to this size comes whole in less time than a second round trip takes.
+const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// A shorter run gets no read-ahead.
 const SHORT_RUN_BYTES: u64 = 32 << 10;
 /// A run of this length is read ahead for in whole objects. A shorter one may be a slice that ends at
@@ -55,6 +57,17 @@ struct Stride {
 impl Streams {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The whole file, if it is small and this first `read` wants only its start.
+    pub fn all_if_small(&self, read: &Range<u64>, size: u64) -> Option<ReadAhead> {
+        let is_due =
+            self.is_empty() && size <= SMALL_FILE_BYTES && read.start == 0 && read.end < size;
+        is_due.then(|| ReadAhead {
+            stream: 0,
+            ranges: Vec::from_iter(Some(0..size)),
+            is_long: false,
+        })
     }
 
     pub fn note(&mut self, read: &Range<u64>) -> Option<ReadAhead> {

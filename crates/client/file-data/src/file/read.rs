@@ -177,7 +177,13 @@ impl FileData {
 
     /// Notes a read, and if it continues earlier ones starts to fetch what comes next.
     pub(super) async fn read_ahead(&self, link: &impl Link, caching: Caching, read: &Range<u64>) {
-        let Some(ahead) = self.state.lock().streams.note(read) else { return };
+        let ahead = {
+            let state = &mut *self.state.lock();
+            let whole = state.streams.all_if_small(read, state.committed.attr.size);
+            let next = state.streams.note(read);
+            whole.filter(|_| caching == Caching::Cached).or(next)
+        };
+        let Some(ahead) = ahead else { return };
         let (mut extents, end) = (Vec::new(), self.size().min(MAX_FILE_BYTES));
         for range in ahead.ranges.iter().filter(|range| range.start < end) {
             let Ok((_, found)) = self.view(link, range.start..range.end.min(end)).await else {

@@ -218,3 +218,12 @@ async fn a_mirrored_file_takes_its_memory_once_and_is_evicted_like_any_other() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_read_of_a_small_file_brings_all_of_it() {
+    let servers = Servers::start(6);
+    let (shard, bytes) = new_file(&servers, 1, 200 * KIB).await;
+    let handle = Handle::open(&servers, &shard);
+    fetched_by(&servers, handle.file.read(&shard, Caching::Cached, 0, 8)).await;
+    assert_eq!(fetched_by(&servers, handle.assert_holds(&bytes)).await, 0);
+}
