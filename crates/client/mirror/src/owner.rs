@@ -46,7 +46,9 @@ impl Mirror {
     /// No seal forbids writes, as that would forbid evictions too, and let any program keep the daemon's memory.
     /// Programs get a read-only descriptor, and the mode keeps them from opening another.
     pub fn new(region: Range<u64>) -> Option<Self> {
-        (MAPPED.load(Relaxed) < MOST_MAPPED).then_some(())?;
+        // With larger pages, an eviction would take bytes that are still held.
+        let has_our_pages = rustix::param::page_size() as u64 == PAGE_BYTES;
+        (has_our_pages && MAPPED.load(Relaxed) < MOST_MAPPED).then_some(())?;
         let mut ticket = Ticket::default();
         getrandom::fill(&mut ticket).ok()?;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
@@ -15,6 +16,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, run};
 use super::answers::{await_service, waits};
 use super::{compile, preloaded};
 use crate::posix::page_cache::{number_at, punch};
+use crate::posix::with_own_descriptors;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const FILE_BYTES: u64 = 300_000;
@@ -106,24 +108,47 @@ fn readers_on_many_threads_see_each_write_that_was_synced_before_they_began() {
 #[test]
 fn a_paused_or_killed_daemon_leaves_no_old_bytes() {
     let cluster = with_a_file();
-    let reader = File::open(cluster.mount(0).join("file")).unwrap();
-    let write =
-        |number: u64| open(&cluster.mount(1)).write_all_at(&number.to_le_bytes(), 0).unwrap();
-    borrow(&reader, 0, 0);
-    cluster.pause("mount0");
-    write(1);
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            thread::sleep(LEASE);
-            cluster.resume("mount0");
+    with_own_descriptors(|| {
+        let reader = File::open(cluster.mount(0).join("file")).unwrap();
+        let write =
+            |number: u64| open(&cluster.mount(1)).write_all_at(&number.to_le_bytes(), 0).unwrap();
+        borrow(&reader, 0, 0);
+        cluster.pause("mount0");
+        write(1);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(LEASE);
+                cluster.resume("mount0");
+            });
+            assert_eq!(number(&reader, 0), 1);
         });
-        assert_eq!(number(&reader, 0), 1);
-    });
 
-    borrow(&reader, 0, 1);
-    cluster.kill("mount0");
-    write(2);
-    assert_eq!(mirrored(&reader, 0), None);
+        borrow(&reader, 0, 1);
+        cluster.kill("mount0");
+        write(2);
+        assert_eq!(mirrored(&reader, 0), None);
+    });
+}
+
+#[test]
+fn a_descriptor_that_has_lost_its_lock_gets_nothing_by_anothers_loan() {
+    let cluster = with_a_file();
+    let [locked, other] = [0; 2].map(|_| File::open(cluster.mount(0).join("file")).unwrap());
+    locked.lock().unwrap();
+    borrow(&locked, 8, 8);
+    let mut waiter =
+        Command::new("flock").arg(cluster.mount(1).join("file")).arg("true").spawn().unwrap();
+    let mut session = None;
+    eventually("the holder is named", PATIENCE, || {
+        session = cluster.json("status")["blockers"][0]["session"].as_u64();
+        session.is_some()
+    });
+    run(&mut cluster.shoal(&format!("evict {}", session.unwrap())));
+    assert!(waiter.wait().unwrap().success());
+    eventually("the mount has heard", PATIENCE, || locked.read_at(&mut [0], 8).is_err());
+    assert!((0..300).all(|_| number(&other, 8) == 8 && mirrored(&locked, 8).is_none()));
+    drop(locked);
+    borrow(&other, 8, 8);
 }
 
 #[test]
