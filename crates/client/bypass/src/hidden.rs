@@ -3,6 +3,7 @@
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::process::Resource;
 
@@ -20,9 +21,7 @@ pub struct Hidden {
 
 impl Hidden {
     pub fn new(low: OwnedFd) -> Option<Self> {
-        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let high = HIGH_NUMBER.min(limit / 4 * 3);
-        let descriptor = rustix::io::fcntl_dupfd_cloexec(low, high as i32).ok()?;
+        let descriptor = move_up(low)?;
         Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
     }
 
@@ -54,6 +53,17 @@ impl Drop for Hidden {
             unsafe { ManuallyDrop::drop(&mut self.descriptor) };
         }
     }
+}
+
+/// Has the kernel grow the table of descriptors now. Once a process has threads, as an MPI rank has, that waits
+/// for a grace period of RCU, which is tens of milliseconds.
+pub fn make_room() {
+    eventfd(0, EventfdFlags::CLOEXEC).ok().and_then(move_up);
+}
+
+fn move_up(low: OwnedFd) -> Option<OwnedFd> {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    rustix::io::fcntl_dupfd_cloexec(low, HIGH_NUMBER.min(limit / 4 * 3) as i32).ok()
 }
 
 fn identify(descriptor: &OwnedFd) -> Option<(u32, u32, u64)> {

@@ -43,6 +43,7 @@ pub type Outcome<T> = Result<T, Errno>;
 /// registered first: a signal that arrives while they hold its lock then finds the thread inside.
 pub fn load() {
     link::exit_key();
+    hidden::make_room();
     inside::follow_forks();
 }
 
