@@ -392,3 +392,45 @@ fn no_create_of_a_jobs_second_checkpoint_is_redirected() {
         assert_eq!(job.total(&["create"]) - first, ranks);
     });
 }
+
+#[test]
+fn a_nodes_lookups_of_absent_names_share_requests_and_miss_no_name_that_is_there() {
+    tell(NODES, |job| {
+        let ranks = NODES * RANKS_A_NODE;
+        let is_there = async |paths: Paths<'_>, rank| match paths.stat(format!("/out/{rank}")).await
+        {
+            Err(Errno::NotFound) => false,
+            found => found.map(|_| true).unwrap(),
+        };
+        job.prepare(async |paths| _ = paths.mkdir("/out", 0o755).await.unwrap());
+        assert!(!job.run(is_there).contains(&true));
+        let lookups = job.total(&["lookup"]);
+        assert!(lookups < ranks / 2, "{lookups}");
+
+        job.prepare(async move |paths| {
+            for rank in (0..ranks).step_by(5) {
+                paths.open(format!("/out/{rank}"), NEW_FILE).await.unwrap();
+                paths.open(format!("/out/{}", ranks + rank), NEW_FILE).await.unwrap();
+            }
+        });
+        // First names that nobody has asked for, and then those that were found absent.
+        for first in [ranks, 0] {
+            let found = job.run(async move |paths, rank| is_there(paths, first + rank).await);
+            assert_eq!(found, Vec::from_iter((0..ranks).map(|rank| rank % 5 == 0)));
+        }
+    });
+}
+
+#[test]
+fn lookups_that_share_a_request_each_find_their_stripe_after_a_split() {
+    tell(2, |job| {
+        job.prepare(async |paths| _ = paths.mkdir("/out", 0o755).await.unwrap());
+        job.run(async |paths, _| paths.stat("/out/index").await.unwrap_err());
+        job.nodes[0].run(&mut job.cluster, async |client| {
+            let dir = client.paths(&Caller::root()).directory("/out").await.unwrap();
+            client.split(&Caller::root(), dir, 0).await.unwrap();
+        });
+        let errors = job.run(async |paths, rank| paths.stat(format!("/out/{rank}")).await.err());
+        assert_eq!(errors, [Some(Errno::NotFound); 2 * RANKS_A_NODE as usize]);
+    });
+}

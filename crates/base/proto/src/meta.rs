@@ -27,6 +27,8 @@ use crate::{
 pub const PAGE_ITEMS: usize = 1024;
 /// The most names that one change unlinks.
 pub const MOST_UNLINKS: usize = 256;
+/// The most names in a [`Query::Absent`].
+pub const MOST_MISSES: usize = 64;
 
 /// All that a session may send to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -293,6 +295,9 @@ pub enum Query {
     /// Whether deleted files take room that a write could get. If a write `is_refused`, they begin to give way.
     /// Answer: `Done`, or `ENOSPC` if this shard has none, or `EOPNOTSUPP` if no project has ever kept any.
     RoomInTrash { is_refused: bool },
+    /// Looks for up to [`MOST_MISSES`] names of one stripe. Answer: `Found`, with locks for all, if all are
+    /// absent. Otherwise `EEXIST`. From level 4.
+    Absent { dir: FileId, names: Vec<Name> },
 }
 
 impl Query {
@@ -639,7 +644,7 @@ pub struct Found {
     /// If asked for, and the name is a subdirectory of a small directory that the caller may read:
     /// all its subdirectories, in order, under a `Subdirs` lock.
     pub siblings: Vec<(Name, FileId)>,
-    /// The name is a subdirectory that was made with these, so nobody need ask its home for them.
+    /// The name is a subdirectory that has split into these, so nobody need ask its home for them.
     #[serde(skip)]
     pub subdir_stripes: Option<Stripes>,
 }
@@ -845,7 +850,7 @@ impl Body {
                 Query::Lookup { intent: Intent::Open(_), .. }
                 | Query::Inode { intent: Intent::Open(_), .. }
                 | Query::Reopen { .. } => "open",
-                Query::Lookup { .. } => "lookup",
+                Query::Lookup { .. } | Query::Absent { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } | Query::Room { .. } => "write",

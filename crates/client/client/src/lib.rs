@@ -16,6 +16,7 @@ mod flight;
 mod inspect;
 mod listing;
 mod lookup;
+mod misses;
 mod overflow;
 mod path;
 mod quota;
@@ -112,6 +113,7 @@ struct Shared {
     repeats: SingleFlight<(Caller, Vec<u8>), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
     probes: SingleFlight<FileId, ()>,
+    miss_batches: misses::MissBatches,
     silent: SilentWriters,
 }
 
@@ -149,6 +151,7 @@ impl Client {
             first_changes: SingleFlight::default(),
             repeats: SingleFlight::default(),
             probes: SingleFlight::default(),
+            miss_batches: misses::MissBatches::default(),
             silent: SilentWriters::default(),
         }));
         client.listen(&client.current(), notices);

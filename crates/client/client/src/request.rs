@@ -44,6 +44,11 @@ impl Client {
         caller: &Caller,
         query: Query,
     ) -> Result<Answer, Refusal> {
+        if let Query::Lookup { dir, name, .. } = &query
+            && let Some(outcome) = self.miss_together(caller, (*dir, shard), name).await
+        {
+            return outcome;
+        }
         loop {
             match self.session_state().await?.query(shard, caller, query.clone()).await {
                 Err(Refusal::Evicted) => {}

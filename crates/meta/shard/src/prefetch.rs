@@ -5,7 +5,9 @@
 
 use shoal_namespace::{Prefetch, View};
 use shoal_proto::data::SEGMENT_BYTES;
-use shoal_proto::meta::{Body, Change, Intent, MOST_UNLINKS, PAGE_ITEMS, Query, Rider};
+use shoal_proto::meta::{
+    Body, Change, Intent, MOST_MISSES, MOST_UNLINKS, PAGE_ITEMS, Query, Rider,
+};
 use shoal_proto::scan::ScanNames;
 use shoal_proto::{Caller, FileId, Name, Rights, ShardId, mark};
 use shoal_state_machine::Waiter;
@@ -73,6 +75,9 @@ impl Rows<'_> {
     fn for_query(&mut self, query: &Query) {
         match *query {
             Query::Lookup { dir, ref name, intent, .. } => self.name(dir, name, intent),
+            Query::Absent { dir, ref names } => {
+                names.iter().take(MOST_MISSES).for_each(|name| self.name(dir, name, Intent::Walk));
+            }
             Query::Inode { file, intent, .. } => self.file(file, intent),
             Query::ScanNames(ref scan) => self.scan(scan),
             Query::Glance { dir, ref after } => self.page(dir, after.as_ref()),

@@ -11,8 +11,8 @@ use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::level::Level;
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, UseMode, WHOLE_FILE};
 use shoal_proto::meta::{
-    Answer, CutId, DirView, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal, Reply, Rider,
-    Share,
+    Answer, CutId, DirView, Found, Intent, MOST_MISSES, Node, Opened, PAGE_ITEMS, Query, Refusal,
+    Reply, Rider, Share,
 };
 use shoal_proto::{
     Attr, Caller, Capability, Errno, FileId, Kind, Name, RequestSeq, Rights, SessionId, Time, mark,
@@ -225,6 +225,7 @@ impl Turn<'_, '_> {
                     .transpose()?;
                 Answer::Found(found)
             }
+            Query::Absent { dir, ref names } => Answer::Found(self.absent(id, reader, dir, names)?),
             Query::Inode { file, intent, ref silent } => {
                 Answer::Node(self.node_unless_running(id, reader, file, intent, silent)?)
             }
@@ -400,6 +401,25 @@ impl Turn<'_, '_> {
             if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
         let subdir_stripes = entry.and_then(|entry| self.leader.forecast.stripes(entry.file));
         Ok(Found { siblings, subdir_stripes, ..Found::new(self.dir_view(&stripe), entry) })
+    }
+
+    fn absent(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        names: &[Name],
+    ) -> Answering<Found> {
+        if names.len() > MOST_MISSES {
+            return Err(Errno::Invalid.into());
+        }
+        let mut last = None;
+        for name in names {
+            if last.insert(self.lookup(id, reader, dir, name, false)?).entry.is_some() {
+                return Err(Errno::Exists.into());
+            }
+        }
+        Ok(last.ok_or(Errno::Invalid)?)
     }
 
     pub fn dir_view(&self, dir: &Attr) -> DirView {

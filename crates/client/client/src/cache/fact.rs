@@ -112,6 +112,7 @@ impl Fact {
 /// The part of a request that its reply does not repeat.
 pub enum Topic {
     Name(FileId, Name),
+    Absent(FileId, Vec<Name>),
     Listing(FileId),
     Watch(FileId),
     Other,
@@ -121,6 +122,7 @@ impl Topic {
     pub fn of_query(query: &Query) -> Self {
         match query {
             Query::Lookup { dir, name, .. } => Self::Name(*dir, name.clone()),
+            Query::Absent { dir, names } => Self::Absent(*dir, names.clone()),
             Query::List { dir, .. }
             | Query::Page { dir, .. }
             | Query::Names { dir, .. }
@@ -152,6 +154,10 @@ impl Topic {
                 if !found.siblings.is_empty() {
                     facts.push((LockKey::Subdirs(*dir), Fact::Subdirs(found.siblings[..].into())));
                 }
+            }
+            (Self::Absent(dir, names), Answer::Found(found)) => {
+                facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access.clone())));
+                facts.extend(names.iter().map(|name| of_name(*dir, name, None)));
             }
             (Self::Listing(dir), Answer::Page(page)) => {
                 facts.push((LockKey::Access(*dir), Fact::Access(page.dir.access.clone())));

@@ -2,12 +2,15 @@
 //! A wrong guess costs bytes or a request, never a wrong answer.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use shoal_proto::FileId;
+use shoal_proto::{FileId, Time};
 
 /// An open counts as following a `stat` if fewer than so many others have come between. It is more than a node's cores.
 const RECENT_FILES: usize = 256;
 const RECENT_DIRECTORIES: usize = 8;
+/// For so long after a batch of lookups has had a hit, each goes by itself.
+const MIXED_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Habits {
@@ -17,6 +20,8 @@ pub struct Habits {
     credit: usize,
     /// The latest directories in which a name was found absent, and no file has been found since.
     filling: VecDeque<FileId>,
+    /// Until then programs are taken to look for present and absent names at once.
+    mixed_until: Time,
     /// Whether the latest file that was made or emptied here was then locked exclusively.
     pub locks_new_files: Option<bool>,
 }
@@ -43,6 +48,15 @@ impl Habits {
     /// Whether the next name that is to be opened or else made in `dir` is likely absent.
     pub fn is_filling(&self, dir: FileId) -> bool {
         self.filling.contains(&dir)
+    }
+
+    /// Whether all of the next few lookups in `dir` will likely miss.
+    pub fn expects_only_misses(&self, now: Time, dir: FileId) -> bool {
+        self.mixed_until <= now && self.is_filling(dir)
+    }
+
+    pub fn note_hit_among_misses(&mut self, now: Time) {
+        self.mixed_until = now + MIXED_TIME;
     }
 
     pub fn note_name(&mut self, dir: FileId, is_absent: bool) {

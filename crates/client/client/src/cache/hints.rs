@@ -76,7 +76,9 @@ impl Hints {
                 self.widen(subdir.file, stripes);
             }
         }
-        let (Topic::Name(dir, _) | Topic::Listing(dir)) = *topic else { return };
+        let (Topic::Name(dir, _) | Topic::Absent(dir, _) | Topic::Listing(dir)) = *topic else {
+            return;
+        };
         match result {
             Ok(
                 Answer::Found(Found { dir: view, .. })
