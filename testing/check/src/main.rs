@@ -48,6 +48,14 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Backups and repairs go on amid faults, and in the end the last backup is restored.
+    #[command(mut_arg("count", |it| it.default_value("16")))]
+    Backups {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
     /// As overlapping-writes, under readers that came before the writers.
     #[command(mut_arg("count", |it| it.default_value("18")))]
     CachedReaders {
@@ -321,6 +329,7 @@ fn main() -> anyhow::Result<()> {
     logs.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
     match args.check {
         Check::Attrition { stage, seed } => stage.play(|dir| scenario::attrition(dir, seed)),
+        Check::Backups { stage, series } => stage.play(|dir| scenario::backups(dir, &series)),
         Check::CachedReaders { stage, series } => {
             stage.play(|dir| scenario::cached_readers(dir, &series))
         }

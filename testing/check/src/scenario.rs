@@ -2,6 +2,7 @@
 //! logs and the history. Call [`sandbox::enter`](crate::sandbox::enter) first.
 
 mod attrition;
+mod backups;
 mod contention;
 mod failed_syncs;
 mod faults;
@@ -26,6 +27,7 @@ mod vouch;
 use std::path::{Path, PathBuf};
 
 pub use self::attrition::attrition;
+pub use self::backups::backups;
 pub use self::contention::contention;
 pub use self::failed_syncs::failed_syncs;
 pub use self::faults::{Faults, faults};

@@ -54,7 +54,7 @@ pub async fn audit(
     }
 }
 
-async fn eventually<F>(limit: Duration, check: impl Fn() -> F) -> Result<(), String>
+pub async fn eventually<F>(limit: Duration, check: impl Fn() -> F) -> Result<(), String>
 where
     F: Future<Output = Result<(), String>>,
 {
@@ -67,7 +67,7 @@ where
     }
 }
 
-async fn problems(client: &Client) -> Result<(), String> {
+pub async fn problems(client: &Client) -> Result<(), String> {
     match client.session().managers().call(&manager::Request::Status).await {
         Ok(manager::Answer::Status(status)) if status.problems.is_empty() => Ok(()),
         Ok(manager::Answer::Status(status)) => Err(status.problems.join("; ")),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use shoal_backup::Operator;
 use shoal_client::{Client, Options};
 use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
 use shoal_proto::manager::{Request, Verb};
@@ -211,6 +212,29 @@ impl Cluster {
                 }
             }
         });
+    }
+
+    /// Starts a client that has the servers' key, on a new host. Whenever `main` returns, it gets a new session.
+    pub fn start_operator(&mut self, main: impl AsyncFn(&Client, &Operator) + 'static) -> Host {
+        let (id, keys) = (self.roster.cluster, self.keys.clone());
+        let (host, managers) = (self.world.add_host("operator".into()), self.managers());
+        let session =
+            shoal_session::Options { managers, route: RoutePolicy::Auto, name: "operator".into() };
+        let data = shoal_file_data::Settings {
+            inline_bytes: Some(self.inline_bytes),
+            ..Default::default()
+        };
+        let options = Options { session, data, pool: None };
+        self.start_guest(host, async move |guest| {
+            let server = Endpoint::server(guest.env().clone(), id, NodeId(host.0 as u32), keys);
+            loop {
+                if let Ok(client) = Client::start(guest.clone(), options.clone()).await {
+                    let operator = Operator::new(id, client.session(), &server).unwrap();
+                    main(&client, &operator).await;
+                }
+            }
+        });
+        host
     }
 
     /// Starts a process that has the clients' key.

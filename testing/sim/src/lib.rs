@@ -8,6 +8,7 @@ mod absence;
 #[cfg(test)]
 mod atimes;
 mod audit;
+mod backups;
 mod cluster;
 #[cfg(test)]
 mod crowd;
@@ -99,6 +100,8 @@ pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 /// In these of those, directories split and widen at a few names. The odd ones also run the main job.
 pub const WIDENING_SEEDS: Range<u64> = 2_800_000..3_000_000;
+/// In these of those, an operator takes backups and repairs all along. In the end the last backup is restored.
+pub const BACKUP_SEEDS: Range<u64> = 2_950_000..3_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
 /// In these, clients also work on the same bytes of files that they keep open.
@@ -241,6 +244,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         .contains(&seed)
         .then(|| cluster.add_shared_files(seed >= FIRST_SEED_TO_UNLOCK));
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
+    let routine = BACKUP_SEEDS.contains(&seed).then(|| backups::Routine::start(&mut cluster));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
     let mut shared = Ok(Tally::default());
@@ -273,7 +277,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         }
         Ok(nemesis.counts().into_iter().chain(slip.map(|slip| (slip, 1))).collect())
     };
-    let aftermath = wind_down(&mut cluster, is_patient);
+    let backup = routine.as_ref().map(|routine| routine.stop(&mut cluster)).transpose()?;
+    let aftermath = wind_down(&mut cluster, is_patient)
+        .and_then(|()| backup.iter().try_for_each(|it| backups::check_restore(&mut cluster, it)));
 
     let history = cluster.workload.history.borrow();
     linearize::check(&history)?;

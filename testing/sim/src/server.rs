@@ -209,6 +209,22 @@ impl Drive {
         self.replicas.lose_tables();
     }
 
+    /// As `shoal restore` does, before the server starts.
+    pub fn load_replicas(&self, role: Role, load: impl FnOnce(&dyn Disk)) {
+        self.open_mark(role);
+        load(&self.replicas);
+        self.replicas.sync();
+    }
+
+    fn open_mark(&self, role: Role) {
+        let pledge = self.pledge.clone();
+        let mark = self.mark.beside(role, self.birth, move || pledge.formation());
+        match role {
+            Role::Object => self.fragments.set_mark(mark),
+            Role::Manager | Role::Meta => self.replicas.open_mark(mark),
+        }
+    }
+
     async fn keep_syncing(self) {
         loop {
             std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;
@@ -270,12 +286,7 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
     if drive.strain.is_some() {
         tokio::spawn(drive.clone().keep_surgeing(env.clone()));
     }
-    let pledge = drive.pledge.clone();
-    let mark = drive.mark.beside(config.role, drive.birth, move || pledge.formation());
-    match config.role {
-        Role::Object => drive.fragments.set_mark(mark),
-        Role::Manager | Role::Meta => drive.replicas.open_mark(mark),
-    }
+    drive.open_mark(config.role);
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint =
         Endpoint::server(env, config.cluster, config.id, keys).with_pledge(drive.pledge.clone());

@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_RECOUNT,
-    FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS,
-    FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS,
-    Summary, WIDENING_SEEDS,
+    BACKUP_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
+    FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
+    FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS,
+    SHARED_FILE_SEEDS, SLIP_SEEDS, Summary, WIDENING_SEEDS,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -87,6 +87,12 @@ fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
 fn every_promise_is_kept_while_directories_widen() {
     let widened = WIDENING.marks.iter().find(|(mark, _)| mark.0 == "a directory widened");
     assert!(widened.is_some_and(|(_, runs)| *runs >= 30), "it did too little: {:?}", *WIDENING);
+}
+
+#[test]
+fn a_backup_that_is_taken_amid_faults_is_a_sound_tree_and_a_repair_does_no_harm() {
+    let total = pass(BACKUP_SEEDS.start..BACKUP_SEEDS.start + 24);
+    assert!(total.changes > 1000 && total.checkpointed > 1000, "it did too little: {total:?}");
 }
 
 #[test]

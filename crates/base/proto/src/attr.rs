@@ -170,6 +170,11 @@ impl Access {
         Self { uid, gid, mode, acls: Acls::default(), project: 0 }
     }
 
+    /// The group's bits are an ACL's mask, so no ACL lets another user in either.
+    pub fn is_only_roots(&self) -> bool {
+        self.uid == 0 && self.mode & 0o077 == 0
+    }
+
     /// What a user's change leaves of a mode: not the bits that would lend its owner's rights to a program that
     /// another changed. As in Linux, a member of its group leaves set-group-id without group-execute.
     pub fn after_write(mode: u16, is_member: bool) -> u16 {

@@ -1,5 +1,6 @@
 //! How a file's bytes are described: extents that point into immutable objects.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
 
@@ -241,7 +242,7 @@ pub struct Segment {
 }
 
 /// An object server's question "may I delete this?", answered. A pack has the least of its members'.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// The file refers to it.
     Live,
@@ -249,4 +250,20 @@ pub enum Verdict {
     Pending,
     /// Nothing refers to it, and the shard's log rules out that anything ever will.
     Dead,
+    /// From level 4 on. Only the last backup refers to it, and it will be swept after the next.
+    Retained,
+}
+
+impl Ord for Verdict {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let order = [Self::Live, Self::Retained, Self::Pending, Self::Dead];
+        let [ours, theirs] = [self, other].map(|verdict| order.iter().position(|it| it == verdict));
+        ours.cmp(&theirs)
+    }
+}
+
+impl PartialOrd for Verdict {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }

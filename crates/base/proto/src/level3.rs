@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 
+use crate::data::Verdict;
 use crate::lock::{Ahead, CensusId, Challenge, LockKey, Recall, Release, Releases, Stamp, UseMode};
 use crate::meta::{Answer, Query, Reply};
 use crate::{Errno, FileId, Term, codec, optional};
@@ -33,6 +34,10 @@ fn lower_answer(answer: Answer) -> Result<Answer, Errno> {
             Ok(Answer::LockedAtLevel3 { attr, token, lock, ahead })
         }
         Answer::CommittedUnderQuota(committed, _) => Ok(Answer::Committed(committed)),
+        Answer::Verdicts(verdicts) => {
+            let lower = |it| if it == Verdict::Retained { Verdict::Pending } else { it };
+            Ok(Answer::Verdicts(verdicts.into_iter().map(lower).collect()))
+        }
         Answer::HasMappers(has_mappers) => {
             has_mappers.then_some(Answer::Done).ok_or(Errno::NotFound)
         }

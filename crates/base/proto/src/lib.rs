@@ -25,6 +25,7 @@ mod name;
 pub mod object;
 pub mod optional;
 pub mod quota;
+pub mod recovery;
 pub mod relay;
 pub mod scan;
 pub mod spread;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::level::{Level, Release, Switch};
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
+use crate::recovery::{ManagersBackup, Recovery, Retention};
 use crate::{Membership, NodeId, Position, ReplicaCount, SessionId, ShardId, Term};
 
 /// A call to the managers. Who may make it follows from the key that its connection proved.
@@ -58,6 +59,12 @@ pub enum Request {
     Replicas,
     /// From an operator. Answer: `Done`, once the count is logged. The shards then follow it.
     SetReplicas(ReplicaCount),
+    /// From level 4 on, as are the next two. Answer: `Recovery`.
+    Recovery,
+    /// From an operator. Answer: `Backup`.
+    Backup,
+    /// From an operator, after a restore. Answer: `Done`.
+    ResumeCollection,
 }
 
 /// An entry that each shard has committed. The managers keep the latest as a witness, for the case
@@ -127,6 +134,8 @@ pub enum Answer {
     /// And the managers' clock. It ticks in their log about once a second, while object servers report.
     AgedOrders(Box<Orders<MapUpdate>>, u64),
     Replicas(ReplicaCount),
+    Recovery(Recovery),
+    Backup(Box<ManagersBackup>),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.
@@ -324,6 +333,7 @@ pub struct MetaReport {
 
 /// How one server's replica of one shard stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ReplicaReport {
     pub shard: ShardId,
     pub state: ReplicaState,
@@ -331,7 +341,12 @@ pub struct ReplicaReport {
     pub fences: u64,
     /// How many the shard has, if this replica leads it.
     pub inodes: u64,
+    /// From level 4 on, if this replica leads a shard that has been backed up.
+    #[serde(skip)]
+    pub retention: Option<Retention>,
 }
+
+crate::optional_fields!(ReplicaReport { retention });
 
 /// How one member of a Raft group stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::lock::{
     Recall, Release, Releases, Stamp, UseMode, WaitVerdict, WriteLock,
 };
 use crate::quota::{Account, BytesLeft, Policy, SetLimit, Usage};
+use crate::recovery::{Order, SnapshotPage, SnapshotStep};
 use crate::scan::{ScanNames, StripePage};
 use crate::undelete::{Deletion, DeletionId, FindDeletions};
 use crate::{
@@ -298,20 +299,23 @@ pub enum Query {
     /// Looks for up to [`MOST_MISSES`] names of one stripe. Answer: `Found`, with locks for all, if all are
     /// absent. Otherwise `EEXIST`. From level 4.
     Absent { dir: FileId, names: Vec<Name> },
+    /// From level 4 on, for the session whose [`Order::BeginBackup`] is under way. Answer: `Snapshot`.
+    Snapshot { began: Timestamp, step: SnapshotStep },
 }
 
 impl Query {
     /// Whether it is part of a long read that should give way to every job.
     pub fn is_background(&self) -> bool {
-        matches!(
-            self,
-            Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_) | Self::Deletions(_)
-        )
+        matches!(self, Self::Snapshot { step: SnapshotStep::Rows(_) | SnapshotStep::Drift(_), .. })
+            || matches!(
+                self,
+                Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_) | Self::Deletions(_)
+            )
     }
 
     /// Whether it is an operator's, who must be able to ask what is wrong and to check what is stored.
     pub fn is_inspection(&self) -> bool {
-        matches!(self, Self::Report | Self::Scan { .. })
+        matches!(self, Self::Report | Self::Scan { .. } | Self::Snapshot { .. })
             || matches!(self, Self::ScanNames(scan) if scan.is_inspection)
     }
 }
@@ -372,6 +376,8 @@ pub enum Change {
     /// From level 4 on, to the shard of the deleted inode. Restores the name in `dir`. Answer: `Done`, or `ESTALE`
     /// if the deletion has expired or been undone.
     Undelete { id: DeletionId, dir: FileId },
+    /// From level 4 on. The capability is for [`FileId::NONE`], so it takes the servers' key. Answer: `Done`.
+    Order(Capability, Box<Order>),
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -630,6 +636,7 @@ pub enum Answer {
         next: Option<DeletionId>,
     },
     Retention(Duration),
+    Snapshot(SnapshotPage),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -821,6 +828,7 @@ impl Change {
         match self {
             Self::SetAttr { set, .. } => set.rewrite.is_some(),
             Self::Commit { commit, .. } => commit.returns.is_some(),
+            Self::Order(..) => true,
             Self::Create { node, .. } => node.is_delegated,
             Self::SetLimit(set) => set.retention.is_some(),
             change => matches!(change, Self::Delegate { .. } | Self::Undelegate { .. }),
@@ -875,6 +883,7 @@ impl Body {
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
                 Query::ScanNames(_) | Query::ScanInodes(_) | Query::Deletions(_) => "scan",
+                Query::Snapshot { .. } => "backup",
                 Query::Judge(_) | Query::Garbage | Query::RoomInTrash { .. } => "collect",
                 Query::Scan { .. }
                 | Query::Usage { .. }
@@ -897,6 +906,7 @@ impl Body {
                 Change::Lock { .. } | Change::Delegate { .. } | Change::Undelegate { .. } => "lock",
                 Change::Split { .. } => "split",
                 Change::Swept(_) | Change::BarCompactions { .. } => "collect",
+                Change::Order(..) => "order",
                 Change::SetLimit(_) => "setquota",
                 Change::Undelete { .. } => "undelete",
             },

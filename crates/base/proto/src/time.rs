@@ -37,6 +37,12 @@ pub struct Timestamp {
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
 
 impl Timestamp {
+    /// Since the Unix epoch, and zero before it.
+    pub fn millis(self) -> u64 {
+        let millis = i128::from(self.seconds) * 1000 + i128::from(self.nanos / 1_000_000);
+        millis.clamp(0, u64::MAX.into()) as u64
+    }
+
     /// Stops at the earliest and the latest second that there is.
     fn shifted(self, nanos: i128) -> Self {
         let nanos = i128::from(self.seconds) * NANOS_PER_SECOND + i128::from(self.nanos) + nanos;

@@ -52,6 +52,10 @@ impl Store for DigestingStore<'_> {
         self.store.delete(key);
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.store.whole_snapshot()
+    }
+
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         self.store.snapshot()
     }

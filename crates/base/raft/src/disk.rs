@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 pub use shoal_proto::{Membership, Position};
-use shoal_state_machine::{Read, Store};
+use shoal_state_machine::Store;
 
 use crate::GroupId;
 pub use crate::digest::Digest;
@@ -146,9 +146,6 @@ pub trait Table: Store + Send {
 
     /// Starts saving what has been applied, and says how far a crash could now take it back.
     fn checkpoint(&mut self) -> Position;
-
-    /// As [`Store::snapshot`], but of every row. It is for reading each once, so caches none.
-    fn whole_snapshot(&mut self) -> Box<dyn Read + Send>;
 
     /// It holds so many unsaved writes that it should be given no more.
     fn is_backlogged(&self) -> bool;

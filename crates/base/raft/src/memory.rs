@@ -348,6 +348,10 @@ impl Store for MemoryTable {
         self.rows.snapshot()
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.rows.snapshot()
+    }
+
     fn prefetch(&self, _key: &[u8], waiter: Option<Waiter>) -> bool {
         self.prefetches.update(|count| count.wrapping_add(1));
         let is_cold = self.prefetches.get().is_multiple_of(COLD_PERIOD);
@@ -384,10 +388,6 @@ impl Table for MemoryTable {
         let current = (self.applied.clone(), self.rows.clone());
         group.durable = std::mem::replace(&mut group.saving, current);
         group.durable.0.position
-    }
-
-    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
-        self.rows.snapshot()
     }
 
     fn is_backlogged(&self) -> bool {

@@ -35,6 +35,10 @@ impl Store for MemoryStore {
         Arc::make_mut(&mut self.0).remove(key);
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.snapshot()
+    }
+
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         Box::new(self.clone())
     }

@@ -35,6 +35,9 @@ pub trait Store: Read {
     /// otherwise keep in memory for as long as it lives.
     fn snapshot(&mut self) -> Box<dyn Read + Send>;
 
+    /// As [`Store::snapshot`], but of every row. It is for reading each once, so caches none.
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send>;
+
     /// Whether `get` would find the answer in memory. If not, the row is read in the background.
     fn prefetch(&self, _key: &[u8], _waiter: Option<Waiter>) -> bool {
         true

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request, Status};
 use shoal_proto::meta::{Answer, Query, Report};
+use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, ShardId};
 use tokio::time::timeout;
@@ -19,9 +21,25 @@ impl Managers {
             _ => Err(ManagerError::Unexpected),
         }
     }
+
+    /// `None` if the managers do not answer. It takes level 4.
+    pub async fn recovery(&self) -> Option<Recovery> {
+        match self.call_within(INSPECTION_TIMEOUT, &Request::Recovery).await {
+            Ok(manager::Answer::Recovery(recovery)) => Some(recovery),
+            _ => None,
+        }
+    }
 }
 
 impl Session {
+    /// `None` if the managers do not answer.
+    pub async fn recovery(&self) -> Option<Recovery> {
+        match self.map().has_level(Level::FOUR) {
+            true => self.managers().recovery().await,
+            false => Some(Recovery::default()),
+        }
+    }
+
     /// The report of each shard that answers in time.
     pub async fn reports(&self, patience: Duration) -> BTreeMap<ShardId, Report> {
         let ask = async |shard| {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::level::Level;
 use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Space, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
+use shoal_proto::recovery::Restore;
 use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId};
 
 use crate::shards::{Planner, Seats};
@@ -27,9 +28,11 @@ pub struct Cluster {
     forgotten: BTreeSet<NodeId>,
     #[serde(skip)]
     pub replicas: ReplicaCount,
+    #[serde(skip)]
+    pub restore: Option<Restore>,
 }
 
-shoal_proto::optional_fields!(Cluster { replicas });
+shoal_proto::optional_fields!(Cluster { replicas, restore });
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
@@ -40,6 +43,7 @@ impl Cluster {
             vouched: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             replicas: ReplicaCount::default(),
+            restore: None,
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster

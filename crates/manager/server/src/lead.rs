@@ -13,6 +13,7 @@ use shoal_proto::manager::{
     Answer, Application, Commits, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
+use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
 };
@@ -30,7 +31,7 @@ use crate::roll::Roll;
 use crate::state::{Entry, OpenSession, Record, State};
 use crate::survey::Survey;
 use crate::watch::{Objection, Silence, Watch};
-use crate::{health, review, upgrade};
+use crate::{health, restore, review, upgrade};
 
 /// How many sessions, with their hosts, the log names of those that are evicted together.
 const EVICTIONS_NAMED: usize = 8;
@@ -85,6 +86,7 @@ enum Wish {
     SwitchOn(Level),
     OperateFor(String, Verb, String),
     SetReplicas(ReplicaCount),
+    ResumeCollection,
 }
 
 impl Wish {
@@ -305,7 +307,7 @@ impl<Ticket> Lead<Ticket> {
                 })
             }
             // They would take a session that they have forgotten for one that is over.
-            (Request::KeepAlive | Request::Map { .. }, _) if has_gone_back => {
+            (Request::KeepAlive | Request::Map { .. } | Request::Backup, _) if has_gone_back => {
                 Err(Refusal::NotReady)
             }
             (Request::KeepAlive, Identity::Session(session)) => {
@@ -324,6 +326,14 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::Reasons, _) => Ok(Answer::Reasons(state.reasons.0.clone())),
             (Request::Replicas, _) => Ok(Answer::Replicas(cluster.replicas)),
+            (Request::Recovery, _) => {
+                let metas = self.watch.heartbeats(now).filter(|it| it.profile.role == Role::Meta);
+                let backup = Survey::from_iter(metas).retention();
+                Ok(Answer::Recovery(Recovery { backup, restore: cluster.restore }))
+            }
+            (Request::Backup, Identity::Server(_)) => {
+                Ok(Answer::Backup(restore::backup(state, cluster).into()))
+            }
             _ if is_busy => Err(Refusal::NotReady),
             (Request::Status, _) => {
                 self.round += 1;
@@ -356,6 +366,9 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::SetReplicas(count), Identity::Server(_)) => {
                 return wait(ticket, Wish::SetReplicas(count));
+            }
+            (Request::ResumeCollection, Identity::Server(_)) => {
+                return wait(ticket, Wish::ResumeCollection);
             }
             _ => Err(Refusal::Denied),
         };
@@ -454,6 +467,13 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
+    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>) {
+        if self.in_flight.is_none() {
+            self.has_leapt = false;
+            self.propose(cx, Entry::Restore(cx.wall), Vec::new());
+        }
+    }
+
     /// Puts the waiting wishes into the record, and returns the replies that will then be true.
     fn grant(
         &mut self,
@@ -486,6 +506,10 @@ impl<Ticket> Lead<Ticket> {
                 reasons.operate(cluster, &server, verb, &reason).map(|()| Answer::Done)
             }
             Wish::SetReplicas(count) => cluster.set_replicas(count).map(|()| Answer::Done),
+            Wish::ResumeCollection => {
+                cluster.restore.iter_mut().for_each(|restore| restore.is_collecting = true);
+                Ok(Answer::Done)
+            }
             Wish::SwitchOn(level) => {
                 upgrade::begin(cluster, roll.watch, level).map(|()| Answer::Done)
             }

@@ -12,6 +12,7 @@ mod lead;
 mod machine;
 mod past;
 mod reasons;
+mod restore;
 mod review;
 mod roll;
 mod server;

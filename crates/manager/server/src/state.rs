@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::level::Level;
 use shoal_proto::manager::{Application, Commits, Nonce};
 use shoal_proto::map::Fences;
-use shoal_proto::{SessionId, codec};
+use shoal_proto::{SessionId, Timestamp, codec};
 use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
@@ -18,6 +18,7 @@ use crate::past::Reach;
 use crate::reasons::Reasons;
 use crate::watch::Silence;
 
+const RESTORED_KEY: &[u8] = b"b";
 const CLUSTER_KEY: &[u8] = b"c";
 const DISKS_KEY: &[u8] = b"d";
 const COMMITS_KEY: &[u8] = b"e";
@@ -41,6 +42,8 @@ pub enum Entry {
     Shown(Reach),
     /// The clock's new reading, and the object servers' disks.
     Tick(u64, Records),
+    /// From level 4 on. The restored cluster goes on, at this time.
+    Restore(Timestamp),
 }
 
 /// All that the leader has decided since its last entry.
@@ -59,6 +62,8 @@ pub struct Record {
 pub struct State {
     /// Absent until the first leader has formed the cluster.
     pub cluster: Option<Cluster>,
+    /// From a backup, until the first leader goes on with it.
+    pub restored: Option<Cluster>,
     pub ledger: Ledger,
     pub reasons: Reasons,
     /// A second behind the leader's.
@@ -98,6 +103,7 @@ impl State {
             clock,
             disks,
             cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
+            restored: store.get(RESTORED_KEY).map(|row| decode(&row)),
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
             silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
             reasons: store.get(REASONS_KEY).map(|row| decode(&row)).unwrap_or_default(),
@@ -138,11 +144,29 @@ impl State {
                 store.put(DISKS_KEY, &codec::encode(&(clock, &disks)));
                 (self.clock, self.disks) = (clock, disks);
             }
+            Entry::Restore(at) => {
+                let mut cluster = self.restored.take().expect("the leader has seen it");
+                crate::restore::go_on(&mut cluster, &mut self.ledger, &mut self.clock, at);
+                store.delete(RESTORED_KEY);
+                store.put(DISKS_KEY, &codec::encode(&(self.clock, &self.disks)));
+                self.apply_record(store, Record { cluster: Some(cluster), ..Record::default() });
+            }
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));
                 self.commits = commits;
             }
         }
+    }
+
+    /// The rows that a restore gives to each manager, as encoded pairs of a key and a value.
+    pub fn backup_rows(&self, cluster: &Cluster) -> Vec<u8> {
+        let rows = [
+            (RESTORED_KEY, codec::encode(cluster)),
+            (DISKS_KEY, codec::encode(&(self.clock, &self.disks))),
+            (LEDGER_KEY, codec::encode(&self.ledger)),
+            (REASONS_KEY, codec::encode(&self.reasons)),
+        ];
+        rows.iter().flat_map(codec::encode).collect()
     }
 
     fn apply_record(&mut self, store: &mut dyn Store, record: Record) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_proto::manager::{Heartbeat, ReplicaReport, ReplicaState, Report};
+use shoal_proto::recovery::Retention;
 use shoal_proto::{Membership, NodeId, ShardId};
 
 #[derive(Default)]
@@ -51,6 +52,13 @@ impl<'a> Survey<'a> {
     /// The latest version of the fences that a shard is known to have logged.
     pub fn fences(&self, shard: ShardId) -> u64 {
         self.replicas(shard).map(|(_, replica)| replica.fences).max().unwrap_or(0)
+    }
+
+    /// What the shards' leaders retain for the last backup.
+    pub fn retention(&self) -> Option<Retention> {
+        let reports = self.shards.values().flatten().map(|(_, replica)| replica);
+        let leaders = reports.filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
+        leaders.filter_map(|leader| leader.retention).reduce(Retention::join)
     }
 
     /// Whether some replica cannot rejoin until it hears from this server.

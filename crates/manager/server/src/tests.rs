@@ -177,6 +177,7 @@ impl World {
                 state,
                 fences,
                 inodes: 0,
+                retention: None,
             })
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());

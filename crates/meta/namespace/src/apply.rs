@@ -28,8 +28,9 @@ use crate::replies::Replies;
 use crate::step::{Author, Obstacle};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Delegations, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record,
-    Registration, RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange, writers,
+    Applied, Backups, Change, Delegations, Discards, Fact, Inode, Ledger, Outcome, Prepared,
+    Record, Registration, Repair, RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange,
+    writers,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -48,6 +49,7 @@ pub struct Namespace {
     readers: BTreeSet<SessionId>,
     knows_all_readers: bool,
     uses: Uses,
+    backups: Backups,
 }
 
 impl Namespace {
@@ -70,6 +72,7 @@ impl Namespace {
             readers,
             knows_all_readers,
             uses,
+            backups: Backups::load(store),
         }
     }
 
@@ -97,6 +100,10 @@ impl Namespace {
 
     pub fn uses(&self) -> &Uses {
         &self.uses
+    }
+
+    pub fn backups(&self) -> &Backups {
+        &self.backups
     }
 
     pub fn last_serial(&self) -> u64 {
@@ -233,6 +240,9 @@ impl Writer<'_> {
             }
             Record::Undelegate(old) => old.into_iter().for_each(|it| self.undelegate(it, &[])),
             Record::ExpireDeletions(ids) => ids.into_iter().for_each(|id| self.expire(id)),
+            Record::ReleaseRetained => {
+                self.discards.overwritten.extend(self.shard.backups.release(self.store))
+            }
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -460,9 +470,33 @@ impl Writer<'_> {
                 COMPACTION_BAR.put(self.store, &(), &epoch.max(earlier));
             }
             Step::Reclaim(file) => self.reclaim(file),
+            Step::Backup(step) => {
+                self.shard.backups.take(step, self.header.last_serial);
+                BACKUPS.put(self.store, &(), &self.shard.backups);
+            }
+            Step::Repair(repair) => self.repair(repair),
             Step::SetLimit(set) => crate::policies::set_limit(self.store, set),
         }
         None
+    }
+
+    fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Links(file, links) => drop(self.edit(file, |_, it| it.attr.links = links)),
+            Repair::CountNames(dir) => drop(self.edit(dir, |writer, Inode { attr, .. }| {
+                (attr.size, attr.links) = (0, 2);
+                NAMES.scan(writer.store, &dir, &(), |_, entry| {
+                    count_name(attr, Some(entry), 1);
+                    ControlFlow::Continue(())
+                });
+            })),
+            Repair::Widen(dir, stripes) => self.restripe(dir, stripes, Vec::new()),
+            Repair::DropName(dir, name) => NAMES.delete(self.store, &(dir, name)),
+            Repair::Usage(drift) => drift.into_iter().for_each(|(accounts, amount)| {
+                let charge = Charge(accounts, amount);
+                self.shard.ledger.recharge(charge.ended(), charge);
+            }),
+        }
     }
 
     fn existing(&self, file: FileId) -> Inode {
@@ -583,12 +617,17 @@ impl Writer<'_> {
         attr.version += u64::from(alters);
 
         self.abandon(&mut inode, session, commit.abandon_below);
+        let earlier_garbage = self.discards.overwritten.len();
         let scattered = self.edit_content(&mut inode, |editor| {
             for hole in commit.holes {
                 editor.punch(hole.start..hole.end.min(old_size));
             }
             commit.extents.iter().for_each(|extent| editor.lay(extent));
         });
+        if commit.mode.compacted().is_some() && !commit.extents.is_empty() {
+            let retain = |object: &mut _| self.shard.backups.retain(self.store, object);
+            self.discards.overwritten.extract_if(earlier_garbage.., retain).for_each(drop);
+        }
 
         let writer = Registration { file, session, generation: Generation::LAST };
         if is_last && writers::deregister(self.store, &mut inode, writer) {

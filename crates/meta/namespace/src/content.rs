@@ -17,7 +17,7 @@ use shoal_state_machine::Store;
 
 use crate::segment::{Draft, Root, Totals};
 use crate::step::Obstacle;
-use crate::tables::{COMPACTION_BAR, GARBAGE, OBJECTS, SEGMENTS};
+use crate::tables::{COMPACTION_BAR, GARBAGE, OBJECTS, RETAINED, SEGMENTS};
 use crate::{Inode, View};
 
 /// A segment with more extents is due for compaction. Records of 47,008 bytes from many writers
@@ -131,8 +131,8 @@ pub fn check(
     }
     // The collector may already have deleted an object that was given up or overwritten.
     let is_live = |id| inode.has_extras && OBJECTS.get(view.0, &id).is_some();
-    let is_spent =
-        |id| view.is_abandoned(inode, id) || inode.has_extras && GARBAGE.get(view.0, &id).is_some();
+    let was_live = |id| GARBAGE.get(view.0, &id).is_some() || RETAINED.get(view.0, &id).is_some();
+    let is_spent = |id| view.is_abandoned(inode, id) || inode.has_extras && was_live(id);
     let is_safe = |&id: &ObjectId| is_live(id) || id.session == session && !is_spent(id);
     objects.iter().all(is_safe).then_some(()).ok_or(Errno::Stale.into())
 }

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Layout;
 use shoal_proto::meta::DirView;
-use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, Stripes};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, Stripes, Timestamp};
 
 use crate::View;
 use crate::plan::MAX_NAMES_TO_SPLIT;
@@ -24,6 +24,8 @@ pub enum Probe {
     Linkable(FileId),
     /// From level 4 on. All names of this shard's stripe of a directory, which has so many stripes.
     Stripe(FileId, u16),
+    /// From level 4 on. An inode's change time.
+    Changed(FileId),
 }
 
 /// The answer to the [`Probe`] of the same name.
@@ -36,6 +38,7 @@ pub enum Fact {
     Linkable(Result<Kind, Errno>),
     /// With the stripe's version. `None` if it is gone, or has too many names to move.
     Stripe(Option<(u64, Vec<(Name, Entry)>)>),
+    Changed(Option<Timestamp>),
 }
 
 /// All that the rules need to know of an inode.
@@ -72,6 +75,7 @@ impl Probe {
             Self::Node(file) => Fact::Node(view.attr(*file).as_ref().map(Summary::from)),
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
+            Self::Changed(file) => Fact::Changed(view.attr(*file).map(|attr| attr.changed)),
             Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),
             Self::Stripe(dir, _) => Fact::Stripe(
                 (view.attr(*dir).filter(|attr| attr.size <= MAX_NAMES_TO_SPLIT))

@@ -88,6 +88,10 @@ pub struct Ledger {
 }
 
 impl Allowance {
+    pub(crate) fn given_up(self) -> Self {
+        Self::spent(self.limit)
+    }
+
     fn spent(limit: Amount) -> Self {
         Self { limit, left: Amount::ZERO }
     }

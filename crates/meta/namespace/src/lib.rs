@@ -8,6 +8,7 @@
 mod apply;
 mod content;
 mod delegations;
+mod export;
 mod fact;
 mod fences;
 mod file_locks;
@@ -18,6 +19,7 @@ mod policies;
 mod prefetch;
 mod record;
 mod replies;
+mod retention;
 mod segment;
 mod step;
 mod tables;
@@ -35,7 +37,8 @@ pub use record::{
     Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,
 };
-pub use step::{Author, Inode, Step, Update};
+pub use retention::{BackupStep, Backups};
+pub use step::{Author, Inode, Repair, Step, Update};
 pub use trash::{Dated, Keep};
 pub use uses::{FileUse, UseRequests, Uses};
 pub use view::{Leftovers, View};

@@ -82,6 +82,8 @@ pub enum Record {
     Undelegate(Vec<Registration>),
     /// From level 4 on. These deletions can no longer be undone.
     ExpireDeletions(Vec<DeletionId>),
+    /// From level 4 on. Makes garbage of some more of the retained objects that no backup needs.
+    ReleaseRetained,
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

@@ -9,13 +9,16 @@ use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{FencingToken, FileLock, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::quota::SetLimit;
+use shoal_proto::recovery::Drift;
 use shoal_proto::undelete::{DeletionId, Orphan};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Stripes, Timestamp};
 
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
-use crate::{Delegate, Fact, Keep, Probe, Registration, View, Writers, content};
+use crate::{
+    BackupStep, Backups, Delegate, Fact, Keep, Probe, Registration, View, Writers, content,
+};
 
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
@@ -133,6 +136,22 @@ pub enum Step {
         file: FileId,
         project: u32,
     },
+    /// From level 4 on, as is the next.
+    Backup(BackupStep),
+    Repair(Repair),
+}
+
+/// What only `fsck --repair` does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Repair {
+    Links(FileId, u32),
+    /// Sets a stripe's size and links from its names.
+    CountNames(FileId),
+    /// Deletes a name whose directory is not there.
+    DropName(FileId, Name),
+    Usage(Drift),
+    /// Gives a stripe the map that others have, and drops the names that then belong to those.
+    Widen(FileId, Stripes),
 }
 
 /// Attributes to set, already judged.
@@ -262,6 +281,7 @@ impl Step {
             Self::Restore { id, file, .. } => {
                 holds(view.undoable(*id).is_ok_and(|it| it.entry.file == *file))
             }
+            Self::Backup(step) => Ok(Backups::load(view.0).check(*step)?),
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Unlink(_)
@@ -276,6 +296,7 @@ impl Step {
             | Self::Pin(_)
             | Self::Watch(_)
             | Self::Swept(_)
+            | Self::Repair(_)
             | Self::BarCompactions(_)
             | Self::SetLimit(_)
             | Self::Register(_)

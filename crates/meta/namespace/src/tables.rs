@@ -22,7 +22,7 @@ use crate::ledger::{Allowance, Standing};
 use crate::policies::StoredRule;
 use crate::segment::Root;
 use crate::trash::{Dated, ExpiryKey};
-use crate::{Decision, Delegate, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
+use crate::{Backups, Decision, Delegate, FileUse, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
 pub const FENCES: Table<(), Fences> = Table::new(b'f');
@@ -68,6 +68,9 @@ pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
 pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 /// Objects that extents once referred to, until they are deleted.
 pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
+/// From level 4 on, as is the next. Objects that compaction has replaced and that a backup may need.
+pub const RETAINED: Table<ObjectId, (Object, u64)> = Table::new(b'T');
+pub const BACKUPS: Table<(), Backups> = Table::new(b'B');
 /// The epoch of the earliest map under which a compaction may have begun.
 pub const COMPACTION_BAR: Table<(), u64> = Table::new(b'C');
 
@@ -256,6 +259,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         store.scan(&from, &until, &mut |_, value| visit(self.decode(value)));
     }
 
+    /// The value of a row of the store's, if that is of this table.
+    pub fn decode_if_own(&self, key: &[u8], value: &[u8]) -> Option<V> {
+        key.starts_with(&self.encode(&())).then(|| self.decode(value))
+    }
+
     fn encode(&self, key: &impl Key) -> KeyBytes {
         let mut bytes = KeyBytes::from_slice(&[BULK, self.tag][usize::from(!self.is_bulk)..]);
         key.append_to(&mut bytes);
@@ -312,6 +320,8 @@ fn it_is_encoded_as_listed() {
     check(OBJECTS);
     check(ABANDONED);
     check(GARBAGE);
+    check(RETAINED);
+    check(BACKUPS);
     check(COMPACTION_BAR);
     check(USAGE);
     check(ALLOWANCES);

@@ -110,6 +110,8 @@ impl View<'_> {
             Verdict::Live
         } else if GARBAGE.get(self.0, &id).is_some() {
             Verdict::Pending
+        } else if RETAINED.get(self.0, &id).is_some() {
+            Verdict::Retained
         } else if fences.has_settled(id.session)
             || self.inode(id.file).is_none_or(|inode| self.is_abandoned(&inode, id))
         {

@@ -13,6 +13,7 @@ use shoal_node::Peers;
 use shoal_proto::load::Delays;
 use shoal_proto::manager::Commits;
 use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, ToShard};
+use shoal_proto::recovery::Retention;
 use shoal_proto::{Errno, NodeId, ShardId, codec};
 use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas, Witness};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
@@ -128,6 +129,7 @@ pub struct Told {
     /// The version of the fences that is in its log.
     pub fences: u64,
     pub inodes: u64,
+    pub retention: Option<Retention>,
 }
 
 impl Host {
@@ -220,6 +222,10 @@ impl Owner for Host {
             }
             Output::Fenced(version) => {
                 self.told.lock().entry(shard).or_default().fences = version;
+                None
+            }
+            Output::Retaining(retention) => {
+                self.told.lock().entry(shard).or_default().retention = Some(retention);
                 None
             }
             Output::Inodes(count) => {

@@ -141,8 +141,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.heard.extend(self.host.relay.take_heartbeats());
         let replicas = self.replicas.statuses().into_iter().map(|status| {
             let shard = shard_of(status.group);
-            let Told { fences, inodes } = self.host.told(shard);
-            ReplicaReport { shard, state: shoal_node::standing(status), fences, inodes }
+            let Told { fences, inodes, retention } = self.host.told(shard);
+            ReplicaReport { shard, state: shoal_node::standing(status), fences, inodes, retention }
         });
         let sessions = self.heard.iter().copied().collect();
         MetaReport { sessions, replicas: replicas.collect(), waits }

@@ -1,7 +1,7 @@
 //! What a list of steps touches: whose caches it spoils, and what it must have to itself.
 
 use shoal_locks::{Purpose, Scope};
-use shoal_namespace::{Probe, Step};
+use shoal_namespace::{Probe, Repair, Step};
 use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
@@ -48,6 +48,9 @@ impl Footprint {
             }
             Step::Expect(Probe::Empty(dir) | Probe::Stripe(dir, _), _) => {
                 self.claims.push((Subject::Node(dir), Counting))
+            }
+            Step::Expect(Probe::Changed(file), _) => {
+                self.claims.push((Subject::Node(file), Exclusive))
             }
             Step::Pin(dir) => self.claims.push((Subject::Node(dir), Exclusive)),
             Step::Bind { dir, ref name, from, .. } => {
@@ -96,7 +99,7 @@ impl Footprint {
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
             // Its `Access` is in doubt meanwhile, so no reader goes by a map that has been replaced.
-            Step::Widen { dir, .. } => {
+            Step::Widen { dir, .. } | Step::Repair(Repair::Widen(dir, _)) => {
                 self.take_whole(dir);
                 self.spoils.extend([Scope::NamesIn(dir), Scope::One(Subdirs(dir))]);
             }
@@ -106,6 +109,10 @@ impl Footprint {
             // The count of stored bytes falls, on which no plan rests.
             Step::Reclaim(file) => self.spoil([Inode(file)]),
             Step::Delegate(..) | Step::Undelegate(..) | Step::Register(_) => {}
+            Step::Repair(Repair::Links(file, _) | Repair::CountNames(file)) => {
+                self.take_whole(file)
+            }
+            Step::Repair(Repair::DropName(..) | Repair::Usage(_)) | Step::Backup(_) => {}
             Step::Inherit(_) | Step::Swept(_) | Step::BarCompactions(_) | Step::SetLimit(_) => {}
         }
     }

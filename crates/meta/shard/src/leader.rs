@@ -23,6 +23,7 @@ use shoal_state_machine::{Context, VOUCH_LEAP};
 
 use crate::alerts::AlertOp;
 use crate::atimes::PendingAtimes;
+use crate::backup::BackupDuties;
 use crate::census::Census;
 use crate::change::{ChangeOp, DelegationRecalls, Deliveries, Lines, Splitting, Task, Widenings};
 use crate::claims::Claims;
@@ -110,6 +111,7 @@ pub struct Leader {
     pub widenings: Widenings,
     pub collector: Collector,
     pub census: Census,
+    pub backup: BackupDuties,
     pub trash: Trash,
     pub watches: Watches,
     pub atimes: PendingAtimes,
@@ -183,6 +185,7 @@ impl Leader {
             collector: Collector::default(),
             census: Census::new(now, namespace),
             trash: Trash::default(),
+            backup: BackupDuties::default(),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
             quotas: Quotas::default(),
@@ -282,7 +285,7 @@ impl Turn<'_, '_> {
             || matches!(
                 body,
                 Body::Query(Query::Usage { .. } | Query::Policies(_))
-                    | Body::Change(_, Change::SetLimit(_))
+                    | Body::Change(_, Change::SetLimit(_) | Change::Order(..))
             );
         if self.config.squash_root && !is_operators {
             caller = caller.squashed();
@@ -423,6 +426,7 @@ impl Turn<'_, '_> {
             self.leader.waits.signal(Event::Confirmed);
             self.log_housekeeping();
             self.sweep_delegations();
+            self.tend_backups();
         }
         self.leader.heat.pass_time(now);
         self.leader.widenings.pass_time(now);

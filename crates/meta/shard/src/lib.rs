@@ -16,12 +16,14 @@
 //! | `participant` | plays a part in another shard's transaction |
 //! | `quota` | gets allowances, and on one shard shares the limits out |
 //! | `trash` | lets deleted files expire, and give way when disks are full |
+//! | `backup` | takes its part of a snapshot of all shards, and retains objects for the last backup |
 //! | `deadlocks` | on one shard, finds cycles among the waits for `fcntl` locks |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `forecast`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
 mod alerts;
 mod atimes;
+mod backup;
 mod bequests;
 mod census;
 mod change;
@@ -64,6 +66,7 @@ use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share, ToShard};
+use shoal_proto::recovery::Retention;
 use shoal_proto::timeouts::FENCE_LEASE;
 use shoal_proto::{
     CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, Timestamp, codec,
@@ -161,6 +164,8 @@ pub enum Output {
     Fenced(u64),
     /// How many the shard now has.
     Inodes(u64),
+    /// What it now retains for the last backup.
+    Retaining(Retention),
     /// It is evicting this session without the managers.
     Evicting(SessionId),
     /// The waits that have ended since it last told of any.

@@ -90,7 +90,7 @@ impl Turn<'_, '_> {
             let key = match *probe {
                 Probe::Name(dir, ref name) => LockKey::Name(dir, self.config.name_key.hash(name)),
                 Probe::Node(file) | Probe::Linkable(file) => LockKey::Access(file),
-                Probe::Empty(dir) | Probe::Parent(dir) => LockKey::Inode(dir),
+                Probe::Empty(it) | Probe::Parent(it) | Probe::Changed(it) => LockKey::Inode(it),
                 Probe::Stripe(dir, _) => {
                     self.await_stillness(id, dir, op.log_end)?;
                     continue;
@@ -266,12 +266,13 @@ impl Turn<'_, '_> {
                 return;
             }
             self.leader.ops.insert(id, op);
-        } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket())
+        } else if committed
+            .is_some_and(|ticket| ticket <= self.namespace.last_ticket() || self.is_serving())
             && self.leader.cache_locks.watches_handed_over_until().is_none()
         {
             mark!("a commit came that was resolved already");
             // Our store has had that vote and has it no more. A deposed leader, which may never
-            // have had it, must not say that it is resolved.
+            // have had it, must not say that it is resolved. A confirmed one has lost it to a vouch.
             self.send(txn.coordinator, Message::Resolved(txn));
         }
     }

@@ -12,7 +12,7 @@ use shoal_proto::level::Level;
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, UseMode, WHOLE_FILE};
 use shoal_proto::meta::{
     Answer, CutId, DirView, Found, Intent, MOST_MISSES, Node, Opened, PAGE_ITEMS, Query, Refusal,
-    Reply, Rider, Share,
+    Reply, Rider, Share, Table,
 };
 use shoal_proto::{
     Attr, Caller, Capability, Errno, FileId, Kind, Name, RequestSeq, Rights, SessionId, Time, mark,
@@ -353,6 +353,13 @@ impl Turn<'_, '_> {
                 return Err(Errno::NotPermitted.into());
             }
             Query::Scan { table, ref after } => {
+                // Or `fsck` could take a transaction that stays in doubt for a flaw, and repair it.
+                if matches!(table, Table::Inodes | Table::Names)
+                    && let Some(&(key, _)) =
+                        self.leader.doubts.iter().find(|(_, ticket)| *ticket <= reader.horizon)
+                {
+                    self.await_outcome(id, key, reader.horizon)?;
+                }
                 let (rows, next) = self.view().rows(table, after.as_deref(), PAGE_ITEMS);
                 Answer::Rows { rows, next }
             }
@@ -373,6 +380,9 @@ impl Turn<'_, '_> {
             Query::Deletions(ref find) => self.find_deletions(id, reader, find)?,
             Query::Retention(project) => Answer::Retention(self.view().retention(project)),
             Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused)?,
+            Query::Snapshot { began, ref step } => {
+                Answer::Snapshot(self.snapshot_step(id, (reader.asker.session, began), step)?)
+            }
             Query::Report => Answer::Report(Box::new(self.report())),
         })
     }

@@ -29,6 +29,8 @@ pub enum Event {
     Cleared(Scope),
     /// What stood in the way of a demand for some of a file's bytes may have gone.
     Unlocked(Obstacle),
+    /// The pause for a snapshot of all shards is over.
+    Resumed,
     /// A claim was given up.
     Unclaimed(Subject),
     /// A prepared transaction that would change this has its outcome.

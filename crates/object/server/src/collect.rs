@@ -4,6 +4,7 @@
 //! committed only its holders know of, so each has its own fragments *judged*. Judging also catches
 //! whatever a sweep missed. A pack is never swept, only judged: see [`crate::packs`].
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use futures_util::future::join_all;
 use shoal_proto::data::{Object, ObjectId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, PAGE_ITEMS, Query};
-use shoal_proto::object::{Cursor, Part, Request};
+use shoal_proto::object::{Cursor, Part, Refusal, Request};
 use shoal_proto::{Caller, FileId, HashMap, NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
+use crate::pace::Chore;
 use crate::packs::Packs;
 use crate::rewrite;
 use crate::server::Server;
@@ -28,17 +30,21 @@ pub const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
-    let collector = Collector { server, session, packs: Packs::new(server, session) };
+    let (packs, may_delete) = (Packs::new(server, session), Cell::new(false));
+    let collector = Collector { server, session, packs, may_delete };
     // Rounds are never cut short, or the doubts that one had taken would be forgotten.
     let judging = async {
         while !session.is_ended() {
             collector.judge().await;
+            collector.forget_unwanted_stuck().await;
             sleep(JUDGE_PAUSE).await;
         }
     };
     let sweeping = async {
         while !session.is_ended() {
-            collector.sweep().await;
+            if collector.may_delete.get() {
+                collector.sweep().await;
+            }
             sleep(SWEEP_PAUSE).await;
         }
     };
@@ -78,17 +84,30 @@ struct Collector<'a> {
     server: &'a Server,
     session: &'a Session,
     packs: Packs<'a>,
+    may_delete: Cell<bool>,
 }
 
 impl Collector<'_> {
+    /// Only a restore turns collection off, and that ends every session. So leave holds for a whole session.
+    async fn ask_leave_to_delete(&self) -> bool {
+        if !self.may_delete.get() {
+            self.may_delete.set(self.session.recovery().await.is_some_and(|it| it.is_collecting()));
+        }
+        self.may_delete.get()
+    }
+
     async fn judge(&self) {
         let duties = &self.server.duties;
-        self.list_doubted_groups().await;
-        let doubts = duties.lock().take_doubts();
+        let doubts = if self.ask_leave_to_delete().await {
+            self.list_doubted_groups().await;
+            duties.lock().take_doubts()
+        } else {
+            self.take_damaged_strays().await
+        };
         let (mut dead, mut undecided) = (Vec::new(), Vec::new());
         for (fragment, verdict) in self.verdicts(doubts).await {
             match verdict {
-                Some(Verdict::Live) => {}
+                Some(Verdict::Live | Verdict::Retained) => {}
                 Some(Verdict::Dead) => dead.push(fragment),
                 Some(Verdict::Pending) | None => undecided.push(fragment),
             }
@@ -97,18 +116,38 @@ impl Collector<'_> {
         if self.server.store.delete(dead.clone(), || Ok(())).await.is_err() {
             duties.lock().doubt(dead);
         }
+    }
 
-        // An object that cannot be rebuilt is no loss unless a file refers to it. Most are what a
-        // writer had got halfway with.
+    /// An object that cannot be rebuilt is no loss unless a file refers to it. Most are what a
+    /// writer had got halfway with.
+    async fn forget_unwanted_stuck(&self) {
+        let duties = &self.server.duties;
         let stuck = duties.lock().stuck();
         let (packs, own): (Vec<_>, Vec<_>) = stuck.into_iter().partition(|it| it.object.is_pack());
         let said = judge(self.session, own.iter().map(|part| part.object.id)).await;
         let own = own.into_iter().map(|part| (part, said.get(&part.object.id).copied()));
         for (part, verdict) in own.chain(self.packs.judge(packs).await) {
-            if matches!(verdict, Some(Verdict::Dead | Verdict::Pending)) {
+            if verdict.is_some_and(|verdict| verdict != Verdict::Live) {
                 duties.lock().forget(part.into());
             }
         }
+    }
+
+    /// While collection is off, only these are judged: they cannot be handed over, and would keep the
+    /// cluster from being healthy. Most are what a loss of power has left of deleted fragments.
+    async fn take_damaged_strays(&self) -> BTreeSet<Cursor> {
+        let Server { duties, store, .. } = self.server;
+        let (doubts, mut damaged) = (duties.lock().take_doubts(), BTreeSet::new());
+        let groups = BTreeSet::from_iter(doubts.iter().map(|fragment| fragment.group));
+        groups.into_iter().for_each(|group| duties.lock().doubt_rest(group, None));
+        for part in store.find(doubts.into_iter().collect()).await.unwrap_or_default() {
+            let is_stray = duties.lock().is_stray(part.group(), part.position());
+            if is_stray && self.server.read_for(Chore::Repair, part).await == Err(Refusal::Corrupt)
+            {
+                damaged.insert(part.into());
+            }
+        }
+        damaged
     }
 
     async fn list_doubted_groups(&self) {

@@ -81,7 +81,7 @@ impl Rewriter<'_> {
         let mut moves = BTreeMap::<(FileId, Option<ObjectId>), BTreeSet<ObjectId>>::new();
         for (part, mut ids) in claims {
             let verdict = ids.iter().map(|id| said.get(id)).min().unwrap_or(Some(&Verdict::Dead));
-            if verdict != Some(&Verdict::Dead) {
+            if !matches!(verdict, Some(Verdict::Dead | Verdict::Retained)) {
                 let exposure = &mut self.server.duties.lock().exposure;
                 let counts = verdict != Some(&Verdict::Pending) || exposure.is_new(part.object);
                 *left.entry(part.object.placement).or_default() += u64::from(counts);

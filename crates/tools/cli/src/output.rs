@@ -3,10 +3,11 @@
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write, stdout};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+use shoal_proto::Timestamp;
 
 const SPINNER_PERIOD: Duration = Duration::from_millis(100);
 
@@ -51,6 +52,11 @@ pub fn escaped(path: &Path) -> String {
         Some(text) if !text.contains(char::is_control) => text.into(),
         _ => format!("{path:?}"),
     }
+}
+
+/// As RFC 3339 has it, to the second.
+pub fn utc(time: Timestamp) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.millis())).to_string()
 }
 
 /// Shows on a terminal that work goes on, until it is dropped. `template` is indicatif's.

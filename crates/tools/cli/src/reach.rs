@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nix::unistd::{getegid, geteuid, getgroups};
 use serde::de::DeserializeOwned;
+use shoal_backup::Operator;
 use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
 use shoal_proto::manager::{Request, Status};
@@ -45,15 +46,25 @@ impl Reach {
         Ok(ClientConfig::load(&self.config)?)
     }
 
-    /// Asks the managers with the servers' key, which is looked for beside the clients'.
+    /// Gives a client's session the powers of the servers' key.
+    pub fn operator(&self, client: &Client) -> anyhow::Result<Operator> {
+        let config = self.load()?;
+        Ok(Operator::new(config.cluster, client.session(), &as_server(&config)?)?)
+    }
+
+    /// Asks the managers with the servers' key.
     pub fn operate(&self, request: &Request) -> anyhow::Result<()> {
         let config = self.load()?;
-        let keys = ServerKeys::load(&config.key_file.with_file_name("server.key"))
-            .context("this takes the servers' key, so run it as root on a server")?;
-        let endpoint = Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys);
-        let managers = Managers::new(&endpoint, config.managers);
+        let managers = Managers::new(&as_server(&config)?, config.managers);
         block_on(async { Ok(managers.call_within(INSPECTION_TIMEOUT, request).await.map(drop)?) })
     }
+}
+
+/// The servers' key is looked for beside the clients'.
+fn as_server(config: &ClientConfig) -> anyhow::Result<Endpoint> {
+    let keys = ServerKeys::load(&config.key_file.with_file_name("server.key"))
+        .context("this takes the servers' key, so run it as root on a server")?;
+    Ok(Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys))
 }
 
 /// A client's configuration, if this user may read its key.

@@ -29,6 +29,8 @@ enum Claim {
     Name(Kind),
     Entry,
     Subdirectory,
+    /// One of so many.
+    Stripe(u16),
 }
 
 #[derive(Default)]
@@ -64,7 +66,7 @@ impl Balance {
         }
     }
 
-    fn count_inode(&mut self, &Attr { file, kind, links, size, parent, .. }: &Attr) {
+    fn count_inode(&mut self, &Attr { file, kind, links, size, parent, stripes, .. }: &Attr) {
         if kind != Kind::Directory {
             self.files += 1;
             self.add(file, Claim::Name(kind), links.into()).inodes += 1;
@@ -74,7 +76,9 @@ impl Balance {
         if parent.is_some() {
             self.directories += 1;
             self.add(file, Claim::Name(kind), (file != FileId::ROOT).into()).inodes += 1;
+            self.add(file, Claim::Stripe(stripes.count()), stripes.count().into());
         }
+        self.add(file, Claim::Stripe(stripes.count()), -1);
         self.add(file, Claim::Entry, size as i64);
         if links > 2 {
             self.add(file, Claim::Subdirectory, (links - 2).into());

@@ -1,9 +1,10 @@
 //! One look at some buckets of the tree: their inodes, then their names, and what does not add up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::meta::Row;
-use shoal_proto::{Attr, Entry, FileId, HashMap, HashSet, Kind, Name, Timestamp};
+use shoal_proto::recovery::Link;
+use shoal_proto::{Attr, Entry, FileId, HashMap, HashSet, Kind, Name, ShardId, Stripes, Timestamp};
 
 use crate::balance::Bucket;
 
@@ -11,15 +12,33 @@ use crate::balance::Bucket;
 /// renaming all set `changed`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Flaw {
-    #[error("`{name}` in directory {dir} names inode {file}, and one of the two is not there")]
-    Dangling { dir: FileId, name: Name, file: FileId },
+    #[error("{link}, and one of the two is not there")]
+    Dangling { link: Link, shard: ShardId },
     #[error("no path leads to inode {file}")]
     Unreachable { file: FileId, changed: Timestamp },
     #[error("inode {file} claims {claimed} {what}, and has {found}")]
-    Miscounted { file: FileId, changed: Timestamp, what: &'static str, claimed: u64, found: u64 },
+    Miscounted {
+        file: FileId,
+        changed: Timestamp,
+        what: &'static str,
+        claimed: u64,
+        found: u64,
+        /// The shards with its stripes, if it is a directory.
+        holders: BTreeSet<ShardId>,
+    },
+    #[error("{link}, which is a directory with another name")]
+    SecondName { link: Link, changed: Timestamp, kept: (FileId, Name) },
+    #[error("directory {dir} has stripes that are missing or outdated")]
+    LacksStripes { dir: FileId, holder: ShardId, parent: FileId },
 }
 
-/// A linked inode, with a directory's stripes summed.
+impl Flaw {
+    pub fn dangling(&self) -> Option<&Link> {
+        if let Self::Dangling { link, .. } = self { Some(link) } else { None }
+    }
+}
+
+/// A linked inode, or a directory's home.
 struct Inode {
     kind: Kind,
     changed: Timestamp,
@@ -33,6 +52,43 @@ struct Directory {
     subdirectories: u64,
     claimed_entries: u64,
     entries: u64,
+    /// The latest change time of its stripes.
+    changed: Timestamp,
+    /// The map that each stripe has.
+    stripes: BTreeMap<ShardId, Stripes>,
+    parent: Option<FileId>,
+    names: Vec<(FileId, Name)>,
+}
+
+impl Directory {
+    fn flaws(mut self, file: FileId, flaws: &mut BTreeSet<Flaw>) {
+        let Self { changed, parent, .. } = self;
+        self.names.sort_by_key(|(dir, name)| (Some(*dir) != parent, *dir, name.clone()));
+        if let Some((&holder, widest)) = self.stripes.iter().max_by_key(|(_, map)| map.count())
+            && widest.shards(file).any(|shard| self.stripes.get(&shard) != Some(widest))
+        {
+            let parent = self.names.first().map_or(FileId::ROOT, |(dir, _)| *dir);
+            flaws.insert(Flaw::LacksStripes { dir: file, holder, parent });
+        }
+        for (dir, name) in self.names.iter().skip(1).cloned() {
+            let kept = self.names[0].clone();
+            flaws.insert(Flaw::SecondName { link: Link { dir, name, file }, changed, kept });
+        }
+        let counts = [
+            ("subdirectories", self.claimed_subdirectories, self.subdirectories),
+            ("entries", self.claimed_entries, self.entries),
+        ];
+        if let Some((what, claimed, found)) = counts.into_iter().find(|it| it.1 != it.2) {
+            flaws.insert(Flaw::Miscounted {
+                file,
+                changed,
+                what,
+                claimed,
+                found,
+                holders: self.stripes.into_keys().collect(),
+            });
+        }
+    }
 }
 
 pub struct Census<'a> {
@@ -53,29 +109,35 @@ impl<'a> Census<'a> {
     }
 
     /// Every inode must come before any name.
-    pub fn count(&mut self, row: Row) {
+    pub fn count(&mut self, shard: ShardId, row: Row) {
         match row {
-            Row::Inode(attr) if attr.links > 0 && self.covers(attr.file) => self.count_inode(&attr),
-            Row::Name { dir, name, entry } => self.count_name(dir, name, entry),
+            Row::Inode(attr) if attr.links > 0 && self.covers(attr.file) => {
+                self.count_inode(shard, &attr)
+            }
+            Row::Name { dir, name, entry } => self.count_name(shard, dir, name, entry),
             Row::Inode(_) | Row::Object(_) => {}
         }
     }
 
-    fn count_inode(&mut self, attr: &Attr) {
+    fn count_inode(&mut self, shard: ShardId, attr: &Attr) {
         let (kind, changed) = (attr.kind, attr.changed);
         let links = if kind == Kind::Directory { 1 } else { attr.links };
         // The root has no name.
         let names = (attr.file == FileId::ROOT).into();
         let inode = self.inodes.entry(attr.file).or_insert(Inode { kind, changed, links, names });
-        inode.changed = inode.changed.max(changed);
         if kind == Kind::Directory {
             let directory = self.directories.entry(attr.file).or_default();
             directory.claimed_subdirectories += u64::from(attr.links.saturating_sub(2));
             directory.claimed_entries += attr.size;
+            directory.changed = directory.changed.max(changed);
+            directory.stripes.insert(shard, attr.stripes);
+            if attr.parent.is_some() {
+                (inode.changed, directory.parent) = (changed, attr.parent);
+            }
         }
     }
 
-    fn count_name(&mut self, dir: FileId, name: Name, Entry { file, kind }: Entry) {
+    fn count_name(&mut self, shard: ShardId, dir: FileId, name: Name, Entry { file, kind }: Entry) {
         let directory = self.directories.get_mut(&dir).map(|directory| {
             directory.entries += 1;
             directory.subdirectories += u64::from(kind == Kind::Directory);
@@ -83,7 +145,9 @@ impl<'a> Census<'a> {
         let inode = self.inodes.get_mut(&file).filter(|inode| inode.kind == kind);
         let inode = inode.map(|inode| inode.names += 1);
         if directory.is_none() && self.covers(dir) || inode.is_none() && self.covers(file) {
-            self.dangling.insert(Flaw::Dangling { dir, name, file });
+            self.dangling.insert(Flaw::Dangling { link: Link { dir, name, file }, shard });
+        } else if let Some(named) = self.directories.get_mut(&file) {
+            named.names.push((dir, name));
         }
     }
 
@@ -93,20 +157,19 @@ impl<'a> Census<'a> {
         for (file, Inode { changed, links, names, .. }) in self.inodes {
             if names == 0 || cyclic.contains(&file) {
                 flaws.insert(Flaw::Unreachable { file, changed });
-                continue;
-            }
-            let counts = self.directories.get(&file).into_iter().flat_map(|directory| {
-                let Directory { claimed_subdirectories, subdirectories, .. } = *directory;
-                [
-                    ("subdirectories", claimed_subdirectories, subdirectories),
-                    ("entries", directory.claimed_entries, directory.entries),
-                ]
-            });
-            let mut counts = counts.chain([("names", links.into(), names.into())]);
-            if let Some((what, claimed, found)) = counts.find(|count| count.1 != count.2) {
-                flaws.insert(Flaw::Miscounted { file, changed, what, claimed, found });
+            } else if links != names && !self.directories.contains_key(&file) {
+                let (what, claimed, found) = ("names", links.into(), names.into());
+                flaws.insert(Flaw::Miscounted {
+                    file,
+                    changed,
+                    what,
+                    claimed,
+                    found,
+                    holders: BTreeSet::new(),
+                });
             }
         }
+        self.directories.into_iter().for_each(|(file, it)| it.flaws(file, &mut flaws));
         flaws
     }
 }
@@ -128,12 +191,15 @@ mod tests {
     /// Inodes are (id, links, size), and names are (directory, inode). A repeated id is a further stripe.
     fn rows(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Vec<Row> {
         let mut homes = BTreeSet::new();
+        let stripes =
+            |file| Stripes::new(inodes.iter().filter(|it| it.0 == file).count() as u16, 8);
         let inodes = inodes.iter().map(|&(file, links, size)| {
             let access = Access::new(0, 0, 0);
             let new = Attr::new(entry(file), access, FileId::ROOT, Timestamp::default());
             Row::Inode(Attr {
                 links,
                 size,
+                stripes: stripes(file),
                 parent: new.parent.filter(|_| homes.insert(file)),
                 ..new
             })
@@ -143,6 +209,16 @@ mod tests {
             Row::Name { dir: FileId(dir), name, entry: entry(file) }
         });
         inodes.chain(names).collect()
+    }
+
+    fn count(census: &mut Census<'_>, rows: Vec<Row>) {
+        for row in rows {
+            let shard = match &row {
+                Row::Inode(it) => it.stripes.shards(it.file).nth(it.parent.is_none().into()),
+                _ => None,
+            };
+            census.count(shard.unwrap_or_default(), row);
+        }
     }
 
     fn balance(rows: &[Row]) -> Balance {
@@ -158,7 +234,7 @@ mod tests {
         let cyclic = balance.take_cycles();
         let focus = balance.doubtful(&cyclic).map(|(bucket, _)| bucket).collect();
         let mut census = Census::new(&focus);
-        rows.into_iter().for_each(|row| census.count(row));
+        count(&mut census, rows);
         census.flaws(&cyclic).iter().map(Flaw::to_string).collect()
     }
 
@@ -173,7 +249,7 @@ mod tests {
 
         let all = (1..12).map(|file| Bucket::of(FileId(file))).collect();
         let mut census = Census::new(&all);
-        rows.into_iter().for_each(|row| census.count(row));
+        count(&mut census, rows);
         assert_eq!(census.flaws(&cyclic), BTreeSet::new());
     }
 

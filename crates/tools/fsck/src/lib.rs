@@ -7,6 +7,7 @@ mod balance;
 mod census;
 mod objects;
 mod paths;
+mod repair;
 mod shards;
 mod tree;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 pub use objects::{Objects, check as check_objects};
 pub use paths::paths_of;
+pub use repair::{Repairs, repair};
 use serde::Serialize;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Refusal;
@@ -40,6 +42,15 @@ pub enum Error {
     Refused(ShardId, Refusal),
     #[error("shard {0} answered another question; do all servers run the same version?")]
     Confused(ShardId),
+    #[error(
+        "{0} is out of reach, so what seems lost may not be, and nothing was repaired; \
+         see `shoal status`"
+    )]
+    OutOfReach(String),
+    #[error("/lost+found is not a directory that only root may enter; rename it, and repair again")]
+    Exposed,
+    #[error(transparent)]
+    Order(#[from] shoal_backup::Error),
 }
 
 /// All that a check has counted.

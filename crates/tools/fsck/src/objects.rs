@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use shoal_erasure::{Failure, Servers};
 use shoal_proto::data::{Object, ObjectId, PlacementGroupId, Verdict};
-use shoal_proto::map::ClusterMap;
+use shoal_proto::map::{ClusterMap, Node};
 use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Cursor, Depth, Part, Request};
 use shoal_proto::spread::{Promise, Spread};
@@ -49,12 +49,20 @@ pub struct Objects {
     /// Those that must be kept for now: a writer that is not yet evicted may commit them, or a
     /// reader may still read them.
     pub pending_objects: u64,
+    /// Objects that compaction has replaced, and that stay for the last backup's sake. They are no orphans.
+    pub retained_objects: u64,
     /// The files of the missing objects, up to a million.
     pub damaged_inodes: BTreeSet<FileId>,
     /// The inodes of some of the exposed objects.
     pub exposed_files: BTreeSet<FileId>,
     /// Object servers that did not answer. What they hold counts as not found.
     pub silent_servers: BTreeSet<String>,
+    /// Those that were gone.
+    #[serde(skip)]
+    pub(crate) unasked_servers: Vec<Node>,
+    /// The missing objects of `damaged_inodes`.
+    #[serde(skip)]
+    pub(crate) missing: BTreeSet<ObjectId>,
 }
 
 impl Objects {
@@ -72,14 +80,21 @@ impl Objects {
     }
 
     /// Counts a live object that lacked a fragment at the first look.
-    fn count_suspect(&mut self, files: impl Iterator<Item = FileId>, tally: &Tally) {
+    fn count_suspect(&mut self, ids: impl Iterator<Item = ObjectId>, tally: &Tally) {
         if tally.is_whole() {
             self.mended_objects += 1;
         } else if tally.is_readable() {
             self.degraded_objects += 1;
         } else {
             self.missing_objects += 1;
-            self.damaged_inodes.extend(files.take(MOST_DAMAGED - self.damaged_inodes.len()));
+            for id in ids {
+                if self.damaged_inodes.len() < MOST_DAMAGED
+                    || self.damaged_inodes.contains(&id.file)
+                {
+                    self.damaged_inodes.insert(id.file);
+                    self.missing.insert(id);
+                }
+            }
         }
     }
 }
@@ -179,7 +194,7 @@ async fn check_slice(
     objects: &mut Objects,
 ) -> Result<u32, Error> {
     let shards = Shards::of(session, search.progress).await;
-    let refer = |row| {
+    let refer = |_, row| {
         if let Row::Object(object) = row {
             let mut slice = search.slice.borrow_mut();
             slice.refer(object);
@@ -189,6 +204,7 @@ async fn check_slice(
     shards.scan(Table::Objects, refer).await?;
 
     let map = latest_map(session).await;
+    objects.unasked_servers.extend(map.nodes.values().filter(|node| node.gone).cloned());
     let in_use =
         map.groups.servers.keys().filter(|id| map.nodes.get(id).is_some_and(|it| !it.gone));
     join_all(in_use.map(|&id| search.ask(&map, id, search.take_inventory(&map, id, depth)))).await;
@@ -215,19 +231,36 @@ async fn check_slice(
     let claims: Vec<_> = claims.buffered(MANIFESTS_AT_ONCE).collect().await;
     let references = suspects.values().map(|tally| &tally.references);
     let verdicts = shards.judge(references.chain(&claims).flatten().copied()).await?;
+    let unreadable = suspects.values().filter(|tally| !tally.is_readable());
+    let files = unreadable.flat_map(|tally| &tally.references).map(|id| id.file);
+    let deleted = deleted_before_restore(session, &shards, files.collect()).await?;
+    let is_live = |id: &&ObjectId| verdicts[id] == Verdict::Live && !deleted.contains(&id.file);
     for tally in suspects.values() {
-        let live = || tally.references.iter().filter(|id| verdicts[id] == Verdict::Live);
+        let live = || tally.references.iter().filter(is_live);
         if live().next().is_some() {
-            objects.count_suspect(live().map(|id| id.file), tally);
+            objects.count_suspect(live().copied(), tally);
         }
     }
     for ids in &claims {
         // A pack whose manifest cannot be read must be kept for now.
         let verdict = ids.iter().map(|id| verdicts[id]).min().unwrap_or(Verdict::Pending);
-        objects.orphan_objects += u64::from(verdict != Verdict::Live);
+        objects.orphan_objects += u64::from(verdict >= Verdict::Pending);
+        objects.retained_objects += u64::from(verdict == Verdict::Retained);
         objects.pending_objects += u64::from(verdict == Verdict::Pending);
     }
     Ok(groups.end)
+}
+
+/// A backup has the files that had just been deleted, whose objects went soon after. Nobody has those open.
+async fn deleted_before_restore(
+    session: &Session,
+    shards: &Shards<'_>,
+    files: Vec<FileId>,
+) -> Result<BTreeSet<FileId>, Error> {
+    let recovery = if files.is_empty() { None } else { session.recovery().await };
+    let Some(restore) = recovery.and_then(|it| it.restore) else { return Ok(BTreeSet::new()) };
+    let attrs = shards.attrs(files).await?.into_iter();
+    Ok(attrs.filter(|it| it.links == 0 && it.changed < restore.at).map(|it| it.file).collect())
 }
 
 struct Search<'a> {

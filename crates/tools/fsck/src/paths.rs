@@ -1,13 +1,15 @@
 //! Finds the paths of inodes, which do not know their names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
 use shoal_client::Client;
-use shoal_proto::{Entry, FileId, Kind};
+use shoal_proto::recovery::Link;
+use shoal_proto::{Entry, FileId, Kind, Name};
 use shoal_scan::{Item, Scan};
 
 use crate::Progress;
@@ -17,7 +19,7 @@ pub async fn paths_of(
     client: &Client,
     files: &BTreeSet<FileId>,
     progress: Progress<'_>,
-) -> BTreeMap<PathBuf, FileId> {
+) -> BTreeMap<PathBuf, Link> {
     let mut paths = BTreeMap::new();
     if files.is_empty() {
         return paths;
@@ -28,8 +30,13 @@ pub async fn paths_of(
     while let Some(listing) = listings.next().await {
         let children = listing.children.unwrap_or_default();
         progress(children.len());
-        let wanted = children.iter().filter(|item| files.contains(&item.entry.file));
-        paths.extend(wanted.map(|item| (item.path(), item.entry.file)));
+        for item in children.iter().filter(|item| files.contains(&item.entry.file)) {
+            let name = Name::new(item.name.as_bytes()).expect("a shard has listed it");
+            paths.insert(
+                item.path(),
+                Link { dir: listing.dir.entry.file, name, file: item.entry.file },
+            );
+        }
     }
     paths
 }

@@ -1,4 +1,4 @@
-//! The two questions that `fsck` asks of the shards.
+//! The questions that `fsck` asks of the shards.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{TryStreamExt, future};
 use shoal_proto::data::{ObjectId, Verdict};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, Row, Table};
-use shoal_proto::{Caller, ShardId};
+use shoal_proto::{Attr, Caller, FileId, ShardId};
 use shoal_session::Session;
 
 use crate::{Error, Progress};
@@ -28,7 +28,11 @@ impl<'a> Shards<'a> {
     }
 
     /// Visits a table's rows on all shards at once.
-    pub async fn scan(&self, table: Table, mut visit: impl FnMut(Row)) -> Result<(), Error> {
+    pub async fn scan(
+        &self,
+        table: Table,
+        mut visit: impl FnMut(ShardId, Row),
+    ) -> Result<(), Error> {
         let page = async |shard, after| match self.ask(shard, Query::Scan { table, after }).await? {
             Answer::Rows { rows, next } => Ok((shard, rows, next)),
             _ => Err(Error::Confused(shard)),
@@ -37,12 +41,26 @@ impl<'a> Shards<'a> {
             (0..self.count).map(|shard| page(ShardId(shard), None)).collect();
         while let Some((shard, rows, next)) = pages.try_next().await? {
             (self.progress)(rows.len());
-            rows.into_iter().for_each(&mut visit);
+            rows.into_iter().for_each(|row| visit(shard, row));
             if next.is_some() {
                 pages.push(page(shard, next));
             }
         }
         Ok(())
+    }
+
+    /// Those of these inodes that exist. It takes level 4.
+    pub async fn attrs(&self, mut files: Vec<FileId>) -> Result<Vec<Attr>, Error> {
+        let mut attrs = Vec::new();
+        files.sort_by_key(|file| file.shard());
+        let by_shard = files.chunk_by(|one, next| one.shard() == next.shard());
+        for page in by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)) {
+            match self.ask(page[0].shard(), Query::ScanInodes(page.into())).await? {
+                Answer::Attrs(more) => attrs.extend(more),
+                _ => return Err(Error::Confused(page[0].shard())),
+            }
+        }
+        Ok(attrs)
     }
 
     pub async fn judge(

@@ -18,6 +18,9 @@ const CENSUS_INODES: u64 = 2 << 20;
 /// A bucket whose inodes are lost may still have so many names.
 const LEAST_BUCKET_INODES: u64 = 64;
 
+/// Each needs about 150 bytes.
+const MOST_FOUND: usize = 4 << 20;
+
 /// The names and the inodes.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Tree {
@@ -29,10 +32,13 @@ pub struct Tree {
     pub dangling_names: u64,
     /// Linked inodes with no name, and directories that are their own ancestors.
     pub unreachable_inodes: u64,
-    /// Inodes whose count of links, or of entries, is not what the names add up to.
+    /// Inodes whose count of links, entries or stripes is not what was found.
     pub miscounted_inodes: u64,
     /// Some of these, in words.
     pub flaws: Vec<String>,
+    /// Up to [`MOST_FOUND`] of them, for a repair.
+    #[serde(skip)]
+    pub(crate) found: Vec<Flaw>,
 }
 
 /// What one reading of all inodes and names has left in doubt.
@@ -66,12 +72,17 @@ pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Er
                 break;
             }
         }
-        suspects.iter().flatten().for_each(|flaw| tree.note(flaw));
+        suspects.into_iter().flatten().for_each(|flaw| tree.note(flaw));
     }
     Ok(tree)
 }
 
 impl Tree {
+    /// A scan never gets past a directory whose stripes disagree.
+    pub fn can_be_walked(&self) -> bool {
+        !self.found.iter().any(|flaw| matches!(flaw, Flaw::LacksStripes { .. }))
+    }
+
     async fn look(
         &mut self,
         session: &Session,
@@ -81,9 +92,9 @@ impl Tree {
         let shards = Shards::of(session, progress).await;
         let (mut balance, mut census) = (Balance::default(), Census::new(focus));
         for table in [Table::Inodes, Table::Names] {
-            let count = |row| {
+            let count = |shard, row| {
                 balance.count(&row);
-                census.count(row);
+                census.count(shard, row);
             };
             shards.scan(table, count).await?;
         }
@@ -92,15 +103,20 @@ impl Tree {
         Ok(Look { doubtful: balance.doubtful(&cyclic).collect(), flaws: census.flaws(&cyclic) })
     }
 
-    fn note(&mut self, flaw: &Flaw) {
+    fn note(&mut self, flaw: Flaw) {
         let count = match flaw {
             Flaw::Dangling { .. } => &mut self.dangling_names,
             Flaw::Unreachable { .. } => &mut self.unreachable_inodes,
-            Flaw::Miscounted { .. } => &mut self.miscounted_inodes,
+            Flaw::Miscounted { .. } | Flaw::SecondName { .. } | Flaw::LacksStripes { .. } => {
+                &mut self.miscounted_inodes
+            }
         };
         *count += 1;
         if *count <= EXAMPLES as u64 {
             self.flaws.push(flaw.to_string());
+        }
+        if self.found.len() < MOST_FOUND {
+            self.found.push(flaw);
         }
     }
 }

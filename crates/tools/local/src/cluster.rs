@@ -3,12 +3,13 @@
 use std::ffi::OsStr;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use nix::sys::signal::Signal;
 use serde::Deserialize;
+use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
 
 use crate::error::At;
@@ -22,6 +23,8 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 const MOUNT_FAREWELL: Duration = Duration::from_secs(5);
 /// How long a node that has just been started is watched for refusing its config or its disk.
 const FIRST_STEPS: Duration = Duration::from_millis(300);
+/// How long a restored cluster gets to become healthy, before it is taken to need a repair.
+const FIRST_AUDIT: Duration = Duration::from_secs(8);
 
 /// The controls of a cluster. Dropping them stops nothing.
 #[derive(Clone, Debug)]
@@ -38,6 +41,17 @@ struct Health {
     healthy: bool,
     #[serde(default)]
     problems: Vec<String>,
+    #[serde(default)]
+    collection_is_off: bool,
+}
+
+impl Health {
+    /// A restore brings back the files that were deleted after the backup, without their objects.
+    fn only_needs_repair(&self) -> bool {
+        let signs = ["every object that files refer to", "to find the damaged files"];
+        self.collection_is_off
+            && self.problems.iter().all(|problem| signs.iter().any(|it| problem.contains(it)))
+    }
 }
 
 impl Cluster {
@@ -128,13 +142,39 @@ impl Cluster {
         let (mounts, servers): (Vec<_>, _) =
             self.nodes.iter().partition(|node| node.role == Role::Mount);
         self.launch_missing(&servers)?;
-        self.wait_for(&servers, || self.ailment())?;
+        let audited = Instant::now() + FIRST_AUDIT;
+        self.wait_for(&servers, || self.ailment(Instant::now() >= audited))?;
         self.launch_missing(&mounts)?;
         self.wait_until_mounted(&mounts)?;
         mounts.iter().map(|node| node.place.path()).try_for_each(|root| {
             fs::metadata(root).at(root)?;
             Ok(())
         })
+    }
+
+    /// Stops every node, and runs `shoal restore` for each manager and metadata server.
+    pub fn restore(&self, backup: &Path) -> Result<(), Error> {
+        self.down()?;
+        let mut restores = Vec::new();
+        for node in self.of_role(Role::Manager).chain(self.of_role(Role::Meta)) {
+            let mut command = Command::new(&self.program);
+            command.args(["restore", "--config"]).arg(&node.config).arg("--").arg(backup);
+            let child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
+            restores.push((node.name.clone(), child.at(&self.program)?));
+        }
+        let wait = |(node, child): (_, std::process::Child)| {
+            let output = child.wait_with_output().at(&self.program)?;
+            let complaint = String::from_utf8_lossy(&output.stderr).trim().into();
+            output.status.success().then_some(()).ok_or(Error::Unrestored { node, complaint })
+        };
+        Vec::from_iter(restores.into_iter().map(wait)).into_iter().collect()
+    }
+
+    /// As the servers would start with them.
+    pub fn server_configs(&self) -> Result<Vec<NodeConfig>, Error> {
+        self.plan.relocate(&self.dir)?;
+        let servers = self.nodes.iter().filter(|node| node.role != Role::Mount);
+        servers.map(|node| Ok(NodeConfig::load(&node.config)?)).collect()
     }
 
     /// Starts one stopped node, on whatever its disk now holds. Waits for no other node.
@@ -175,7 +215,7 @@ impl Cluster {
 
     /// Returns once `shoal status` says that the cluster is healthy.
     pub fn wait_until_healthy(&self) -> Result<(), Error> {
-        self.wait_for(&[], || self.ailment())
+        self.wait_for(&[], || self.ailment(false))
     }
 
     /// The last `lines` that a node has logged.
@@ -236,7 +276,7 @@ impl Cluster {
     }
 
     /// Why the cluster is not healthy, if it is not.
-    fn ailment(&self) -> Option<String> {
+    fn ailment(&self, may_need_repair: bool) -> Option<String> {
         let config = self.client_config();
         let arguments =
             [OsStr::new("status"), "--json".as_ref(), "--config".as_ref(), config.as_ref()];
@@ -245,7 +285,9 @@ impl Cluster {
             Err(error) => return Some(format!("{}: {error}", self.program.display())),
         };
         match serde_json::from_slice(&status.stdout) {
-            Ok(Health { healthy, problems }) => (!healthy).then(|| problems.join("; ")),
+            Ok(Health { healthy: true, .. }) => None,
+            Ok(health) if may_need_repair && health.only_needs_repair() => None,
+            Ok(Health { problems, .. }) => Some(problems.join("; ")),
             Err(_) => Some(String::from_utf8_lossy(&status.stderr).trim().into()),
         }
     }

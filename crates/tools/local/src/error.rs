@@ -26,6 +26,8 @@ pub enum Error {
     Listen { node: String, address: SocketAddr, cause: io::Error },
     #[error("{node} stopped by itself. The end of {log}:\n{tail}")]
     Exited { node: String, log: PathBuf, tail: String },
+    #[error("{node} could not be restored: {complaint}")]
+    Unrestored { node: String, complaint: String },
     #[error("gave up after {after:?}: {obstacle}")]
     TimedOut { after: Duration, obstacle: String },
     #[error("{path}: {cause}")]

@@ -539,6 +539,10 @@ impl Store for GroupTable {
         Box::new(self.view.pinned(Overlay::snapshot_without_bulk))
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        Box::new(View { fills_cache: false, ..self.view.pinned(Overlay::snapshot) })
+    }
+
     fn prefetch(&self, key: &[u8], waiter: Option<Waiter>) -> bool {
         let mut prefetcher = self.prefetcher.borrow_mut();
         if self.view.overlay.get(key).is_some() || prefetcher.get(key).is_some() {
@@ -590,10 +594,6 @@ impl Table for GroupTable {
             self.start_saving();
         }
         self.view.shared.record(self.view.group, ReadTier::Persisted).applied.position
-    }
-
-    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
-        Box::new(View { fills_cache: false, ..self.view.pinned(Overlay::snapshot) })
     }
 
     fn is_backlogged(&self) -> bool {

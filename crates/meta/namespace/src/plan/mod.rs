@@ -8,6 +8,7 @@
 
 mod inode;
 mod names;
+mod orders;
 mod stripes;
 mod trash;
 
@@ -113,6 +114,7 @@ impl Setting<'_> {
                 planner.here(Step::SetLimit(SetLimit { policy, ..*set }))
             }
             Change::Undelete { id, dir } => planner.undelete(*id, *dir),
+            Change::Order(shown, order) => planner.order(session, shown, order),
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
             Change::BarCompactions { epoch } => planner.here(Step::BarCompactions(*epoch)),
         })

@@ -68,6 +68,10 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
+    pub fn oldest(&self) -> Option<TxnId> {
+        self.pending.keys().next().copied()
+    }
+
     pub fn is_owed(&self, txn: TxnId, by: ShardId) -> bool {
         self.pending.get(&txn).is_some_and(|(_, votes)| votes.iter().any(|(shard, _)| *shard == by))
     }
@@ -91,6 +95,9 @@ impl Turn<'_, '_> {
         let (now, txn) = (self.cx.now, ballot.age.txn);
         if ballot.awaited.is_empty() && !ballot.is_lost && self.await_fencing(id, &op.task).is_ok()
         {
+            if !ballot.votes.is_empty() {
+                self.await_snapshot(id)?;
+            }
             let (here, votes) =
                 (std::mem::take(&mut ballot.here), std::mem::take(&mut ballot.votes));
             let outcome = std::mem::replace(&mut ballot.outcome, Outcome::Done);

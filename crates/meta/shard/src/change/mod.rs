@@ -196,7 +196,10 @@ impl Turn<'_, '_> {
     fn new_change(&mut self, task: Task, not_before: Time) -> ChangeOp {
         let is_create = matches!(
             task,
-            Task::Request { change: Change::Create { .. } | Change::Undelete { .. }, .. }
+            Task::Request {
+                change: Change::Create { .. } | Change::Undelete { .. } | Change::Order(..),
+                ..
+            }
         );
         self.leader.last_serial += u64::from(is_create);
         let expects_crowd =

@@ -73,6 +73,10 @@ impl Store for Metered<'_> {
         self.0.delete(key);
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.0.whole_snapshot()
+    }
+
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
         self.0.snapshot()
     }
@@ -353,6 +357,7 @@ impl World {
                 | Output::Renewed(..)
                 | Output::Fenced(_)
                 | Output::Inodes(_)
+                | Output::Retaining(_)
                 | Output::Evicting(_)
                 | Output::Waited(_) => {}
             }
@@ -409,7 +414,7 @@ impl World {
             | Change::Delegate { file, .. }
             | Change::Undelegate { file, .. }
             | Change::Split { dir: file, .. } => file.shard(),
-            Change::BarCompactions { .. } => ShardId(0),
+            Change::BarCompactions { .. } | Change::Order(..) => ShardId(0),
             Change::Swept(objects) => objects[0].file.shard(),
             Change::SetLimit(_) => quota::QUOTA_MASTER,
             Change::Undelete { id, .. } => id.dir.shard(),

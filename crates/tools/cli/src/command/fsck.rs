@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Serialize, Serializer};
 use shoal_client::Client;
-use shoal_fsck::Findings;
+use shoal_fsck::{Findings, Repairs};
 use shoal_proto::FileId;
 use shoal_proto::object::Depth;
 
@@ -23,6 +23,10 @@ pub struct Args {
     /// Trust the object servers' indexes, instead of having them read every byte.
     #[arg(long)]
     quick: bool,
+    /// Mend names, link counts and quotas, and move what is left of unreachable or damaged files into
+    /// /lost+found. The paths of damaged files are removed, and listed. This takes the servers' key.
+    #[arg(long)]
+    repair: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -34,23 +38,23 @@ Examples:
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.reach.load()?;
-    let depth = if args.quick { Depth::Index } else { Depth::Bytes };
     let report = tokio::runtime::Runtime::new()?.block_on(async {
         let client = Client::connect(&config).await?;
-        let report = examine(&client, depth).await;
+        let report = examine(&args, &client).await;
         client.close().await;
         report
     })?;
     args.output.print(&report)?;
     anyhow::ensure!(
         report.findings.is_sound(),
-        "the file system is damaged; start any server that is down, check again, and restore what \
-         is still missing"
+        "the file system is damaged; start any server that is down, check again, and then run \
+         `shoal fsck --repair`"
     );
     Ok(())
 }
 
-async fn examine(client: &Client, depth: Depth) -> anyhow::Result<Report> {
+async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
+    let depth = if args.quick { Depth::Index } else { Depth::Bytes };
     // Each inode has a name. What else there is to read shows only on the way.
     let rows = client.space().await.ok().map(|capacity| 2 * capacity.inodes);
     let shown = progress_to(rows, "inodes, names, objects and fragments");
@@ -58,15 +62,42 @@ async fn examine(client: &Client, depth: Depth) -> anyhow::Result<Report> {
         shown.inc(count as u64);
         shown.set_length(shown.position().max(rows.unwrap_or(0)));
     };
-    let findings = shoal_fsck::check(&client.session(), depth, &progress).await?;
-    let damaged = &findings.objects.damaged_inodes;
-    Ok(Report { damaged_files: shoal_fsck::paths_of(client, damaged, &progress).await, findings })
+    let mut repairs = args.repair.then(Repairs::default);
+    let findings = match &mut repairs {
+        Some(repairs) => {
+            let operator = args.reach.operator(client)?;
+            let outcome = shoal_fsck::repair(client, &operator, depth, &progress, repairs).await;
+            // No later run could tell of the paths that are gone.
+            outcome.inspect_err(|_| losses(repairs).for_each(|loss| eprintln!("{loss}")))?
+        }
+        None => shoal_fsck::check(&client.session(), depth, &progress).await?,
+    };
+    let damaged = match findings.tree.can_be_walked() {
+        true => shoal_fsck::paths_of(client, &findings.objects.damaged_inodes, &progress).await,
+        false => BTreeMap::new(),
+    };
+    let damaged = damaged.into_iter().map(|(path, link)| (path, link.file));
+    let removed = repairs.iter().flat_map(|repairs| repairs.removed.clone());
+    Ok(Report { findings, damaged_files: damaged.chain(removed).collect(), repairs })
+}
+
+/// A line for each path that a repair has removed, and for each other inode that it has put into lost+found.
+fn losses(Repairs { removed, lost_and_found, .. }: &Repairs) -> impl Iterator<Item = String> {
+    let named = BTreeSet::from_iter(removed.values());
+    let removed = removed.iter().map(|(path, file)| match lost_and_found.contains(file) {
+        true => format!("{} has lost data; the rest is /lost+found/{file}", escaped(path)),
+        false => format!("{} is lost", escaped(path)),
+    });
+    let unreachable = lost_and_found.iter().filter(move |file| !named.contains(file));
+    removed.chain(unreachable.map(|file| format!("no path led to what is now /lost+found/{file}")))
 }
 
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
     findings: Findings,
+    #[serde(flatten)]
+    repairs: Option<Repairs>,
     /// From the file system's root.
     #[serde(serialize_with = "as_paths")]
     damaged_files: BTreeMap<PathBuf, FileId>,
@@ -92,10 +123,18 @@ impl fmt::Display for Report {
             (objects.exposed_objects, "objects that survive less than is promised"),
             (objects.orphan_objects, "orphan objects"),
             (objects.pending_objects, "of those still open to a writer or a reader"),
+            (objects.retained_objects, "objects retained for the last backup"),
         ];
         counts.iter().try_for_each(|(count, what)| writeln!(f, "{count:>12}  {what}"))?;
         tree.flaws.iter().try_for_each(|flaw| writeln!(f, "{flaw}"))?;
-        for path in self.damaged_files.keys() {
+        if let Some(repairs) = &self.repairs {
+            writeln!(f, "{:>12}  flaws mended", repairs.mended_flaws)?;
+            writeln!(f, "{:>12}  quota records corrected", repairs.corrected_quotas)?;
+            losses(repairs).try_for_each(|loss| writeln!(f, "{loss}"))?;
+        }
+        for (path, _) in
+            self.damaged_files.iter().filter(|it| objects.damaged_inodes.contains(it.1))
+        {
             writeln!(f, "{} has lost data", escaped(path))?;
         }
         let named = BTreeSet::from_iter(self.damaged_files.values().copied());

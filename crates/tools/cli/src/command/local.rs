@@ -1,7 +1,8 @@
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
+use shoal_backup::Backup;
 use shoal_local::{Cluster, Error, Node, Shape};
 use shoal_proto::manager::Request;
 use shoal_proto::meta::SetAttr;
@@ -48,6 +49,9 @@ enum Verb {
         /// How many replicas each shard has, 3 or 5, and as many managers [default: as before, or 3].
         #[arg(long, value_name = "N", env = "SHOAL_REPLICAS")]
         replicas: Option<ReplicaCount>,
+        /// First restore this backup into the managers' and metadata servers' empty directories.
+        #[arg(long, value_name = "DIR")]
+        restore: Option<PathBuf>,
     },
     /// List the nodes.
     Status,
@@ -64,7 +68,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
     let mut recount = None;
     let cluster = match (&args.verb, Cluster::open(&program, &args.dir)) {
-        (Verb::Up { meta, object, mounts, replicas }, old @ (Ok(_) | Err(Error::NoCluster(_)))) => {
+        (Verb::Up { restore: Some(_), .. }, Err(Error::NoCluster(dir))) => anyhow::bail!(
+            "there is no cluster in {}, and a backup is of use only beside its own object servers",
+            dir.display()
+        ),
+        (
+            Verb::Up { meta, object, mounts, replicas, .. },
+            old @ (Ok(_) | Err(Error::NoCluster(_))),
+        ) => {
             recount = replicas.filter(|count| old.as_ref().is_ok_and(|it| it.replicas() != *count));
             let before = old.map_or(DEFAULT, |cluster| cluster.shape());
             let shape = Shape {
@@ -86,7 +97,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (_, cluster) => cluster?,
     };
     let summary = match &args.verb {
-        Verb::Up { .. } => {
+        Verb::Up { restore: backup, .. } => {
+            backup.iter().try_for_each(|dir| restore(&cluster, dir))?;
             cluster.up()?;
             if let Some(count) = recount {
                 Reach { config: cluster.client_config() }.operate(&Request::SetReplicas(count))?;
@@ -101,6 +113,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let nodes = cluster.nodes().iter().map(|node| Row { node, pid: cluster.pid(node) }).collect();
     args.output.print(&Report { nodes, summary })
+}
+
+/// Nothing is stopped or written unless the whole backup is intact, and fits every server.
+fn restore(cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
+    let backup = Backup::open(dir)?;
+    for config in cluster.server_configs()? {
+        backup.check_fits(&config)?;
+    }
+    backup.verify()?;
+    Ok(cluster.restore(dir)?)
 }
 
 /// A file system's root starts out as root's, where the user whose cluster it is could do nothing.

@@ -18,6 +18,7 @@ macro_rules! commands {
     };
 }
 
+mod backup;
 mod bench;
 mod completions;
 mod df;
@@ -39,6 +40,8 @@ mod project;
 mod purge;
 mod quota;
 mod replicas;
+mod restore;
+mod resume_collection;
 mod rm;
 mod server;
 mod setdirstripe;
@@ -72,6 +75,9 @@ commands! {
     Replicas => replicas,
     Upgrade => upgrade,
     Fsck => fsck,
+    Backup => backup,
+    Restore => restore,
+    ResumeCollection => resume_collection,
     Bench => bench,
     Init => init,
     Keys => keys,

@@ -6,16 +6,17 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_config::ClientConfig;
-use shoal_proto::level::{Release, Switch};
+use shoal_proto::level::{Level, Release, Switch};
 use shoal_proto::manager::{Answer, ClientsAt, NextLevel, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
+use shoal_proto::recovery::{Recovery, Retention};
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_rpc::Endpoint;
 use shoal_session::{Managers, Session};
 use tokio::time::{sleep, timeout};
 
-use crate::output::{Output, progress, table};
+use crate::output::{Output, progress, table, utc};
 use crate::reach::{self, Reach};
 
 /// Say whether the cluster is healthy and, if not, which server, shard or client is the cause.
@@ -58,6 +59,31 @@ struct Verdict {
     level: Option<Switch>,
     next_level: Option<NextLevel>,
     clients: Vec<ClientsAt>,
+    /// Neither of these two makes the cluster unhealthy.
+    backup: Option<LastBackup>,
+    collection_is_off: bool,
+}
+
+#[derive(Serialize)]
+struct LastBackup {
+    began: String,
+    whole: bool,
+    retained_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl From<Retention> for LastBackup {
+    fn from(Retention { began, is_whole, bytes, limit }: Retention) -> Self {
+        Self { began: utc(began), whole: is_whole, retained_bytes: bytes, limit_bytes: limit }
+    }
+}
+
+impl fmt::Display for LastBackup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (bytes, limit) = (ByteSize(self.retained_bytes), ByteSize(self.limit_bytes));
+        write!(f, "the backup of {} retains {bytes} of at most {limit}", self.began)?;
+        f.write_str(if self.whole { "" } else { ", and is no longer whole; take another" })
+    }
 }
 
 #[derive(Serialize)]
@@ -139,7 +165,17 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
         false => None,
     };
     let reasons = find_reasons(config, &status).await.unwrap_or_default();
-    Ok(Verdict::new(status, blockers.unwrap_or_default(), &reasons))
+    let recovery = find_recovery(config, &status).await.unwrap_or_default();
+    Ok(Verdict {
+        backup: recovery.backup.map(LastBackup::from),
+        collection_is_off: !recovery.is_collecting(),
+        ..Verdict::new(status, blockers.unwrap_or_default(), &reasons)
+    })
+}
+
+async fn find_recovery(config: &ClientConfig, status: &Status) -> Option<Recovery> {
+    (status.level.active >= Level::FOUR).then_some(())?;
+    Managers::new(&Endpoint::for_client(config).ok()?, &config.managers).recovery().await
 }
 
 async fn find_reasons(config: &ClientConfig, status: &Status) -> Option<BTreeMap<NodeId, String>> {
@@ -195,7 +231,18 @@ impl Verdict {
         });
         let healthy = problems.is_empty();
         let (shards, level) = (shards.collect(), Some(level));
-        Self { healthy, problems, blockers, sessions, servers, shards, level, next_level, clients }
+        Self {
+            healthy,
+            problems,
+            blockers,
+            sessions,
+            servers,
+            shards,
+            level,
+            next_level,
+            clients,
+            ..Self::default()
+        }
     }
 
     fn write_levels(&self, f: &mut fmt::Formatter<'_>, switch: Switch) -> fmt::Result {
@@ -242,6 +289,14 @@ impl fmt::Display for Verdict {
             let (shards, clients) = (self.shards.len(), self.sessions);
             writeln!(f, "{shards} shards, {clients} clients, level {}", level.active)?;
             self.write_levels(f, level)?;
+        }
+        self.backup.iter().try_for_each(|backup| writeln!(f, "{backup}"))?;
+        if self.collection_is_off {
+            writeln!(
+                f,
+                "no space has been freed since the restore; run `shoal fsck --repair`, and then \
+                 `shoal resume-collection`"
+            )?;
         }
         for Server { name, state, reason, .. } in &self.servers {
             reason.iter().try_for_each(|reason| writeln!(f, "{name} ({state}): {reason}"))?;

@@ -1,6 +1,7 @@
 //! The object servers: repair, collection, who may ask them what, and `shoal fsck`.
 
 mod access;
+mod backups;
 mod fsck;
 mod outage;
 mod packs;

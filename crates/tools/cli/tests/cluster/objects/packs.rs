@@ -13,11 +13,11 @@ use shoal_testkit::cluster;
 use super::space::cost;
 use super::*;
 
-const FILES: u64 = 20;
-const FILE_BYTES: u64 = 50_000;
+pub const FILES: u64 = 20;
+pub const FILE_BYTES: u64 = 50_000;
 
 /// Writes the files, and closes them while the session has to ask for credit.
-fn write_together(cluster: &TestCluster) {
+pub fn write_together(cluster: &TestCluster) {
     write_together_of(cluster, FILE_BYTES);
 }
 

@@ -1,0 +1,53 @@
+# Backup, restore and repair
+
+## The problem
+
+Losing the three disks of one shard ended the file system, and `fsck` mended nothing. In the studies of release 0.3, a copy of a stopped cluster's metadata was put back by hand.
+It served after a vouch, but erased a newer file's objects within three minutes. [The design](../docs/design/backup.md) has today's rules. Of the options below only the chosen ones were built, so the others have no figures.
+
+## A sound snapshot
+
+| option | why not |
+|---|---|
+| Copy each shard at its own time, and repair afterwards | Half a rename loses a name. The story `a_repair_makes_a_sound_tree_of_shards_that_are_of_different_times` shows what that leaves. |
+| Stop all changes | Creates would wait. |
+| Put off decisions and `Forget` records, as the study sketched | A decided transaction may then be applied on one shard and only prepared on another. The tree is sound after a restart, but the snapshots themselves do not add up. |
+| **Put off decisions, and wait until the earlier ones have applied everywhere** | Chosen. It needs no rule for `Forget`, and the same snapshot recounts the quotas, of which only the sum over all shards has a meaning. |
+
+## Restoring
+
+Loading the rows through a running cluster's logs would write each twice, and would need a state in which shards serve no client. Installing them as a Raft snapshot on stopped servers needs no new state in Raft.
+
+Fixed leaps of the managers' counts would make a second restore from the same backup look like old disks. Each manager is restored by itself and must get the same rows, so the first leader logs the leap, from its clock.
+
+## Where collection is turned off
+
+A row in each shard would miss a shard that is born after the restore, which would call all later objects with its number dead. A field in the map could not be decoded by mounts of release 0.3.
+So each object server asks the managers, once for each session. That is enough, because a restore ends every session.
+
+## Retaining objects
+
+The collector's queue is in the leader's memory, so a day's objects got a table of their own. With the verdict `Pending`, every holder of a retained pack would ask about it every 6 s for a day, and `fsck` would count it as an orphan.
+With `Live`, servers would try to rewrite it. Hence the verdict `Retained`.
+
+## Times
+
+On one machine of 32 cores with a load average of 50 to 100, in a build at `opt-level = 1`, with 4 metadata servers and files of 64 bytes, all in the page cache. The backup ran three times and the rest once. Times are of whole commands.
+
+| | 1,000 files | 1,000,000 files |
+|---|---|---|
+| The backup's size | 0.27 MiB | 196 MiB |
+| `shoal backup` | 0.07 to 0.12 s | 0.98 to 1.04 s |
+| `shoal backup --verify` | 0.02 s | 0.10 s |
+| `shoal local up --restore`, until it serves | 1.4 s | 4.8 s |
+| `shoal fsck` | 0.07 s | 1.4 s |
+| `shoal fsck --repair`, with nothing to mend | 0.12 s | 1.6 s |
+
+A create has no new work. A commit has one more comparison, and so has each two-phase commit.
+
+## Wrong guesses
+
+The first repair only added a directory's missing stripes. The first seed with shards of different times still had a directory whose `stat` gave `ESTALE`, while `fsck` called the tree sound.
+`fsck` had never compared the stripes' maps. A scan for paths never ends in such a directory, so stripes are now mended in a pass of their own.
+
+At first an object server judged nothing while collection was off. Seeds 2,950,007 and 2,950,011 then stayed unhealthy: a loss of power had brought deleted fragments back as damaged ones, on servers that had to hand them over.
