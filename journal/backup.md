@@ -48,6 +48,6 @@ A create has no new work. A commit has one more comparison, and so has each two-
 ## Wrong guesses
 
 The first repair only added a directory's missing stripes. The first seed with shards of different times still had a directory whose `stat` gave `ESTALE`, while `fsck` called the tree sound.
-`fsck` had never compared the stripes' maps. A scan for paths never ends in such a directory, so stripes are now mended in a pass of their own.
+`fsck` had never compared the stripes' maps. A scan for paths never ends in such a directory, nor in a cycle that a directory's second name leads into. So those flaws are now mended first.
 
 At first an object server judged nothing while collection was off. Seeds 2,950,007 and 2,950,011 then stayed unhealthy: a loss of power had brought deleted fragments back as damaged ones, on servers that had to hand them over.

@@ -56,12 +56,14 @@ pub async fn repair(
 
     let mut tree = findings.tree.clone();
     for _ in 0..MOST_PASSES {
-        if !mender.mend_tree(tree, progress, repairs).await? {
+        if !mender.mend_tree(&tree, progress, repairs).await? {
             break;
         }
         tree = tree::check(&session, progress).await?;
     }
-    mender.set_damaged_aside(&findings.objects, progress, repairs).await?;
+    if tree.can_be_walked() {
+        mender.set_damaged_aside(&findings.objects, progress, repairs).await?;
+    }
     repairs.corrected_quotas = mender.correct_quotas().await?;
     if findings.is_sound() { Ok(findings) } else { crate::check(&session, depth, progress).await }
 }
@@ -119,12 +121,18 @@ impl Mender<'_> {
     /// Returns whether it has mended any.
     async fn mend_tree(
         &self,
-        tree: Tree,
+        tree: &Tree,
         progress: Progress<'_>,
         repairs: &mut Repairs,
     ) -> Result<bool, Error> {
-        let (can_be_walked, mut flaws) = (tree.can_be_walked(), tree.found);
-        flaws.retain(|flaw| can_be_walked || matches!(flaw, Flaw::LacksStripes { .. }));
+        // Stripes come first, and a dangling name stays until its path can be found.
+        let is_of_stripes = |flaw: &Flaw| matches!(flaw, Flaw::LacksStripes { .. });
+        let mut flaws = tree.found.clone();
+        if flaws.iter().any(is_of_stripes) {
+            flaws.retain(is_of_stripes);
+        } else if !tree.can_be_walked() {
+            flaws.retain(|flaw| flaw.dangling().is_none());
+        }
         let dangling = flaws.iter().filter_map(|flaw| Some(flaw.dangling()?.file)).collect();
         let paths = paths_of(self.client, &dangling, progress).await;
         let paths = BTreeMap::from_iter(paths.into_iter().map(|(path, link)| (link, path)));

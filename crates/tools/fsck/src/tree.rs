@@ -78,9 +78,12 @@ pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Er
 }
 
 impl Tree {
-    /// A scan never gets past a directory whose stripes disagree.
+    /// A scan never gets past a directory whose stripes disagree, nor out of a cycle that a second name leads into.
     pub fn can_be_walked(&self) -> bool {
-        !self.found.iter().any(|flaw| matches!(flaw, Flaw::LacksStripes { .. }))
+        !self
+            .found
+            .iter()
+            .any(|flaw| matches!(flaw, Flaw::LacksStripes { .. } | Flaw::SecondName { .. }))
     }
 
     async fn look(

@@ -10,9 +10,9 @@ use shoal_proto::marks::{self, Mark};
 use shoal_proto::recovery::Retention;
 
 use super::*;
-use crate::PACK_SEEDS;
 use crate::perform::DIRECT_READ;
 use crate::user::tell_of;
+use crate::{BACKUP_SEEDS, PACK_SEEDS};
 
 const FILES: u8 = 20;
 const SURVIVORS: u8 = 6;
@@ -169,4 +169,51 @@ fn a_repair_removes_the_paths_of_damaged_files_and_saves_the_bytes_that_are_left
         let expected = [[2; FILE_BYTES], [0; FILE_BYTES]].concat();
         assert!(read(cluster, format!("/lost+found/{rest}")) == expected);
     });
+}
+
+/// That leaves every kind of flaw, as a vouch for some shards' old disks does.
+#[test]
+fn a_repair_makes_a_sound_tree_of_shards_that_are_of_different_times() {
+    let total = RefCell::new(Repairs::default());
+    tell_of(BACKUP_SEEDS.start..BACKUP_SEEDS.start + 12, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
+        let backups = ["earlier", "later"].map(|name| {
+            cluster.world.run_for(10_000);
+            back_up(cluster, &dir.path().join(name), LIMIT)
+        });
+        cluster.clients.clone().into_iter().for_each(|host| cluster.kill(host));
+        let first = cluster.world.rng.usize(..2);
+        restore(cluster, |group| &backups[(first + group.0 as usize) % 2]);
+        let (findings, repairs) = repair(cluster).unwrap();
+        let reached = operate(cluster, async |client, _| walk(client).await).unwrap();
+        assert_eq!(reached, findings.tree.files + findings.tree.directories);
+        assert_eq!(repair(cluster).unwrap().1, Repairs::default());
+
+        let mut total = total.borrow_mut();
+        total.mended_flaws += repairs.mended_flaws;
+        total.corrected_quotas += repairs.corrected_quotas;
+        total.lost_and_found.extend(repairs.lost_and_found);
+        total.removed.extend(repairs.removed);
+    });
+    let Repairs { mended_flaws, corrected_quotas, lost_and_found, removed } = total.take();
+    assert!(mended_flaws > 20 && corrected_quotas > 0, "{mended_flaws}, {corrected_quotas}");
+    assert!(!lost_and_found.is_empty() && !removed.is_empty());
+}
+
+/// Counts the inodes that a program can reach from the root.
+async fn walk(client: &Client) -> u64 {
+    let (root, mut reached) = (Caller::root(), std::collections::BTreeSet::new());
+    let mut agenda = vec![String::from("/")];
+    while let Some(path) = agenda.pop() {
+        let attr = client.paths(&root).lstat(&path).await.expect(&path);
+        reached.insert(attr.file);
+        if attr.kind == shoal_proto::Kind::Directory {
+            let mut names = client.paths(&root).list(&path, false).await.expect(&path);
+            while let Some(listed) = names.next().await.expect(&path) {
+                agenda.push(format!("{path}/{}", listed.name));
+            }
+        }
+    }
+    reached.len() as u64
 }

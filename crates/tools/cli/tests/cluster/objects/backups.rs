@@ -109,7 +109,7 @@ fn every_file_that_has_not_changed_since_the_backup_outlives_all_metadata_disks(
     assert!(repaired["mended_flaws"] == 0 && repaired["corrected_quotas"] == 0, "{repaired}");
     assert_eq!(cluster.json("fsck")["damaged_files"], json!([]));
     assert_eq!(cluster.json("status")["collection_is_off"], true);
-    assert_eq!(cluster.json("fsck")["orphan_objects"], later);
+    assert_eq!(cluster.json("fsck")["orphan_objects"], later + 1, "with the survivors' new pack");
 
     run(&mut cluster.shoal("resume-collection"));
     eventually("collected", TIMEOUT, || cluster.json("fsck --quick")["orphan_objects"] == 0);
