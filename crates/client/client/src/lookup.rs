@@ -155,6 +155,22 @@ impl Client {
         self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()
     }
 
+    /// What the cache knows `name` to stand for. It checks no permission.
+    pub fn cached_file(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        Some(self.peek(|cache, now| cache.lookup(now, dir, name))?.entry?.file)
+    }
+
+    /// As [`Self::stat`], if that would need no request.
+    pub fn cached_stat(&self, file: FileId) -> Option<Attr> {
+        let node =
+            self.peek(|cache, now| cache.inode(now, file.shard(), file)?.answer(Intent::Stat));
+        let mut attr = node.filter(|it| !it.attr.stripes.is_split())?.attr;
+        if attr.kind == Kind::File {
+            self.current().files.reconcile(&mut attr);
+        }
+        Some(attr)
+    }
+
     /// Whether [`Self::walk`] would need no request.
     pub fn is_walk_cached(&self, dir: FileId, name: &Name) -> bool {
         self.peek(|cache, now| {

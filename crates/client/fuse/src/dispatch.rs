@@ -4,10 +4,12 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Waker};
 use std::time::Instant;
 
+use metrics::Histogram;
 use shoal_proto::Errno;
 use shoal_vfs::Vfs;
 use tokio::runtime::Handle;
 
+use crate::affinity::Affinity;
 use crate::replies::Reply;
 
 /// Set before the first request of a program's is taken from the kernel, which may be long after mounting.
@@ -25,15 +27,22 @@ pub struct Runtimes {
 pub struct Dispatcher {
     vfs: Slot,
     runtime: Handle,
+    affinity: Arc<Affinity>,
+    times: Histogram,
 }
 
 impl Dispatcher {
-    pub fn new(vfs: Slot, runtime: Handle) -> Self {
-        Self { vfs, runtime }
+    pub fn new(vfs: &Slot, runtime: &Handle, affinity: &Arc<Affinity>) -> Self {
+        let times = metrics::histogram!("shoal_request_seconds", "kind" => "fuse");
+        Self { vfs: vfs.clone(), runtime: runtime.clone(), affinity: affinity.clone(), times }
     }
 
     pub fn vfs(&self) -> &Arc<Vfs> {
         self.vfs.get().expect("nothing is served without a client")
+    }
+
+    pub fn affinity(&self) -> &Affinity {
+        &self.affinity
     }
 
     /// Runs `task` on this thread until it first has to wait, and from then on in the runtime. So
@@ -53,9 +62,15 @@ impl Dispatcher {
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
         let (began, vfs) = (Instant::now(), self.vfs().clone());
+        let (affinity, times) = (self.affinity.clone(), self.times.clone());
         self.run(async move {
-            reply.send(work(vfs).await);
-            metrics::histogram!("shoal_request_seconds", "kind" => "fuse").record(began.elapsed());
+            let outcome = work(vfs).await;
+            times.record(began.elapsed());
+            affinity.reply(|| reply.send(outcome));
+            if shoal_vfs::ports::Purpose::off(16) && std::thread::current().name() == Some("names")
+            {
+                affinity.trial();
+            } // TRIAL
         });
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! `mount` makes a mount and takes it away, and `watchdog` makes a killed daemon safe. `requests` turns each of the
 //! kernel's requests into one call, with the help of `convert` and `replies`, and `dispatch` chooses its thread.
-//! `backlog` holds the bytes of writes that wait, and `interrupts` the locks that do.
+//! `affinity` chooses its core. `backlog` holds the bytes of writes that wait, and `interrupts` the locks that do.
 //!
 //! `linux` is the port through which the daemon sees and changes what the kernel holds. It has `notify` for
 //! notifications, `own_mount` for calls on the mount itself, and `twins` for the private mount of mappings.
 
+mod affinity;
 mod backlog;
 mod connection;
 mod convert;
@@ -21,6 +22,7 @@ mod requests;
 mod twins;
 mod watchdog;
 
+pub use affinity::release_new_thread;
 pub use dispatch::Runtimes;
 pub use fuser::MountOption;
 pub use mount::{Mount, Options};

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use crate::notify::Channel;
 use crate::twins::Nodes;
-use crate::{convert, own_mount};
+use crate::{affinity, convert, own_mount};
 
 /// A write barrier removes this attribute, which no file has. That takes no open, and so breaks no lease.
 /// The request proves the same whoever has sent it.
@@ -203,6 +203,7 @@ impl InodeRef for Reference {
     /// The barrier has a thread of its own, as the write that it waits for may need those of the pool.
     fn send_write_barrier(self: Arc<Self>) {
         let send = move || {
+            affinity::release_new_thread();
             rustix::fs::removexattr(descriptors::path_of(self.descriptor.as_fd()), BARRIER_XATTR)
         };
         if let Err(error) = std::thread::Builder::new().spawn(send) {

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::block::BlockMount;
+use crate::affinity::Affinity;
 use crate::dispatch::{Dispatcher, Runtimes, Slot};
 use crate::linux::Linux;
 use crate::notify::Channel;
@@ -110,6 +111,8 @@ pub struct Mount {
     vfs: Slot,
     bypass: Arc<OnceLock<Arc<Server>>>,
     kernel: Linux,
+    channel: Arc<Channel>,
+    affinity: Arc<Affinity>,
     workers: Arc<Workers>,
     lock_records: Arc<LockRecords>,
     names: Handle,
@@ -124,8 +127,10 @@ impl Mount {
         options.vfs.leaves_atimes = options.flags.contains(&MountOption::NoAtime);
         let (source, vfs, bypass) =
             (options.config.canonicalize()?, Slot::default(), Arc::<OnceLock<_>>::default());
-        let requests = Requests::new(&vfs, bypass.clone(), &runtimes, options.is_cached());
         let (Runtimes { names, bytes }, config) = (runtimes, options.for_fuser(&source));
+        let affinity = Arc::default();
+        let on = |runtime| Dispatcher::new(&vfs, runtime, &affinity);
+        let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), options.is_cached());
         let (block, session) = if needs_block_device {
             let (block, channel) = BlockMount::new(&vfs, &names, &source, &mountpoint, &config)?;
             // The kernel sends no `FUSE_DESTROY` before this handshake.
@@ -141,8 +146,7 @@ impl Mount {
         }
         let channel = Arc::new(Channel::of(&session)?);
         let twins = || {
-            let twins =
-                twins::mount(Dispatcher::new(vfs.clone(), bytes), source.clone(), channel.clone());
+            let twins = twins::mount(on(&bytes), source.clone(), channel.clone());
             twins.inspect_err(|error| tracing::warn!(%error, "{NO_TWINS}")).ok()
         };
         let twins = if options.is_cached() { None } else { twins() };
@@ -151,7 +155,8 @@ impl Mount {
             Ok(sweep) => drop(names.spawn(sweep)),
             Err(error) => tracing::warn!(%error, "a restart will not fence the holders of locks"),
         }
-        let (kernel, options) = (Linux::new(device, channel, workers.clone(), twins), options.vfs);
+        let (kernel, options) =
+            (Linux::new(device, channel.clone(), workers.clone(), twins), options.vfs);
         Ok(Self {
             mountpoint,
             device,
@@ -159,6 +164,8 @@ impl Mount {
             vfs,
             bypass,
             kernel,
+            channel,
+            affinity,
             workers,
             lock_records,
             names,
@@ -195,12 +202,16 @@ impl Mount {
         };
         let (_socket, running) = (has_socket.then(bind), vfs.clone());
         let _running = AbortOnDropHandle::new(names.spawn(async move { running.run().await }));
-        let (end, ended) = oneshot::channel();
+        let ((end, ended), affinity) = (oneshot::channel(), self.affinity.clone());
+        let watch = move || self.affinity.watch(self.channel);
+        std::thread::Builder::new().name("affinity".into()).spawn(watch)?;
         std::thread::Builder::new().name("mount".into()).spawn(move || {
             let _watchdog = watchdog::start(device).inspect_err(|error| {
                 tracing::warn!(%error, "no watchdog: if killed, this daemon may leave its mount hanging");
             });
-            end.send(session.run())
+            let served = session.run();
+            affinity.close();
+            end.send(served)
         })?;
         let served = tokio::select! {
             biased;

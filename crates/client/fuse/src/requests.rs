@@ -25,7 +25,7 @@ use shoal_vfs::{Dentry, Handle, Ino, LOCK_END, Through, WriteRequest, Xattrs};
 use crate::backlog::Payload;
 use crate::connection::{FUSE_HAS_SYNCFS, agree};
 use crate::convert::{self, dentry, permissions, thread};
-use crate::dispatch::{Dispatcher, Runtimes, Slot};
+use crate::dispatch::Dispatcher;
 use crate::interrupts::Interrupts;
 use crate::linux::BARRIER_XATTR;
 use crate::replies::{Reply, errno};
@@ -53,11 +53,15 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// Serves `reply` with `call`, in which `vfs` stands for the mount, and `thread` for the one behind `request`.
 macro_rules! serve {
     ($dispatcher:expr, $reply:expr, |$vfs:ident| $call:expr) => {
-        $dispatcher.serve($reply, move |$vfs| async move { $call })
+        serve!($dispatcher => None, $reply, |$vfs| $call)
     };
+    ($dispatcher:expr => $caller:expr, $reply:expr, |$vfs:ident| $call:expr) => {{
+        $dispatcher.serve($reply, move |$vfs| async move { $call });
+        $dispatcher.affinity().after_request($caller)
+    }};
     ($dispatcher:expr, $request:expr, $reply:expr, |$vfs:ident, $thread:ident| $call:expr) => {{
         let $thread = thread($request);
-        serve!($dispatcher, $reply, |$vfs| $call)
+        serve!($dispatcher => Some($thread.id), $reply, |$vfs| $call)
     }};
 }
 
@@ -74,13 +78,11 @@ pub struct Requests {
 impl Requests {
     /// Call it before mounting, so that the file for waiting writes cannot be on this very mount.
     pub fn new(
-        vfs: &Slot,
+        names: Dispatcher,
+        bytes: Dispatcher,
         bypass: Arc<OnceLock<Arc<Server>>>,
-        runtimes: &Runtimes,
         is_cached: bool,
     ) -> Self {
-        let [names, bytes] =
-            [&runtimes.names, &runtimes.bytes].map(|it| Dispatcher::new(vfs.clone(), it.clone()));
         let _made_before_the_mount = shoal_client::Overflow::get();
         Self { names, bytes, bypass, is_cached, interrupts: Interrupts::default() }
     }
@@ -119,8 +121,10 @@ impl Requests {
         reply: ReplyEmpty,
     ) {
         let interrupted = blocks.then(|| self.interrupts.listen(request.request_id()));
-        serve!(self.names, request, reply, |vfs, thread| {
-            vfs.locks.set(thread.id, Handle(handle.0), lock, interrupted).await
+        let thread = request.pid();
+        // This reader must not wait out a visit: fuser passes an early interrupt on only once this returns.
+        self.names.serve(reply, move |vfs| async move {
+            vfs.locks.set(thread, Handle(handle.0), lock, interrupted).await
         });
     }
 }
@@ -132,19 +136,12 @@ fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32)
 
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let mut agreed = WANTED & config.capabilities();
-        // This has a cached read ask, once the attributes have run out.
-        agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, self.is_cached);
-        // Only on a read-only mount may a shared mapping use the pages of the file's own inode.
-        agreed |= config.capabilities()
-            & if self.is_cached {
-                InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
-            } else {
-                InitFlags::FUSE_PASSTHROUGH
-            };
+        // The first has a cached read ask, once the attributes have run out. Only on a read-only mount
+        // may a shared mapping use the pages of the file's own inode.
+        let cached = InitFlags::FUSE_AUTO_INVAL_DATA | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         // That leaves room for an overlay on top of this mount.
         config.set_max_stack_depth(1).expect("the kernel allows two");
-        agree(config, agreed)
+        agree(config, WANTED | if self.is_cached { cached } else { InitFlags::FUSE_PASSTHROUGH })
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
@@ -330,8 +327,8 @@ impl Filesystem for Requests {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (handle, len) = (Handle(handle.0), size as usize);
-        serve!(self.bytes, request, reply, |vfs, thread| match reader {
+        let (thread, handle, len) = (thread(request), Handle(handle.0), size as usize);
+        serve!(self.bytes => reader.and(Some(thread.id)), reply, |vfs| match reader {
             Some(_) => vfs.reads.read(thread, handle, offset, len).await,
             // The page cache reads in nobody's name.
             None => Box::pin(vfs.reads.fetch_pages(handle, offset, len)).await,
@@ -357,7 +354,7 @@ impl Filesystem for Requests {
             vfs.writes.begin(WriteRequest { thread, handle, offset, flags, is_unprivileged });
         let payload = Payload::take(vfs.user(thread.uid), write.is_sequel(), bytes);
         let len = bytes.len() as u32;
-        serve!(self.bytes, reply, |vfs| {
+        serve!(self.bytes => Some(thread.id), reply, |vfs| {
             vfs.writes.write(write, payload?.load()).await.and(Ok(len))
         });
     }

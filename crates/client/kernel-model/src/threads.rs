@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use shoal_proto::{Caller, Errno, HashMap};
 use shoal_vfs::Thread;
 use shoal_vfs::ports::{
-    Activity, Capability, OwnCall, PathCall, Processes, Purpose, SeenWrite, Writer,
+    Activity, Capability, Intent, OwnCall, PathCall, Processes, Purpose, SeenWrite, Writer,
 };
 
 #[derive(Default)]
@@ -91,6 +91,12 @@ impl Processes for Threads {
 
     fn purpose(&self, thread: u32) -> BoxFuture<'_, Purpose> {
         at_once(self.with(thread, |it| it.purpose).unwrap_or(Purpose::Unknown))
+    }
+
+    fn is_in_plain_call(&self, thread: u32) -> bool {
+        let may_create = |it: &PathCall| matches!(it.intent, Intent::Create(_) | Intent::CreateNew);
+        let is_special = |it: &mut Task| it.activity.is_some() || it.path.iter().any(may_create);
+        self.with(thread, is_special) == Some(false)
     }
 
     fn has_path(&self, thread: u32) -> BoxFuture<'_, bool> {

@@ -3,7 +3,7 @@
 //! [`Procfs`] is the port [`Processes`] for this machine. `credentials` and `selinux` tell who a thread is. `stack`, `syscall`,
 //! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `mount_table` and
 //! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
-//! `orphans` finds what a killed daemon still waits for.
+//! `orphans` finds what a killed daemon still waits for, and `thread_files` makes the frequent looks cheap.
 
 mod credentials;
 pub mod descriptors;
@@ -17,11 +17,14 @@ mod rings;
 mod selinux;
 pub mod stack;
 pub mod syscall;
+mod thread_files;
 mod workers;
 mod working_directories;
 mod writers;
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +52,17 @@ const SHORT_LOOK: Duration = Duration::from_millis(100);
 /// For one on which a call's atomicity depends. A process's memory cannot be read while a page fault of its waits,
 /// perhaps for this very call.
 const LONG_LOOK: Duration = Duration::from_secs(10);
+
+/// The core on which `thread` last ran. This waits while `thread` is in the midst of `execve`.
+pub fn last_core(thread: u32) -> Option<usize> {
+    /// Counted from the end of the program's name.
+    const FIELD: usize = 37;
+    let mut line = [0; 1024];
+    let length =
+        File::open(format!("/proc/{thread}/task/{thread}/stat")).ok()?.read(&mut line).ok()?;
+    let fields = str::from_utf8(line[..length].rsplit(|&byte| byte == b')').next()?).ok()?;
+    fields.split(' ').nth(FIELD)?.parse().ok()
+}
 
 /// The processes of this machine, as they bear on the mount of one device.
 pub struct Procfs {
@@ -84,6 +98,10 @@ impl Processes for Procfs {
         let look =
             stack::repeat(move || stack::purpose(thread), move || syscall::is_runnable(thread));
         Box::pin(async move { look.await.unwrap_or(Purpose::Unknown) })
+    }
+
+    fn is_in_plain_call(&self, thread: u32) -> bool {
+        syscall::in_progress(thread).is_ok_and(|call| call.is_some_and(syscall::is_plain))
     }
 
     fn has_path(&self, thread: u32) -> BoxFuture<'_, bool> {
@@ -153,7 +171,7 @@ impl Processes for Procfs {
     }
 
     fn writes_one_buffer(&self, thread: u32) -> bool {
-        matches!(syscall::number(thread), Some(libc::SYS_write | libc::SYS_pwrite64))
+        matches!(syscall::in_progress(thread), Ok(Some((libc::SYS_write | libc::SYS_pwrite64, _))))
     }
 
     fn write_call(

@@ -4,14 +4,15 @@
 //! it microseconds after it has sent its request, unless its processor is virtual and has been taken away. Its
 //! registers show only once it sleeps, so not while it is preempted. The kernel has no event for either.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs;
+use std::io;
 use std::time::Duration;
 
 use shoal_vfs::ports::{Activity, Intent, Purpose};
 use tokio::time::sleep;
 
 use crate::syscall;
+use crate::thread_files::ThreadFile;
 
 const QUICK_LOOKS: usize = 4;
 const SLOW_LOOKS: usize = 50;
@@ -61,13 +62,17 @@ pub fn purpose(thread: u32) -> Option<Purpose> {
     let shows = |function| stack.contains(function);
     // The first may end by a jump to the second, which asks for the ACL.
     match shows(" fuse_permission") || shows(" generic_permission") {
-        false if shows(" fuse_") && shows("_sys_open") => Some(match syscall::intent(thread)? {
-            Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
-            Some(Intent::Create(it)) if shows(" fuse_atomic_open") => Purpose::Create(it),
-            Some(Intent::Create(it)) if shows(" fuse_dentry_revalidate") => Purpose::Recheck(it),
-            Some(Intent::Open(it)) => Purpose::Open(it),
-            _ => Purpose::Stat,
-        }),
+        false if shows(" fuse_") && (shows("_sys_open") || shows("_sys_creat")) => {
+            Some(match syscall::intent(thread)? {
+                Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
+                Some(Intent::Create(it)) if shows(" fuse_atomic_open") => Purpose::Create(it),
+                Some(Intent::Create(it)) if shows(" fuse_dentry_revalidate") => {
+                    Purpose::Recheck(it)
+                }
+                Some(Intent::Open(it)) => Purpose::Open(it),
+                _ => Purpose::Stat,
+            })
+        }
         false => shows(" fuse_").then_some(Purpose::Stat),
         true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Walk),
         true if shows("faccessat") => Some(Purpose::Access),
@@ -121,7 +126,6 @@ pub(crate) fn whole(thread: u32) -> Option<String> {
 
 /// One line for each frame, innermost first. Nothing in it is of a program's choosing.
 fn kernel_stack(thread: u32) -> io::Result<String> {
-    let mut frames = [0; 2048];
-    let length = File::open(format!("/proc/{thread}/stack"))?.read(&mut frames)?;
-    Ok(String::from_utf8_lossy(&frames[..length]).into())
+    static FILE: ThreadFile = ThreadFile::new("stack");
+    FILE.read(thread, &mut [0; 2048]).map(String::from)
 }

@@ -2,14 +2,14 @@
 
 use std::ffi::CStr;
 use std::fs::File;
-use std::io::Read;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use procfs::ProcResult;
-use procfs::process::{Process, Syscall};
 use shoal_bypass::message::PATH_BYTES;
 use shoal_vfs::ports::{Intent, PathCall};
+
+use crate::thread_files::ThreadFile;
 
 /// How often, and how far apart, a thread is looked at until it has gone to sleep in its call.
 const SLEEP_POLLS: usize = 50_000;
@@ -19,22 +19,39 @@ const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 pub type Registers = (i64, [u64; 6]);
 
 /// `None` while `thread` [is runnable](is_runnable).
-pub(crate) fn in_progress(thread: u32) -> ProcResult<Option<Registers>> {
-    let Syscall::Blocked { syscall_number, argument_registers, program_counter, .. } =
-        Process::new(thread as i32)?.syscall()?
-    else {
-        return Ok(None);
-    };
-    // A worker of io_uring's runs no program, and has the registers of whatever call its maker was in.
-    let number = if program_counter == 0 { libc::SYS_io_uring_enter } else { syscall_number };
-    Ok(Some((number, argument_registers)))
+pub(crate) fn in_progress(thread: u32) -> io::Result<Option<Registers>> {
+    static FILE: ThreadFile = ThreadFile::new("syscall");
+    match FILE.read(thread, &mut [0; 192])?.trim_end() {
+        "running" => Ok(None),
+        // A thread that waits in a page fault is in no call.
+        line => parse(line).map(Some).ok_or(io::ErrorKind::InvalidData.into()),
+    }
 }
 
-/// Only the number, which costs less.
-pub(crate) fn number(thread: u32) -> Option<i64> {
-    let mut text = [0; 4];
-    File::open(format!("/proc/{thread}/syscall")).and_then(|mut it| it.read(&mut text)).ok()?;
-    str::from_utf8(&text).ok()?.split(' ').next()?.parse().ok()
+/// The number, six arguments, the stack pointer and the program counter.
+fn parse(line: &str) -> Option<Registers> {
+    let mut words = line.split(' ');
+    let number = words.next()?.parse().ok()?;
+    let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    let (arguments, _stack) = ([next()?, next()?, next()?, next()?, next()?, next()?], next()?);
+    // A worker of io_uring's runs no program, and has the registers of whatever call its maker was in.
+    Some((if next()? == 0 { libc::SYS_io_uring_enter } else { number }, arguments))
+}
+
+/// See [`Processes::is_in_plain_call`](shoal_vfs::ports::Processes::is_in_plain_call). None of these numbers
+/// stands for `chdir`, `access` or `rename` in a 32-bit program either.
+pub(crate) fn is_plain(call: Registers) -> bool {
+    match call.0 {
+        libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_fstat | libc::SYS_readlinkat => true,
+        libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_unlinkat | libc::SYS_mkdirat => true,
+        libc::SYS_utimensat | libc::SYS_fchmodat | libc::SYS_fchownat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_stat | libc::SYS_lstat | libc::SYS_readlink | libc::SYS_llistxattr => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_unlink | libc::SYS_mkdir | libc::SYS_chmod => true,
+        libc::SYS_openat => call.1[2] as i32 & libc::O_CREAT == 0,
+        _ => false,
+    }
 }
 
 /// The call in which `thread` waits for the daemon. This may block.
@@ -90,9 +107,13 @@ fn path_argument(call: Registers) -> Option<(u64, Intent)> {
             [_, path, ..],
         ) => Some((path, Intent::Look)),
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => {
-            Some((path, Intent::Change))
+        (libc::SYS_open, [path, flags, ..]) => Some((path, Intent::of_open(flags as i32))),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_creat, [path, ..]) => {
+            Some((path, Intent::of_open(libc::O_CREAT | libc::O_WRONLY)))
         }
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => Some((path, Intent::Change)),
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, [path, ..]) => {
             Some((path, Intent::Look))

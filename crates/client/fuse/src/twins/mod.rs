@@ -21,6 +21,7 @@ use tokio::runtime::Builder;
 
 use self::nodes::Loans;
 pub use self::nodes::Nodes;
+use crate::affinity::release_new_thread;
 use crate::dispatch::Dispatcher;
 use crate::notify::Channel;
 use crate::replies::Reply;
@@ -43,7 +44,10 @@ pub fn mount(
     main: Arc<Channel>,
 ) -> io::Result<Arc<Nodes>> {
     let loans = Arc::<Loans>::default();
-    let callers = Builder::new_current_thread().thread_name("twin-calls").build()?;
+    let callers = Builder::new_current_thread()
+        .thread_name("twin-calls")
+        .on_thread_start(release_new_thread)
+        .build()?;
     // It has one thread, so that requests are begun in the kernel's order.
     let (session, root, device) =
         connection::private(Requests { dispatcher, loans: loans.clone() }, &[])?;
@@ -111,7 +115,9 @@ impl Filesystem for Requests {
             .and_then(open)
             .map_or(OWN_HANDLE, |it| FileHandle(it.0));
         // A daemon that is killed could not answer the flush of its own descriptor.
-        reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+        let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        self.dispatcher.affinity().reply(|| reply.opened(handle, flags));
+        self.dispatcher.affinity().accompany(request.pid());
     }
 
     fn read(

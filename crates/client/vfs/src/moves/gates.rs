@@ -28,11 +28,15 @@ impl Gates {
         ClosedGate { gates: self, dir }
     }
 
+    pub fn are_all_open(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
     /// Before a walk steps through `dir`. A rename takes a lock of the whole mount, so any gate stops it.
     ///
     /// No queue runs empty behind a stalled call, so the walk then goes on. It also waits no longer than a mover.
     pub async fn pass(&self, client: &Client, dir: Ino, is_rename: impl Future<Output = bool>) {
-        if self.0.borrow().is_empty() {
+        if self.are_all_open() {
             return;
         }
         let (is_rename, mut closed) = (is_rename.await, self.0.subscribe());

@@ -61,6 +61,13 @@ impl Moves {
         }
     }
 
+    /// Whether the cache shows that [`Self::step_out`] would have nothing to do.
+    pub fn is_settled(&self, ino: Ino) -> bool {
+        let (dir, place) = (self.sb.file(ino), self.sb.inodes().parent_and_name(ino));
+        let has_dir = |(parent, name)| self.sb.client.cached_file(parent, &name) == Some(dir);
+        self.gates.are_all_open() && place.is_none_or(has_dir)
+    }
+
     /// Has `getcwd` in the directory `ino` tell where it is, or fail.
     pub async fn keep_in_place(&self, caller: &Caller, ino: Ino) {
         let is_lost = match self.follow(caller, ino, Holds::Nothing).await {

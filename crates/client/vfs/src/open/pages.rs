@@ -38,6 +38,14 @@ impl OpenInode {
         self.drop_older_pages(&attr).await.and(Ok(attr))
     }
 
+    /// Whether [`Self::catch_up`] would have nothing to do.
+    pub fn is_settled(&self, attr: &Attr) -> bool {
+        !self.has_pages()
+            && self.twin().is_none_or(|twin| twin.covers(attr.size))
+            && self.cached.with(|cached| cached.surely_has_size(attr.size)) == Some(true)
+            && !self.cached.is_stale(Freshness::Version(attr.version))
+    }
+
     /// After a call in which the client has caught up with the file's writers.
     pub async fn refresh(&self, thread: u32) -> Result<(), Errno> {
         match self.committed().await {

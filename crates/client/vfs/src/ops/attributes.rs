@@ -5,13 +5,18 @@
 //! the very request that a `stat` makes. A `stat` costs a request for each stripe of a directory,
 //! and has a file's writers commit. A check needs only the owner and the mode, which are nearly
 //! always cached. The request does not say which it is for, but its [`Purpose`] does.
+//! That takes a look at the thread's stack, which is spared if the cache has an answer that suits both.
+
+mod hot;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shoal_proto::meta::{SetAttr, SetTime};
 use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind};
 use tokio::time::Instant;
 
+use self::hot::HotDirectories;
 use super::writes::append::should_truncate;
 use crate::fence::Fence;
 use crate::moves::Moves;
@@ -27,6 +32,7 @@ pub struct Attributes {
     fence: Arc<Fence>,
     moves: Arc<Moves>,
     watches: Arc<Watches>,
+    hot: Mutex<HotDirectories>,
 }
 
 /// The descriptor through which attributes are set.
@@ -44,15 +50,28 @@ impl Attributes {
         moves: Arc<Moves>,
         watches: Arc<Watches>,
     ) -> Self {
-        Self { sb, fence, moves, watches }
+        Self { sb, fence, moves, watches, hot: Mutex::default() }
     }
 
     pub async fn get(&self, thread: Thread, ino: Ino) -> Result<InodeReply, Errno> {
-        let (sb, request) = (&*self.sb, Request::begin(&self.sb, thread).await?);
+        let (sb, mut request) = (&*self.sb, Request::begin(&self.sb, thread).await?);
         if let Some(OwnCall::SizeProbe) = request.own {
             let attr = Box::pin(sb.client.committed(&Caller::root(), sb.file(ino))).await?;
             replies::note_size(sb, thread.id, ino, attr.size).await;
             return Ok(InodeReply::uncached(sb.reply(&attr).stat));
+        }
+        if let Some(attr) = self.cached_for_any_purpose(&request, ino) {
+            link_counts::keep_from_kernel(sb, ino, attr.links).await;
+            let reply = sb.reply(&attr);
+            if !sb.inodes().is_outdated(ino) {
+                request.lookups.checked = None;
+                if attr.kind == Kind::Directory {
+                    request.lookups.walk_on();
+                }
+                request.pass_on();
+                replies::attributes(sb, thread.id, ino, attr.size).await;
+                return Ok(reply);
+            }
         }
         let reply = match self.purpose(&request, ino).await {
             purpose @ (Purpose::Unknown
@@ -104,6 +123,38 @@ impl Attributes {
         self.fence.change(thread.id, change).await
     }
 
+    /// The answer to a `stat`, if that is cached, and neither a `stat` nor a check would have more to do. The kind
+    /// of call alone cannot tell that less would do: in the midst of an `open`, an overlay may make a `stat`.
+    fn cached_for_any_purpose(&self, request: &Request<'_>, ino: Ino) -> Option<Attr> {
+        let (sb, file, thread) = (&*self.sb, self.sb.file(ino), request.thread.id);
+        if Purpose::off(4) {
+            return None;
+        } // TRIAL
+        if sb.is_cached() || request.own.is_some() || request.lookups.retry.is_some() {
+            return None;
+        }
+        self.watches.note_use();
+        let attr = sb.client.cached_stat(file).filter(|attr| attr.links > 0)?;
+        let is_settled = match attr.kind {
+            Kind::Directory => self.moves.is_settled(ino) && sb.processes.is_in_plain_call(thread),
+            _ => sb.open_inode(file.into()).is_none_or(|open| open.is_settled(&attr)),
+        };
+        (is_settled && sb.handoffs.stat(thread, &request.caller, file).is_none()).then_some(attr)
+    }
+
+    fn prefetch_if_hot(&self, request: &Request<'_>, dir: FileId) {
+        if Purpose::off(8) {
+            return;
+        } // TRIAL
+        if self.sb.client.cached_stat(dir).is_none()
+            && self.hot.lock().note_step(Instant::now(), request.thread.id, dir)
+            && !self.sb.client.has_split(dir)
+        {
+            let (client, caller) = (self.sb.client.clone(), request.caller.clone());
+            tokio::spawn(async move { client.committed(&caller, dir).await });
+        }
+    }
+
     async fn purpose(&self, request: &Request<'_>, ino: Ino) -> Purpose {
         if request.own.is_some() {
             return Purpose::Step;
@@ -130,6 +181,7 @@ impl Attributes {
         let (sb, is_whole_call) = (&*self.sb, matches!(purpose, Purpose::Access | Purpose::Chdir));
         if purpose == Purpose::Walk {
             request.lookups.walk_on();
+            self.prefetch_if_hot(&request, sb.file(ino));
         }
         if is_whole_call {
             self.moves.enter_directory(&request, ino).await?;

@@ -31,6 +31,12 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(Purpose::Unknown))
     }
 
+    /// Whether `thread` is already seen to wait in a call that is no `chdir`, `access` or `rename`, and no `open`
+    /// that may create. This costs far less than [`Self::purpose`].
+    fn is_in_plain_call(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// Whether the call that `thread` waits in surely names a path, which the kernel will walk again after `ESTALE`.
     fn has_path(&self, _thread: u32) -> BoxFuture<'_, bool> {
         Box::pin(ready(false))
@@ -278,3 +284,10 @@ impl PathCall {
         self.path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."))
     }
 }
+impl Purpose {
+    pub fn off(bit: u32) -> bool {
+        static OFF: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| std::env::var("OFF").map_or(0, |it| it.parse().unwrap()));
+        *OFF & bit != 0
+    }
+} // TRIAL

@@ -135,6 +135,11 @@ impl Twin {
         self.pages.has_pages()
     }
 
+    /// Whether the kernel would ask for any page up to `size`.
+    pub fn covers(&self, size: u64) -> bool {
+        size <= self.pages.size() && self.turn.try_lock().is_ok()
+    }
+
     /// Whether a page of `range` may have been stored into.
     pub fn may_be_dirty(&self, range: &Range<u64>) -> bool {
         self.clean.get().is_some_and(|it| it.has_any(range))

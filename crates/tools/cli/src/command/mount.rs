@@ -94,6 +94,9 @@ impl Args {
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS),
             ..Options::default()
         };
+        if let Ok(n) = std::env::var("THREADS") {
+            options.threads = n.parse().unwrap();
+        } // TRIAL
         for setting in self.options.iter().cloned() {
             match setting {
                 Setting::Flag(flag) => options.flags.push(flag),
@@ -130,7 +133,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = ClientConfig::load(&args.config)?;
     config.metrics.map_or(Ok(()), crate::metrics::serve)?;
     let start = |name, threads| {
-        Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+        Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(threads)
+            .on_thread_start(shoal_fuse::release_new_thread)
+            .enable_all()
+            .build()
     };
     let (runtime, pool) = (start("names", 1)?, start("bytes", args.mount_options().threads)?);
     let runtimes = Runtimes { names: runtime.handle().clone(), bytes: pool.handle().clone() };

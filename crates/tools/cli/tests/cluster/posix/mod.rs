@@ -3,6 +3,7 @@
 mod acls;
 mod calls;
 mod coherence;
+mod crossings;
 mod eviction;
 mod holes;
 mod locks;
