@@ -67,10 +67,6 @@ impl Dispatcher {
             let outcome = work(vfs).await;
             times.record(began.elapsed());
             affinity.reply(|| reply.send(outcome));
-            if shoal_vfs::ports::Purpose::off(16) && std::thread::current().name() == Some("names")
-            {
-                affinity.trial();
-            } // TRIAL
         });
     }
 }

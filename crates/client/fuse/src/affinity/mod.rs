@@ -95,10 +95,13 @@ impl Affinity {
         }
     }
 
-    /// Another thread has answered a request of `caller`'s, and will answer more.
+    /// Another thread has answered a request of `caller`'s, and will answer more. It joins only a bound caller: any
+    /// other would be woken elsewhere while that thread waits for the core.
     pub fn accompany(&self, caller: u32) {
         let state = self.state.lock();
-        if state.visit.as_ref().is_some_and(|visit| visit.located == Some(caller)) {
+        if let Some(Visit { located, core: Some(Core { is_bound: true, .. }), .. }) = state.visit
+            && located == Some(caller)
+        {
             self.join(state);
         }
     }
@@ -121,7 +124,6 @@ impl Affinity {
         };
         let mut state = self.state.lock();
         state.is_watched = scheduler::is_adjustable();
-        state.is_watched &= !shoal_vfs::ports::Purpose::off(1); // TRIAL
         while !state.is_closed {
             match &mut state.visit {
                 None => self.changed.wait(&mut state),
@@ -137,9 +139,6 @@ impl Affinity {
         self.end_visit(&mut state);
     }
 
-    pub fn trial(&self) {
-        self.join(self.state.lock())
-    } // TRIAL
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.changed.notify_all();

@@ -31,13 +31,9 @@ impl Core {
         let mut only = CpuSet::new();
         only.set(self.number);
         let _stays_put = sched_setaffinity(None, &only);
-        set_policy(None, batch());
+        set_policy(None, libc::SCHED_BATCH);
     }
 }
-
-fn batch() -> i32 {
-    if shoal_vfs::ports::Purpose::off(2) { libc::SCHED_OTHER } else { libc::SCHED_BATCH }
-} // TRIAL
 
 /// Whether the daemon's threads can change their policy and get it back.
 pub fn is_adjustable() -> bool {
@@ -50,7 +46,7 @@ pub fn is_adjustable() -> bool {
 pub fn as_if_idle(wake: impl FnOnce()) {
     set_policy(None, libc::SCHED_IDLE);
     wake();
-    set_policy(None, batch());
+    set_policy(None, libc::SCHED_BATCH);
 }
 
 /// Undoes [`Core::enter`].

@@ -115,8 +115,7 @@ impl Filesystem for Requests {
             .and_then(open)
             .map_or(OWN_HANDLE, |it| FileHandle(it.0));
         // A daemon that is killed could not answer the flush of its own descriptor.
-        let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-        self.dispatcher.affinity().reply(|| reply.opened(handle, flags));
+        reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
         self.dispatcher.affinity().accompany(request.pid());
     }
 

@@ -127,9 +127,6 @@ impl Attributes {
     /// of call alone cannot tell that less would do: in the midst of an `open`, an overlay may make a `stat`.
     fn cached_for_any_purpose(&self, request: &Request<'_>, ino: Ino) -> Option<Attr> {
         let (sb, file, thread) = (&*self.sb, self.sb.file(ino), request.thread.id);
-        if Purpose::off(4) {
-            return None;
-        } // TRIAL
         if sb.is_cached() || request.own.is_some() || request.lookups.retry.is_some() {
             return None;
         }
@@ -143,9 +140,6 @@ impl Attributes {
     }
 
     fn prefetch_if_hot(&self, request: &Request<'_>, dir: FileId) {
-        if Purpose::off(8) {
-            return;
-        } // TRIAL
         if self.sb.client.cached_stat(dir).is_none()
             && self.hot.lock().note_step(Instant::now(), request.thread.id, dir)
             && !self.sb.client.has_split(dir)

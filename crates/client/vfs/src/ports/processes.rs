@@ -284,10 +284,3 @@ impl PathCall {
         self.path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."))
     }
 }
-impl Purpose {
-    pub fn off(bit: u32) -> bool {
-        static OFF: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("OFF").map_or(0, |it| it.parse().unwrap()));
-        *OFF & bit != 0
-    }
-} // TRIAL

@@ -42,8 +42,8 @@ Examples:
   shoal mount --config /etc/shoal/client.toml /scratch
   shoal mount --config /etc/shoal/client.toml -o ro,kernel_cache=60 /software";
 
-/// More threads than this only take turns at the client's cache.
-const MOST_THREADS: usize = 4;
+/// More threads than this only take turns at the kernel's one queue of requests.
+const MOST_THREADS: usize = 8;
 
 #[derive(Clone, PartialEq)]
 enum Setting {
@@ -94,9 +94,6 @@ impl Args {
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS),
             ..Options::default()
         };
-        if let Ok(n) = std::env::var("THREADS") {
-            options.threads = n.parse().unwrap();
-        } // TRIAL
         for setting in self.options.iter().cloned() {
             match setting {
                 Setting::Flag(flag) => options.flags.push(flag),
