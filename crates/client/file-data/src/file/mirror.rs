@@ -45,7 +45,8 @@ impl FileData {
                 ..end.min(region.end)
         };
         (region.contains(&wanted.start) && !wanted.is_empty()).then_some(())?;
-        let wanted = wanted.start..wanted.end.min(wanted.start + REACH_BYTES);
+        let first = wanted.start;
+        let wanted = first..wanted.end.min(first + REACH_BYTES);
         let wanted = if region.end - region.start <= SMALL_BYTES {
             region.clone()
         } else {
@@ -61,7 +62,8 @@ impl FileData {
             size()?;
             let span = widen(&reader.pieces_around(self.file, &wanted, &extents), 0);
             let extents = Vec::from_iter(clip(&extents, &span));
-            self.read_ahead(link, Caching::Cached, &span).await;
+            // A stride shows only in the offsets that the program has asked for.
+            self.read_ahead(link, Caching::Cached, &(first..span.end)).await;
             let bytes =
                 reader.gather(link.capability(), Caching::Cached, &span, &extents).await.ok()?;
             let _until_the_cache_holds_them = mirror.fill(span.start, &bytes)?;

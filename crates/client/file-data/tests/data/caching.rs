@@ -227,3 +227,17 @@ async fn the_first_read_of_a_small_file_brings_all_of_it() {
     fetched_by(&servers, handle.file.read(&shard, Caching::Cached, 0, 8)).await;
     assert_eq!(fetched_by(&servers, handle.assert_holds(&bytes)).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slices_that_are_mirrored_are_fetched_ahead_too() {
+    const STEP: u64 = 259_204;
+    let servers = Servers::start(6);
+    let (shard, _) = new_file(&servers, 1, 16 * MIB).await;
+    let handle = Handle::open(&servers, &shard);
+    for start in (0..10).map(|nth| 70_000 + nth * STEP) {
+        let slice = handle.file.mirror(&shard, shard.attr().version, start..start + 4);
+        fetched_by(&servers, slice).await;
+    }
+    servers.disks().for_each(|mut disk| disk.fragments.clear());
+    assert!(handle.read(70_000 + 10 * STEP as usize, 4).await.is_ok());
+}
