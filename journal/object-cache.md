@@ -94,7 +94,8 @@ One mount with the default setting of 320 MiB read a file of 1 GiB as a stream, 
 | the same without huge pages | 502 |
 | the same, and freed pages are purged at once | 438 with huge pages, 416 without. A stream took twice the CPU. |
 | pieces in an arena, with four fifths of the setting | 321, 326 |
+| the same with three quarters | 312 |
 
 So no option of the allocator was enough. We take it that a few hot pieces keep whole pages of their size class.
 The cache now copies each piece into a mapping of its own, where any free page serves a piece of any size. It keeps a sixteenth of the setting resident for the next pieces, and gives other freed pages back at once.
-It holds three quarters of the setting. The price is one copy of each fetched byte, which `O_DIRECT` does not pay. A stream took 2.2 to 2.7 s of the daemon's CPU for a GiB in a debug build, and 1.6 to 2.2 s in a release build without the arena; like builds were not compared.
+It holds three quarters of the setting. The price is one copy of each fetched byte, which `O_DIRECT` does not pay. Four streams took 1.3 to 1.7 s of the daemon's CPU for a GiB, and 1.1 to 1.7 s without the arena: 8% more in all.

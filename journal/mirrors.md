@@ -1,0 +1,61 @@
+# Preloaded reads from shared memory, and everyday tasks
+
+**The problem.** Every read crossed into the daemon, even a cached one: 63 to 85 µs for 4 KiB at random, against about 1 on tmpfs. The kernel's own cache cannot be made exact.
+All times here are from one busy machine of 32 cores, with the servers' data on tmpfs, so syncs were free.
+
+## The design
+
+[The manual](../docs/design/mount.md#a-small-read-stays-in-the-process) has it. These were weighed, and not built:
+
+| option | why not |
+|---|---|
+| Share each cached object | An object also has bytes that were cut off or overwritten before this user could open the file. |
+| Seal the memory against writes | That seal forbids holes too, so any program could keep the daemon's memory for ever. |
+| A second cache of file ranges | A file would take its memory twice, and lose its cached bytes at each commit. |
+| Keep the offset in the library | `dup`, `fork` and programs without the library share it. |
+
+Linux cannot move an offset only as far as the end of a file. So a `read` looks with one `lseek` and takes with another, and gives back what lay past the end if somebody came between.
+Readers alone get exact answers. A `write` or `lseek` on the same open file in that moment does not. **That is not cured.**
+
+| µs for 4 KiB, means of three runs | tmpfs | preloaded |
+|---|---|---|
+| cached, at random, one caller | 1.0, 1.2, 1.3 | 1.4, 1.5, 1.3 |
+| the same, 8 callers | 0.9, 1.4, 1.2 | 1.4, 1.4, 1.4 |
+
+Seven preloaded readers of 1 GiB checked every page while the cache evicted. The daemon grew by 316 MiB with its mirrors, under a setting of 320.
+
+## Each change by itself
+
+| change | before | after |
+|---|---|---|
+| Mirrors: 50,000 cold reads; 20,000 random reads of the same | 6.6 s; 2.5 s | 0.97 s; 0.08 s |
+| `unlinkat` by descriptor takes the socket: `rm -r` of 5,000 | 12.6 s | 8.2 s |
+| A busy appender keeps a recalled lock for up to 10 ms: 20 ranks on two mounts log 4,000 lines | 6.7, 7.2 s | 3.2, 3.1 s |
+| `fstat` and the last read stay in the process: ten starts of Python | 8.4 s | 7.7 s, which is within the noise |
+| The table of descriptors grows at load: a threaded process's first create | 27 to 46 ms | 5 to 16 ms |
+
+The first three compare a release build with a debug build that has the change. A file of up to 256 KiB is now fetched whole when its start is read; that was not timed by itself.
+
+## Mistakes
+
+- A mirror first took pieces only up to 1 MiB from a read. With six object servers they are larger, so they were copied and not moved. A file of 195 MiB then overflowed the cache, and the random reads took 4.6 s.
+- Reads of up to 128 KiB were mirrored, from the sixth on. The limits are now 32 KiB and the sixteenth, because Fortran's restart took twice a plain mount's time. But that did not change the restart. About half of its loss was the first hidden descriptor, for which a process with threads waits for RCU.
+- Widening a read to whole blocks hid strides from read-ahead, and `ncks` of one point took three times a plain mount's time. A test now finds the next slice fetched; `ncks` was not timed again.
+
+## Beside MooseFS 3
+
+Two rounds of a release build, with the three file systems at work at the same time. The daemon did not yet follow its caller onto a core. These are multiples of MooseFS's time.
+
+| | plain | preloaded |
+|---|---|---|
+| cold small reads | 6.2, 12.5 | 0.94, 1.41 |
+| random reads again | 21, 26 | 0.57, 0.78 |
+| a mapping beside ten opens, about 0.1 s | 1.2, 1.6 | 1.5, 1.9 |
+| starts of Python | 2.6, 3.2 | 1.18, 1.15 |
+| `ls -l` | 3.2, 4.4 | 0.32, 0.25 |
+| `rm -r` | 5.1, 3.6 | 2.7, 3.3 |
+| the shared log | 0.63, 0.84 | 0.69, 1.53 |
+| SQLite's commits with a write-ahead log | 2.0, 2.7 | 1.9, 3.3 |
+| geometric mean of 52 tasks of a climate scientist's day | 1.24, 1.26 | 1.10, 1.11 |
+
+The targets for that mean, 1.0 and 0.7, are missed. What is left is mostly durable changes in a row. SQLite pays a commit at each unlock. Putting that off until a recall would let an eviction drop writes that an unlock had acknowledged.
