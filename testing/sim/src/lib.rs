@@ -62,6 +62,8 @@ mod quotas;
 #[cfg(test)]
 mod readers;
 #[cfg(test)]
+mod rebuilds;
+#[cfg(test)]
 mod replicas;
 #[cfg(test)]
 mod scans;

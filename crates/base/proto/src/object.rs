@@ -84,6 +84,9 @@ pub enum Request {
     /// As `Get`, after a `Referral`. The server fetches a copy from the owner, and keeps it for the next
     /// readers. A refusal says nothing of the fragment. Level 4. Answer: `Blocks`.
     Borrow { capability: Option<Capability>, part: Part, blocks: Range<u32> },
+    /// From the owner of a lost fragment: makes it from others of its object, whose indexes are the bit mask
+    /// `inputs`. Nothing is stored, and a refusal says nothing of the object. Level 4. Answer: `Blocks`.
+    Decode { part: Part, inputs: u16 },
 }
 
 /// How sure a server must be that it has a fragment.

@@ -154,6 +154,12 @@ impl Server<'_> {
         checked(part, &blocks, self.call(&borrow, Bytes::new()).await?)
     }
 
+    /// Has the server make a whole fragment from those whose indexes are the bit mask `inputs`.
+    pub async fn decode(self, part: Part, inputs: u16) -> Result<Fragment, Failure> {
+        let answer = self.call(&Request::Decode { part, inputs }, Bytes::new()).await?;
+        checked(part, &(0..part.object.blocks()), answer)
+    }
+
     /// Makes a request whose answer is `Done`.
     pub async fn tell(self, request: &Request) -> Result<(), Failure> {
         self.call(request, Bytes::new()).await.map(drop)

@@ -12,9 +12,12 @@ use shoal_proto::{NodeId, ShardId};
 use shoal_session::Unanswered;
 
 use crate::exposure::Exposure;
+use crate::urgency::{Urgency, lost_positions};
 
 /// Beyond this many fragments, as when the shards are away, their whole groups are doubted instead.
 const MOST_DOUBTS: usize = 1 << 20;
+/// Surveys wait while repair has this many fragments to see to.
+const MOST_BACKLOG: usize = 1 << 17;
 
 /// How an attempt to see to a fragment ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,9 +165,23 @@ impl Duties {
             .map(|(id, group)| (id, group.epoch))
     }
 
+    /// Those of the groups that have lost the most positions come first.
     pub fn due_surveys(&self) -> Vec<PlacementGroupId> {
         let due = self.behind().filter(|(group, epoch)| self.surveyed.get(group) != Some(epoch));
-        due.map(|(group, _)| group).collect()
+        let mut due = Vec::from_iter(due.map(|(group, _)| group));
+        due.sort_by_cached_key(|&group| self.lost_positions(group).count_zeros());
+        due
+    }
+
+    /// Back-pressure. Half of the backlog is kept for the most urgent survey, so it waits for no other.
+    pub fn has_room_for_survey(&self, group: PlacementGroupId) -> bool {
+        self.wanted.len() < MOST_BACKLOG / 2
+            || self.wanted.len() < MOST_BACKLOG && self.due_surveys().first() == Some(&group)
+    }
+
+    fn lost_positions(&self, group: PlacementGroupId) -> u16 {
+        let lost = |map: &Arc<ClusterMap>| Some(lost_positions(map, map.groups.get(group)?));
+        self.map().and_then(lost).unwrap_or(0)
     }
 
     pub fn note_survey(&mut self, group: PlacementGroupId, epoch: u64, lacking: Vec<Part>) {
@@ -236,18 +253,18 @@ impl Duties {
         }
     }
 
-    /// How many fragments repair has yet to try.
-    pub fn backlog(&self) -> usize {
-        self.wanted.len()
-    }
-
     pub fn wants(&self) -> usize {
         self.wanted.len() + self.stuck.len()
     }
 
-    pub fn wanted(&self, after: Option<Cursor>) -> impl Iterator<Item = Part> {
+    pub fn wanted(&self, urgency: Urgency, after: Option<Cursor>) -> impl Iterator<Item = Part> {
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.wanted.range((from, Bound::Unbounded)).map(|(_, &part)| part)
+        let mut lost = BTreeMap::new();
+        self.wanted.range((from, Bound::Unbounded)).map(|(_, &part)| part).filter(move |part| {
+            let lost =
+                lost.entry(part.group()).or_insert_with(|| self.lost_positions(part.group()));
+            Urgency::of(part.object.placement, *lost) == urgency
+        })
     }
 
     pub fn stuck(&self) -> Vec<Part> {
@@ -335,6 +352,7 @@ impl Duties {
 mod tests {
     use shoal_proto::data::{Object, ObjectId, Placement};
     use shoal_proto::group::{Group, Groups, Standing};
+    use shoal_proto::map::{Node, Role};
     use shoal_proto::{FileId, NameKey, SessionId};
 
     use super::*;
@@ -381,6 +399,49 @@ mod tests {
         assert_eq!((duties.report().unsettled, duties.absence(&PART)), (vec![], Refusal::Unsure));
         duties.learn(map(8, 2, group(7, ME, 0)));
         assert_eq!(duties.absence(&PART), Refusal::Missing);
+    }
+
+    #[test]
+    fn a_second_failure_puts_its_objects_and_its_group_first_in_a_rebuild_under_way() {
+        let map = |epoch, down: &[u32]| {
+            let heir_beside = |others: [u32; 3]| Group {
+                owners: [ME].into_iter().chain(others.map(NodeId)).collect(),
+                ..group(1, ME, 1)
+            };
+            let mut map = Arc::unwrap_or_clone(map(
+                epoch,
+                1,
+                Group { former: vec![(0, NodeId(5))], ..heir_beside([2, 3, 4]) },
+            ));
+            map.groups.list.extend([heir_beside([2, 3, 4]), heir_beside([2, 3, 6])]);
+            for id in 1..=6 {
+                let node = Node::up(id.to_string(), Role::Object, String::new(), id.to_string());
+                map.nodes.insert(NodeId(id), Node { up: !down.contains(&id), ..node });
+            }
+            Arc::new(map)
+        };
+        let part = |group, positions, serial| {
+            let placement = Placement { group: PlacementGroupId(group), positions, needed: 1 };
+            let id = ObjectId { serial, ..PART.object.id };
+            Part { object: Object { id, placement, ..PART.object }, ..PART }
+        };
+        let all @ [moving, first, spared, hit] =
+            [part(0, 0b111, 1), part(1, 0b111, 2), part(2, 0b111, 3), part(2, 0b1011, 4)];
+        let mut duties = Duties::new(ME, Incarnation(1));
+        let order =
+            |duties: &Duties| Urgency::IN_ORDER.map(|it| Vec::from_iter(duties.wanted(it, None)));
+        duties.learn(map(1, &[]));
+        all.into_iter().for_each(|part| duties.want(part));
+        assert_eq!(order(&duties), [vec![], vec![first, spared, hit], vec![moving]]);
+
+        duties.learn(map(2, &[6]));
+        assert_eq!(order(&duties), [vec![hit], vec![first, spared], vec![moving]]);
+        assert_eq!(duties.due_surveys(), [2, 1, 0].map(PlacementGroupId));
+        (0..MOST_BACKLOG as u64 / 2).for_each(|serial| duties.want(part(1, 0b111, serial)));
+        assert_eq!(
+            [1, 2].map(|it| duties.has_room_for_survey(PlacementGroupId(it))),
+            [false, true]
+        );
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod scrub;
 mod server;
 mod store;
 mod survey;
+mod urgency;
 
 use std::io;
 use std::path::PathBuf;
@@ -134,6 +135,7 @@ pub async fn serve(
         age,
         duties: duties.clone(),
         pace: pace::Pace::default(),
+        decoding: tokio::sync::Semaphore::new(repair::DECODES_AT_ONCE),
         hot: hot::Hot::default(),
         peers: Servers::following(&endpoint, move || duties.lock().map().cloned()),
         served_bytes: 0.into(),
@@ -141,6 +143,7 @@ pub async fn serve(
 
     // So that an idle server is on the dashboard too.
     drop(["put", "get"].map(server::latency_of));
+    metrics::counter!("shoal_decoded_bytes_total").increment(0);
 
     // What others wait for has tasks of its own, so that no long survey holds it up.
     let mut tasks = JoinSet::new();

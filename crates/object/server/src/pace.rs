@@ -3,6 +3,8 @@
 //! Background work has the disk whenever jobs leave it alone. While they do not, it gets a fixed
 //! share of the bytes that they move, so it slows with the disk but never starves.
 
+mod link;
+
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,7 +38,10 @@ impl Chore {
 }
 
 #[derive(Default)]
-pub struct Pace(Mutex<Load>);
+pub struct Pace {
+    disk: Mutex<Load>,
+    pub link: link::Link,
+}
 
 #[derive(Default)]
 struct Load {
@@ -52,19 +57,20 @@ pub struct Job<'a>(&'a Pace, u64);
 
 impl Pace {
     pub fn job(&self, bytes: u64) -> Job<'_> {
-        self.0.lock().at_work += 1;
+        self.disk.lock().at_work += 1;
+        self.link.note_job(bytes);
         Job(self, bytes.max(LEAST_BYTES))
     }
 
     /// Waits until a chore may move this many bytes.
     pub async fn turn(&self, chore: Chore, bytes: u64) {
         let paid_at = {
-            let mut load = self.0.lock();
+            let mut load = self.disk.lock();
             let start = load.owed_until[chore as usize].max(load.moved_bytes);
             load.owed_until[chore as usize] = start + bytes.max(LEAST_BYTES) * chore.price();
             load.owed_until[chore as usize]
         };
-        while !self.0.lock().allows(chore, paid_at) {
+        while !self.disk.lock().allows(chore, paid_at) {
             sleep(chore.lull()).await;
         }
     }
@@ -83,7 +89,7 @@ impl Load {
 
 impl Drop for Job<'_> {
     fn drop(&mut self) {
-        let mut load = self.0.0.lock();
+        let mut load = self.0.disk.lock();
         load.at_work -= 1;
         load.moved_bytes += self.1;
         load.last_done = Some(Instant::now());

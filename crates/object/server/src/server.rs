@@ -16,12 +16,14 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
 use shoal_rpc::Identity;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::age::Age;
 use crate::duties::Duties;
 use crate::hot::Hot;
 use crate::pace::{Chore, Pace};
+use crate::repair;
 use crate::store::{Page, READS_AT_ONCE, Store, keys_of};
 
 /// The most parts in an answer.
@@ -39,6 +41,8 @@ pub struct Server {
     /// Lock order: the store's index, then this.
     pub duties: Arc<Mutex<Duties>>,
     pub pace: Pace,
+    /// Bounds the memory of repair's decoding, for this server and for others.
+    pub decoding: Semaphore,
     pub hot: Hot,
     pub peers: Servers,
     pub served_bytes: AtomicU64,
@@ -140,6 +144,9 @@ impl Server {
             (_, Request::Borrow { part, blocks, .. }) => {
                 self.hot.lend(part, blocks, self.fetch_copy(part)).await.map(send)
             }
+            (_, Request::Decode { part, inputs }) => {
+                Box::pin(repair::decode_for_owner(self, part, inputs)).await.map(send)
+            }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
             (_, Request::Ping) => Ok(Answer::Done),
             (_, Request::Testify { age }) => {
@@ -187,6 +194,7 @@ impl Server {
             Request::Mend { capability, parts } => {
                 (&parts[..], parts.iter().all(|part| may(capability, part, Rights(0))))
             }
+            Request::Decode { part, .. } => (std::slice::from_ref(part), is_server),
             Request::Lacking { parts, .. } => (&parts[..], is_server),
             Request::Survey { .. } | Request::Delete { .. } | Request::Testify { .. } => {
                 (&[][..], is_server)

@@ -3,49 +3,65 @@
 //! A server surveys a group when it is given a position there, restarts, or comes back from being
 //! down. It needs no history, so an old disk, an empty one and a new one are all the same case.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::stream::FuturesUnordered;
 use shoal_erasure::Failure;
 use shoal_proto::NodeId;
 use shoal_proto::data::{Object, ObjectId, PlacementGroupId};
 use shoal_proto::group::Group;
 use shoal_proto::object::{Cursor, Part, Request};
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::server::Server;
 
 const PAUSE: Duration = Duration::from_millis(100);
-const GROUPS_AT_ONCE: usize = 4;
-/// Back-pressure: surveys wait while repair has this many fragments to see to.
-const MOST_BACKLOG: usize = 1 << 17;
+/// In how many groups the members are asked for a page at a time.
+const PAGES_AT_ONCE: usize = 4;
 
+/// Every survey that is due runs, since one of a full disk lasts as long as its rebuild.
 pub async fn run(server: &Server) {
+    let turns = &Semaphore::new(PAGES_AT_ONCE);
+    let attempt = async |group| {
+        if let Err(error) = survey(server, group, turns).await {
+            tracing::debug!(?group, %error, "the survey will be made again");
+        }
+        group
+    };
+    let (mut running, mut surveys) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
-        sleep(PAUSE).await;
+        let mut pause = pin!(sleep(PAUSE));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut pause => break,
+                Some(group) = surveys.next() => running.remove(&group),
+            };
+        }
         let due = server.duties.lock().due_surveys();
-        let attempt = async |group| {
-            if let Err(error) = survey(server, group).await {
-                tracing::debug!(?group, %error, "the survey will be made again");
-            }
-        };
-        stream::iter(due).for_each_concurrent(GROUPS_AT_ONCE, attempt).await;
+        surveys.extend(due.into_iter().filter(|&group| running.insert(group)).map(&attempt));
     }
 }
 
 /// Servers that are down are left out: each makes a survey of its own when it returns, and tells
 /// the others what only it knew of.
-async fn survey(server: &Server, id: PlacementGroupId) -> Result<(), Failure> {
+async fn survey(server: &Server, id: PlacementGroupId, turns: &Semaphore) -> Result<(), Failure> {
+    let mut turn = turns.acquire().await;
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
     let holders = group.positions().flat_map(|position| group.holders(position));
     let holders: Vec<_> = holders.filter(|&holder| map.is_up(holder)).collect();
     let mut after = None;
     while server.duties.lock().group_epoch(id) == Some(group.epoch) {
-        if server.duties.lock().backlog() >= MOST_BACKLOG {
+        if !server.duties.lock().has_room_for_survey(id) {
+            drop(turn);
             sleep(PAUSE).await;
+            turn = turns.acquire().await;
             continue;
         }
         let request = Request::Survey { group: id, epoch: group.epoch, after };

@@ -69,7 +69,7 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
         }
         let delete = Request::Delete { epoch: map.epoch, objects: vec![part.object] };
         let fence = Request::Survey { group: PlacementGroupId(0), epoch: u64::MAX, after: None };
-        for request in [delete, fence] {
+        for request in [delete, fence, Request::Decode { part, inputs: u16::MAX }] {
             assert_eq!(refusal(mine.tell(&request).await), denied);
         }
         let invalid = Some(Refusal::Invalid);

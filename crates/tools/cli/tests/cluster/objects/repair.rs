@@ -206,6 +206,25 @@ fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
     User::of(&cluster).check(0, 0, BYTES).unwrap();
 }
 
+fn metrics(cluster: &TestCluster, server: &str) -> String {
+    let address = NodeConfig::load(&cluster.node(server).config).unwrap().metrics.unwrap();
+    run(Command::new("curl").arg("-s").arg(format!("http://{address}/metrics")))
+}
+
+#[test]
+fn all_the_other_servers_decode_for_one_that_was_emptied() {
+    let cluster = cluster!(object: 6);
+    write_files(&cluster, 0..36);
+    cluster.wipe("object0");
+    cluster.restart("object0");
+    assert_whole_once_healthy(&cluster);
+    for server in &cluster.names(Role::Object)[1..] {
+        let page = metrics(&cluster, server);
+        let decoded = page.lines().find_map(|it| it.strip_prefix("shoal_decoded_bytes_total "));
+        assert_ne!(decoded.unwrap(), "0", "{server} took no part");
+    }
+}
+
 /// Configures more object servers, and starts none.
 fn grow(cluster: &TestCluster, object: usize) -> Cluster {
     let local = cluster.local();
@@ -236,8 +255,7 @@ fn what_a_writer_had_got_halfway_with_costs_repair_no_fetch() {
     cluster.names(Role::Object).iter().for_each(|server| cluster.restart(server));
     cluster.wait_until_healthy();
     for server in cluster.names(Role::Object) {
-        let address = NodeConfig::load(&cluster.node(server).config).unwrap().metrics.unwrap();
-        let page = run(Command::new("curl").arg("-s").arg(format!("http://{address}/metrics")));
+        let page = metrics(&cluster, server);
         assert!(page.contains("shoal_request_seconds_count{kind=\"get\"} 0\n"), "{page}");
     }
     assert_eq!(cluster.json("fsck")["pending_objects"], 100);
