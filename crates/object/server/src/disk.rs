@@ -1,6 +1,7 @@
 //! The little that an object server asks of its disk, so that a simulator can stand in for it.
 
 mod folder;
+mod medium;
 #[cfg(feature = "fakes")]
 mod memory;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use folder::Folder;
 use futures_util::future::BoxFuture;
+pub use medium::Medium;
 #[cfg(feature = "fakes")]
 pub use memory::{DiskFault, MemoryDisk};
 use shoal_datadir::mark::MarkStore;
@@ -20,10 +22,12 @@ use tokio::sync::oneshot;
 /// The unit in which files are written and punched.
 pub const PAGE_BYTES: u64 = 4096;
 
-/// A flat folder of files. Calls may block, so all but `space` are made inside [`Disk::execute`].
+/// A flat folder of files. Calls may block, so all but `medium` and `space` are made inside [`Disk::execute`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` where it may block.
     fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+
+    fn medium(&self) -> Medium;
 
     fn list(&self) -> io::Result<Vec<String>>;
 
@@ -53,6 +57,14 @@ pub trait File: Send + Sync {
 
     /// Fails if the file ends before the range does.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// The same, but past the page cache if the file system allows.
+    fn read_direct(&mut self, range: Range<u64>) -> io::Result<Bytes> {
+        self.read(range)
+    }
+
+    /// Starts to read a range into the page cache.
+    fn read_ahead(&self, range: Range<u64>);
 
     /// Writes the pieces one after another, as whole pages. Until [`File::sync`], any may be lost.
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()>;

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use age::Age;
 use disk::Folder;
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, Medium};
 #[cfg(feature = "fakes")]
 pub use disk::{DiskFault, MemoryDisk};
 use duties::Duties;
@@ -39,6 +39,7 @@ use shoal_datadir::mark::Verdict;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{Orders, Report, Request, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
 use shoal_session::{Edition, Gossip, Options, Reporter, Session};
@@ -117,8 +118,10 @@ pub async fn serve(
     let listener = endpoint.listen(config.listen)?;
     let unreadable = |cause| Error::Disk { path: config.data_dir.clone(), cause };
     let age = Age::open(disk.clone()).await.map_err(unreadable)?;
+    let medium = disk.medium();
+    metrics::gauge!("shoal_disk_spins").set(u8::from(medium == Medium::Spinning));
     let (store, writer) = Store::open(disk, config.capacity_bytes).await.map_err(unreadable)?;
-    tracing::info!(fragments = store.index().fragments(), "serving");
+    tracing::info!(fragments = store.index().fragments(), ?medium, "serving");
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
     let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
@@ -224,6 +227,9 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
             Err(_) => gossip.ask_around().await,
         };
         if let Some(later) = later {
+            if later.map.has_level(Level::FOUR) {
+                server.store.allow_long_batches();
+            }
             server.duties.lock().learn(later.map.clone());
             gossip.hold(later);
         }

@@ -6,6 +6,7 @@ mod log_file;
 #[cfg(feature = "fakes")]
 pub mod phantoms;
 mod probe;
+mod read_policy;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,8 +22,9 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use index::{Entry, Freed, Index, Stored};
 pub use index::{Keys, Page};
 use log_file::{LogFileId, Record};
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use probe::Probe;
+use read_policy::{ReadMode, ReadPolicy};
 use rustix::io::Errno;
 use shoal_datadir::mark::Mark;
 use shoal_proto::data::{Fragment, PlacementGroupId};
@@ -32,9 +34,9 @@ use table::Table;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 pub use writer::Writer;
-use writer::{BATCHES_AT_ONCE, Put};
+use writer::{BATCHES_AT_ONCE, Batching, Put};
 
-use crate::disk::{Disk, on_disk};
+use crate::disk::{Disk, Medium, on_disk};
 
 /// What the disks hold for all the fragments of this part's object.
 pub fn stored_bytes(part: &Part) -> u64 {
@@ -43,7 +45,6 @@ pub fn stored_bytes(part: &Part) -> u64 {
 
 /// Fixed: what is stored changes by [levels](shoal_proto::level).
 pub const FORMAT: u32 = 3;
-/// Begins the name of an empty file. No flipped byte can reach a name.
 /// The most bytes of puts that wait for the disk. The network holds large puts back sooner, which
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
@@ -60,7 +61,9 @@ pub struct Store {
     has_lost_its_index: Notify,
     puts: mpsc::UnboundedSender<Put>,
     queue_room: Arc<Semaphore>,
+    batching: Mutex<Batching>,
     readers: Semaphore,
+    read_policy: Mutex<ReadPolicy>,
     probe: Probe,
 }
 
@@ -80,6 +83,8 @@ impl Store {
         let (catalog, leftovers) = Catalog::open(disk.clone(), log_files.clone()).await?;
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
+            batching: Batching::SHORT.into(),
+            read_policy: ReadPolicy::new(disk.medium()).into(),
             disk,
             capacity_bytes,
             catalog,
@@ -139,6 +144,13 @@ impl Store {
         }
         self.release(freed).await;
         Ok(())
+    }
+
+    /// Only from level 4 on: after a loss of power, release 0.3 would check too little of a long batch.
+    pub fn allow_long_batches(&self) {
+        if self.disk.medium() == Medium::Spinning {
+            *self.batching.lock() = Batching::LONG;
+        }
     }
 
     /// For the totals. Single fragments take the disk, and so the methods below.
@@ -225,9 +237,9 @@ impl Store {
                 entry
             };
             let wanted = blocks.clone();
-            let read =
-                move |disk: &dyn Disk| entry.record.read(&*entry.log_file.open(disk)?, &wanted);
-            match on_disk(&self.disk, read).await {
+            let bytes = part.object.block_bytes(&blocks).len() as u64;
+            let mode = self.read_policy.lock().choose(entry, bytes);
+            match on_disk(&self.disk, move |disk| read(disk, entry, &wanted, mode)).await {
                 Ok(fragment) => {
                     if blocks == (0..part.object.blocks()) {
                         self.index().set_damaged(entry.key(), false);
@@ -378,6 +390,21 @@ impl Store {
         })
         .await;
     }
+}
+
+fn read(
+    disk: &dyn Disk,
+    entry: Entry,
+    blocks: &Range<u32>,
+    mode: ReadMode,
+) -> io::Result<Fragment> {
+    let mut file = entry.log_file.open(disk)?;
+    match mode {
+        ReadMode::Direct => return entry.record.read(|range| file.read_direct(range), blocks),
+        ReadMode::Ahead(region) => file.read_ahead(region),
+        ReadMode::Cached => {}
+    }
+    entry.record.read(|range| file.read(range), blocks)
 }
 
 /// The keys of a group's fragments, from the first or after a cursor.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::fs;
 use std::io::{self, IoSlice};
+use std::num::NonZero;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +11,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
 use shoal_datadir::DataDir;
@@ -18,7 +18,11 @@ use shoal_datadir::mark::{MarkFile, MarkStore};
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 
-use super::{Disk, File, PAGE_BYTES};
+use super::{Disk, File, Medium, PAGE_BYTES};
+
+const PAGE: usize = PAGE_BYTES as usize;
+/// The kernel may cut a longer request for read-ahead short.
+const ADVICE_BYTES: u64 = 128 << 10;
 
 thread_local! {
     /// For the unaligned parts of a direct write. It is kept, since fresh memory costs a fault a page.
@@ -29,17 +33,26 @@ thread_local! {
 pub struct Folder {
     dir: DataDir,
     mark: Arc<MarkFile>,
+    medium: Medium,
 }
 
 impl Folder {
     pub fn new(dir: DataDir, marks: &Path) -> Self {
-        Self { mark: MarkFile::open(marks, &dir, Role::Object).into(), dir }
+        Self {
+            mark: MarkFile::open(marks, &dir, Role::Object).into(),
+            medium: Medium::of(dir.path()),
+            dir,
+        }
     }
 }
 
 impl Disk for Folder {
     fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
         tokio::task::spawn_blocking(job).map(drop).boxed()
+    }
+
+    fn medium(&self) -> Medium {
+        self.medium
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -87,16 +100,22 @@ impl File for fs::File {
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let len = (range.end - range.start) as usize;
-        let mut bytes = Vec::with_capacity(len);
-        while bytes.len() < len {
-            let offset = range.start + bytes.len() as u64;
-            if rustix::io::pread(self, spare_capacity(&mut bytes), offset)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
+        read_aligned(self, range, 1)
+    }
+
+    fn read_direct(&mut self, range: Range<u64>) -> io::Result<Bytes> {
+        let pages = range.start - range.start % PAGE_BYTES..range.end.next_multiple_of(PAGE_BYTES);
+        let wanted = (range.start - pages.start) as usize..(range.end - pages.start) as usize;
+        match directly(self, |file| read_aligned(file, pages, PAGE))? {
+            Some(pages) => Ok(pages.slice(wanted)),
+            None => self.read(range),
         }
-        bytes.truncate(len);
-        Ok(bytes.into())
+    }
+
+    fn read_ahead(&self, range: Range<u64>) {
+        for start in range.step_by(ADVICE_BYTES as usize) {
+            _ = rustix::fs::fadvise(self, start, NonZero::new(ADVICE_BYTES), Advice::WillNeed);
+        }
     }
 
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
@@ -104,18 +123,10 @@ impl File for fs::File {
     }
 
     fn write_direct(&mut self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
-        match rustix::fs::fcntl_setfl(&self, OFlags::DIRECT) {
-            Err(Errno::INVAL) => return self.write(offset, pieces),
-            set => set?,
-        }
-        let written =
-            STAGING.with_borrow_mut(|staging| write_all(self, offset, aligned(staging, pieces)));
-        rustix::fs::fcntl_setfl(&self, OFlags::empty())?;
-        match written {
-            // The device's sectors are larger than a page.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.write(offset, pieces),
-            written => written,
-        }
+        let write = |file: &Self| {
+            STAGING.with_borrow_mut(|staging| write_all(file, offset, aligned(staging, pieces)))
+        };
+        directly(self, write)?.map_or_else(|| self.write(offset, pieces), Ok)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -139,6 +150,39 @@ impl File for fs::File {
     }
 }
 
+/// Makes a `transfer` past the page cache. `None` if the file system cannot, or its sectors exceed a page.
+fn directly<T>(
+    file: &fs::File,
+    transfer: impl FnOnce(&fs::File) -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    let outcome = rustix::fs::fcntl_setfl(file, OFlags::DIRECT)
+        .map_err(io::Error::from)
+        .and_then(|()| transfer(file));
+    rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Reads a range into memory that begins on a multiple of `alignment`, and is not cleared first.
+fn read_aligned(file: &fs::File, range: Range<u64>, alignment: usize) -> io::Result<Bytes> {
+    let len = (range.end - range.start) as usize;
+    let mut bytes = Vec::<u8>::with_capacity(len + alignment - 1);
+    let start = bytes.as_ptr().align_offset(alignment);
+    bytes.resize(start, 0);
+    while let missing @ 1.. = start + len - bytes.len() {
+        let rest = &mut bytes.spare_capacity_mut()[..missing];
+        let read = rustix::io::pread(file, rest, range.end - missing as u64)?.0.len();
+        if read == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        // SAFETY: the kernel has just filled that much of the spare capacity.
+        unsafe { bytes.set_len(bytes.len() + read) };
+    }
+    Ok(Bytes::from(bytes).slice(start..))
+}
+
 fn write_all(file: &fs::File, mut offset: u64, mut slices: Vec<IoSlice<'_>>) -> io::Result<()> {
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
@@ -151,7 +195,6 @@ fn write_all(file: &fs::File, mut offset: u64, mut slices: Vec<IoSlice<'_>>) -> 
 
 /// The same bytes, in slices of whole pages of memory. Those that do not lie so are copied.
 fn aligned<'a>(staging: &'a mut Vec<u8>, pieces: &'a [Bytes]) -> Vec<IoSlice<'a>> {
-    const PAGE: usize = PAGE_BYTES as usize;
     staging.clear();
     staging.reserve(pieces.iter().map(Bytes::len).sum::<usize>() + PAGE);
     let mut start = staging.as_ptr().align_offset(PAGE);
@@ -179,6 +222,22 @@ fn aligned<'a>(staging: &'a mut Vec<u8>, pieces: &'a [Bytes]) -> Vec<IoSlice<'a>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_direct_read_gives_any_range_and_fails_past_the_end() {
+        let (mut file, bytes) = (
+            tempfile::tempfile().unwrap(),
+            Bytes::from_iter((0..3 * PAGE).map(|at| (at % 251) as u8)),
+        );
+        file.write_direct(0, std::slice::from_ref(&bytes)).unwrap();
+        for (start, end) in [(0, 3 * PAGE), (64, 3 * PAGE), (5000, 5001), (4095, 8193)] {
+            assert_eq!(file.read_direct(start as u64..end as u64).unwrap(), bytes[start..end]);
+        }
+        assert_eq!(
+            file.read_direct(0..3 * PAGE_BYTES + 1).unwrap_err().kind(),
+            io::ErrorKind::UnexpectedEof
+        );
+    }
 
     #[test]
     fn a_direct_write_copies_only_what_does_not_lie_on_pages() {

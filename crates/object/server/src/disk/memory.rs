@@ -16,7 +16,7 @@ use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use tokio::time::sleep;
 
-use super::{Disk, File, PAGE_BYTES as PAGE};
+use super::{Disk, File, Medium, PAGE_BYTES as PAGE};
 
 /// Clones are handles on one disk; [`MemoryDisk::snapshot`] makes another.
 #[derive(Clone)]
@@ -43,6 +43,7 @@ struct State {
     /// Also those that have been removed, and may still be open.
     files: Vec<Contents>,
     total_bytes: u64,
+    medium: Medium,
     latency: Duration,
     syncs: u64,
     read_bytes: u64,
@@ -101,6 +102,10 @@ impl MemoryDisk {
     /// How long each job waits before it runs.
     pub fn set_latency(&self, latency: Duration) {
         self.0.lock().latency = latency;
+    }
+
+    pub fn set_medium(&self, medium: Medium) {
+        self.0.lock().medium = medium;
     }
 
     /// Without one, each start is on a new host.
@@ -179,6 +184,10 @@ impl Disk for MemoryDisk {
         .boxed()
     }
 
+    fn medium(&self) -> Medium {
+        self.0.lock().medium
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.working()?.names.keys().cloned().collect())
     }
@@ -255,6 +264,10 @@ impl File for MemoryFile {
             }
         })?;
         Ok(Bytes::from(bytes).slice((range.start - first) as usize..(range.end - first) as usize))
+    }
+
+    fn read_ahead(&self, range: Range<u64>) {
+        self.disk.0.lock().read_bytes += range.end - range.start;
     }
 
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {

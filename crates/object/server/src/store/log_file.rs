@@ -29,8 +29,10 @@ const SUM_BYTES: u64 = 8;
 pub const LOG_FILE_BYTES: u64 = 64 << 20;
 /// A batch takes no more records once it is this long.
 pub const BATCH_BYTES: u64 = 4 << 20;
+/// The same on a spinning disk, which seeks two or three times for each sync.
+pub const LONG_BATCH_BYTES: u64 = 32 << 20;
 /// How much of a log file's end can be unsynced: one batch.
-const TAIL_BYTES: u64 = BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
+const TAIL_BYTES: u64 = LONG_BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
 
 /// Names a log file. Later ones order after earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,19 +128,23 @@ impl Record {
     }
 
     /// Reads some blocks, and fails unless they match their checksums.
-    pub fn read(&self, file: &dyn File, blocks: &Range<u32>) -> io::Result<Fragment> {
+    pub fn read(
+        &self,
+        mut read: impl FnMut(Range<u64>) -> io::Result<Bytes>,
+        blocks: &Range<u32>,
+    ) -> io::Result<Fragment> {
         let Part { object, index } = self.part;
         let sum_at = |block: u32| self.offset + LABEL_BYTES + SUM_BYTES * u64::from(block);
         let byte_at =
             |byte: usize| self.span().end - u64::from(object.fragment_bytes()) + byte as u64;
         let wanted = object.block_bytes(blocks);
         let (mut sums, bytes) = if blocks.start == 0 {
-            let mut sums = file.read(sum_at(0)..byte_at(wanted.end))?;
+            let mut sums = read(sum_at(0)..byte_at(wanted.end))?;
             let bytes = sums.split_off(sums.len() - wanted.len());
             (sums, bytes)
         } else {
-            let sums = file.read(sum_at(blocks.start)..sum_at(blocks.end))?;
-            (sums, file.read(byte_at(wanted.start)..byte_at(wanted.end))?)
+            let sums = read(sum_at(blocks.start)..sum_at(blocks.end))?;
+            (sums, read(byte_at(wanted.start)..byte_at(wanted.end))?)
         };
         let fragment =
             Fragment { bytes, sums: blocks.clone().map(|_| sums.get_u64_le()).collect() };
@@ -205,7 +211,7 @@ fn search(
         next = record.span().end;
         // A loss of power may have kept a label of the last batch and lost what follows it.
         let is_synced = offset + TAIL_BYTES < size && !record.is_punched(file);
-        if is_synced || record.read(file, &(0..part.object.blocks())).is_ok() {
+        if is_synced || record.read(|range| file.read(range), &(0..part.object.blocks())).is_ok() {
             records.push(record);
         } else {
             debris.push(record.span());

@@ -79,6 +79,53 @@ async fn small_puts_share_a_sync_and_large_ones_are_written_once() {
     .await;
 }
 
+fn spinning_disk() -> MemoryDisk {
+    let disk = MemoryDisk::new(1 << 30);
+    disk.set_medium(Medium::Spinning);
+    disk
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spinning_disk_syncs_seldom_and_reads_ahead_only_where_many_fragments_are_wanted() {
+    let disk = spinning_disk();
+    run(&disk, async |store| {
+        store.allow_long_batches();
+        put_all(store, 0..64, MIB).await;
+        assert_eq!(disk.syncs(), 2);
+        let mib_read_after = async |serials: &[u64]| {
+            for &serial in serials {
+                check(store, serial, MIB).await.unwrap();
+            }
+            disk.read_bytes() >> 20
+        };
+        assert_eq!(mib_read_after(&[0, 10, 20, 40, 50, 60]).await, 6);
+        assert_eq!(mib_read_after(&[30, 1, 2, 3, 4, 5]).await, 12 + 32);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_is_lost_at_the_start_of_a_long_batch_is_noticed() {
+    let disk = spinning_disk();
+    run(&disk, async |store| {
+        store.allow_long_batches();
+        let mut puts = std::pin::pin!(put_all(store, 0..32, MIB));
+        while disk.used_bytes() == 0 {
+            timeout(Duration::from_millis(1), &mut puts).await.unwrap_err();
+        }
+    })
+    .await;
+    let mut pages = 0..;
+    disk.lose_power(|| pages.next() != Some(5));
+    run(&disk, async |store| {
+        assert_eq!(
+            [check(store, 0, MIB).await, check(store, 1, MIB).await],
+            [Err(Refusal::Missing), Ok(())]
+        );
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn power_lost_at_any_moment_keeps_what_was_acknowledged_and_claims_nothing_torn() {
     let mut unacknowledged_survivors = 0;

@@ -15,7 +15,7 @@ use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::index::{Entry, Freed, Index, Stored};
-use super::log_file::{self, BATCH_BYTES, LOG_FILE_BYTES, LogFileId, Record};
+use super::log_file::{self, BATCH_BYTES, LOG_FILE_BYTES, LONG_BATCH_BYTES, LogFileId, Record};
 use super::{Store, is_full};
 use crate::disk::{Disk, on_disk};
 
@@ -47,17 +47,29 @@ impl Batch {
         self.bytes += Record::bytes(&put.part);
         self.puts.push(put);
     }
+}
 
-    fn has_room(&self) -> bool {
-        self.bytes < BATCH_BYTES
+/// When a batch is full, and how many are written at a time.
+#[derive(Clone, Copy)]
+pub(super) struct Batching {
+    bytes: u64,
+    at_once: usize,
+}
+
+impl Batching {
+    pub const SHORT: Self = Self { bytes: BATCH_BYTES, at_once: BATCHES_AT_ONCE };
+    /// For a spinning disk, which would seek between the log files of two batches.
+    pub const LONG: Self = Self { bytes: LONG_BATCH_BYTES, at_once: 1 };
+
+    fn has_room(self, batch: &Batch) -> bool {
+        batch.bytes < self.bytes
     }
 
-    /// One that is not full waits for those in flight, since each costs a sync.
-    fn may_start(&self, in_flight: usize) -> bool {
+    /// A batch that is not full waits for those in flight, since each costs a sync.
+    fn may_start(self, batch: &Batch, in_flight: usize) -> bool {
         match in_flight {
-            0 => !self.puts.is_empty(),
-            1..BATCHES_AT_ONCE => !self.has_room(),
-            _ => false,
+            0 => !batch.puts.is_empty(),
+            _ => in_flight < self.at_once && !self.has_room(batch),
         }
     }
 }
@@ -110,19 +122,20 @@ impl Appender<'_> {
         let (mut batch, mut in_flight) = (Batch::default(), FuturesUnordered::new());
         let mut idle_heads = Vec::new();
         loop {
-            while batch.has_room()
+            let batching = *self.store.batching.lock();
+            while batching.has_room(&batch)
                 && let Ok(put) = puts.try_recv()
             {
                 batch.push(put);
             }
-            if batch.may_start(in_flight.len()) {
+            if batching.may_start(&batch, in_flight.len()) {
                 in_flight.push(self.store(std::mem::take(&mut batch), idle_heads.pop(), random()));
                 continue;
             }
             tokio::select! {
                 biased;
                 Some(head) = in_flight.next() => idle_heads.extend(head),
-                Some(put) = puts.recv(), if batch.has_room() => batch.push(put),
+                Some(put) = puts.recv(), if batching.has_room(&batch) => batch.push(put),
             }
         }
     }
