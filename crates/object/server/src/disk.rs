@@ -22,10 +22,13 @@ use tokio::sync::oneshot;
 /// The unit in which files are written and punched.
 pub const PAGE_BYTES: u64 = 4096;
 
+/// Some calls to a [`Disk`].
+pub type Step = Box<dyn FnOnce() + Send>;
+
 /// A flat folder of files. Calls may block, so all but `medium` and `space` are made inside [`Disk::execute`].
 pub trait Disk: Send + Sync + 'static {
-    /// Runs `job` where it may block.
-    fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+    /// Runs `steps` in order, where they may block. A simulator may cut the power between two.
+    fn execute(&self, steps: Vec<Step>) -> BoxFuture<'_, ()>;
 
     fn medium(&self) -> Medium;
 
@@ -92,7 +95,28 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 ) -> T {
     let (done, result) = oneshot::channel();
     let handle = disk.clone();
-    disk.execute(Box::new(move || drop(done.send(job(&*handle))))).await;
+    disk.execute(vec![Box::new(move || drop(done.send(job(&*handle))))]).await;
+    outcome(result).await
+}
+
+/// Has `write` change a file, syncs the file, and then runs `synced`, all in one trip to a thread.
+pub(crate) async fn write_and_sync(
+    disk: &Arc<dyn Disk>,
+    write: impl FnOnce(&dyn Disk) -> io::Result<Box<dyn File>> + Send + 'static,
+    synced: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let ((written, mut file), (done, result)) = (oneshot::channel(), oneshot::channel());
+    let handle = disk.clone();
+    let write = move || drop(written.send(write(&*handle)));
+    let sync = move || {
+        let file = file.try_recv().expect("steps run in order");
+        drop(done.send(file.and_then(|file| file.sync()).map(|()| synced())));
+    };
+    disk.execute(vec![Box::new(write), Box::new(sync)]).await;
+    outcome(result).await
+}
+
+async fn outcome<T>(result: oneshot::Receiver<T>) -> T {
     match result.await {
         Ok(value) => value,
         // The runtime is shutting down, and is about to drop this task too.

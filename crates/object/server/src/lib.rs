@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use age::Age;
 use disk::Folder;
-pub use disk::{Disk, File, Medium};
+pub use disk::{Disk, File, Medium, Step};
 #[cfg(feature = "fakes")]
 pub use disk::{DiskFault, MemoryDisk};
 use duties::Duties;

@@ -18,7 +18,7 @@ use shoal_datadir::mark::{MarkFile, MarkStore};
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 
-use super::{Disk, File, Medium, PAGE_BYTES};
+use super::{Disk, File, Medium, PAGE_BYTES, Step};
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// The kernel may cut a longer request for read-ahead short.
@@ -47,8 +47,8 @@ impl Folder {
 }
 
 impl Disk for Folder {
-    fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
-        tokio::task::spawn_blocking(job).map(drop).boxed()
+    fn execute(&self, steps: Vec<Step>) -> BoxFuture<'_, ()> {
+        tokio::task::spawn_blocking(|| steps.into_iter().for_each(|step| step())).map(drop).boxed()
     }
 
     fn medium(&self) -> Medium {

@@ -16,7 +16,7 @@ use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use tokio::time::sleep;
 
-use super::{Disk, File, Medium, PAGE_BYTES as PAGE};
+use super::{Disk, File, Medium, PAGE_BYTES as PAGE, Step};
 
 /// Clones are handles on one disk; [`MemoryDisk::snapshot`] makes another.
 #[derive(Clone)]
@@ -99,7 +99,7 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
-    /// How long each job waits before it runs.
+    /// How long each step waits before it runs.
     pub fn set_latency(&self, latency: Duration) {
         self.0.lock().latency = latency;
     }
@@ -172,14 +172,16 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+    fn execute(&self, steps: Vec<Step>) -> BoxFuture<'_, ()> {
         let latency = self.0.lock().latency;
         async move {
-            sleep(latency).await;
-            while self.0.lock().fault == Some(DiskFault::Hang) {
-                sleep(Duration::from_millis(100)).await;
+            for step in steps {
+                sleep(latency).await;
+                while self.0.lock().fault == Some(DiskFault::Hang) {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                step();
             }
-            job();
         }
         .boxed()
     }

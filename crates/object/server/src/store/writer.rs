@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use super::index::{Entry, Freed, Index, Stored};
 use super::log_file::{self, BATCH_BYTES, LOG_FILE_BYTES, LONG_BATCH_BYTES, LogFileId, Record};
 use super::{Store, is_full};
-use crate::disk::{Disk, on_disk};
+use crate::disk::{Disk, on_disk, write_and_sync};
 
 /// While some batches are synced, the rest keep the disk's queue full.
 pub const BATCHES_AT_ONCE: usize = 8;
@@ -229,13 +229,12 @@ impl Appender<'_> {
             record.encode(id, put.fragment.clone(), &mut pieces);
             head.records.push(record);
         }
-        let written = on_disk(&self.store.disk, move |disk| {
+        let write = move |disk: &dyn Disk| {
             let mut file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
             file.write_direct(start, &pieces).map(|()| file)
-        });
-        let (file, mark) = (written.await?, self.store.mark().clone());
-        let tail = Tail { file: id.number, end: head.end() };
-        on_disk(&self.store.disk, move |_| file.sync().map(|()| mark.note_tail(tail))).await?;
+        };
+        let (mark, tail) = (self.store.mark().clone(), Tail { file: id.number, end: head.end() });
+        write_and_sync(&self.store.disk, write, move || mark.note_tail(tail)).await?;
         self.store.probe.note_write();
         Ok(())
     }
