@@ -184,7 +184,7 @@ impl Batch {
         let state = &mut *state.lock();
         let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
         state.dirty.stored(chunk, stored);
-        data.0.memory.window.finish(room);
+        data.0.memory.window.finish(room, false);
     }
 
     /// Waits for the uploads under way, however they end.
@@ -281,7 +281,7 @@ impl Batch {
                 Ok(object) => state.dirty.stored(chunk, object.into()),
                 Err(errno) => state.failed = Some(errno),
             }
-            batch.data.0.memory.window.finish(room);
+            batch.data.0.memory.window.finish(room, objects.have_slack());
         }));
     }
 }

@@ -14,6 +14,8 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::{HashMap, NodeId};
 use tokio::time::Instant;
 
+use crate::window::Slack;
+
 /// No server is slow for taking less than this. It leaves time to go around it within a second.
 pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(600);
 /// A server is slow if it takes this many times what the others took for nine in ten of their recent
@@ -51,6 +53,7 @@ pub struct Health {
     recent: VecDeque<(NodeId, Duration)>,
     /// When any server last answered well.
     pub served_at: Option<Instant>,
+    pub slack: Slack,
     spent: u32,
 }
 

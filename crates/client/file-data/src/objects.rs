@@ -137,6 +137,10 @@ impl Objects {
         self.cluster.map()
     }
 
+    pub fn have_slack(&self) -> bool {
+        self.health.lock().slack.is_ample()
+    }
+
     pub fn env(&self) -> &Env {
         self.cluster.endpoint().env()
     }
@@ -181,6 +185,7 @@ impl Objects {
             Ok(_) => {
                 health.served_at = Some(now);
                 health.served_in(server, now - asked);
+                health.slack.note(bytes, asked, now);
             }
             Err(Failure::Refused(Refusal::NoSpace)) => health.was_full(server, now),
             Err(Failure::Refused(refusal)) if refusal != Refusal::Io => {}

@@ -11,6 +11,12 @@ use tokio::time::Instant;
 const LEAST_BYTES: usize = 24 << 20;
 /// A transfer that takes longer than this has mostly stood in a queue.
 const PROMPT: Duration = Duration::from_millis(400);
+/// On slow links or disks a transfer may take up to this long, while servers would otherwise stand idle.
+const LONGEST_DELAY: Duration = Duration::from_secs(5);
+/// The time of a smaller fragment tells little of its server's queue.
+const LEAST_TIMED_BYTES: u64 = 512 << 10;
+/// After such a pause, [`Slack`] measures afresh.
+const PAUSE: Duration = Duration::from_secs(10);
 
 /// It grows while transfers are prompt, and shrinks while they are not. More than keeps the disks
 /// busy would only lengthen their queues, and be more to send again when a server stalls.
@@ -43,9 +49,9 @@ impl Window {
         Room { permit, called, taken: Instant::now() }
     }
 
-    pub fn finish(&self, Room { mut permit, taken, .. }: Room) {
+    pub fn finish(&self, Room { mut permit, taken, .. }: Room, servers_have_slack: bool) {
         let (mut size, bytes) = (self.size.lock(), permit.num_permits());
-        if taken.elapsed() < PROMPT {
+        if taken.elapsed() < if servers_have_slack { LONGEST_DELAY } else { PROMPT } {
             let more = bytes.min(self.most - *size);
             self.room.add_permits(more);
             *size += more;
@@ -54,4 +60,46 @@ impl Window {
             less.forget();
         }
     }
+}
+
+/// Estimates how often servers stand idle, from the share of fragments that meet no queue.
+///
+/// An object waits for the longest of ten queues, so its own time does not show that others are empty.
+#[derive(Default)]
+pub struct Slack {
+    last_answer: Option<Instant>,
+    /// Bytes a second, of the quickest fragment.
+    best_rate: f64,
+    /// A moving average.
+    unqueued_share: f64,
+}
+
+impl Slack {
+    pub fn note(&mut self, bytes: u64, asked: Instant, now: Instant) {
+        if bytes < LEAST_TIMED_BYTES {
+            return;
+        }
+        if self.last_answer.replace(now).is_none_or(|last| now - last > PAUSE) {
+            (self.best_rate, self.unqueued_share) = (0.0, 0.0);
+        }
+        let rate = bytes as f64 / (now - asked).as_secs_f64();
+        self.best_rate = self.best_rate.max(rate);
+        self.unqueued_share +=
+            (f64::from(rate >= self.best_rate / 2.0) - self.unqueued_share) / 64.0;
+    }
+
+    pub fn is_ample(&self) -> bool {
+        self.unqueued_share > 0.04
+    }
+}
+
+#[test]
+fn slow_servers_have_slack_only_while_some_fragments_meet_no_queue() {
+    let (mut slack, asked) = (Slack::default(), Instant::now());
+    let mut is_ample_with = |queues: std::ops::Range<u32>| {
+        let times = queues.cycle().take(500).map(|ahead| (ahead + 1) * Duration::from_millis(100));
+        times.for_each(|took| slack.note(1 << 20, asked, asked + took));
+        slack.is_ample()
+    };
+    assert_eq!([is_ample_with(0..10), is_ample_with(3..10)], [true, false]);
 }
