@@ -87,6 +87,8 @@ pub enum Request {
     /// From the owner of a lost fragment: makes it from others of its object, whose indexes are the bit mask
     /// `inputs`. Nothing is stored, and a refusal says nothing of the object. Level 4. Answer: `Blocks`.
     Decode { part: Part, inputs: u16 },
+    /// As `Put`, from a writer that wants to know of a crowd. Level 4. Answer: `Done` or `Crowded`.
+    Write { capability: Option<Capability>, epoch: u64, part: Part, sums: Vec<u64> },
 }
 
 /// How sure a server must be that it has a fragment.
@@ -146,6 +148,8 @@ pub enum Answer {
     Referral {
         lender: NodeId,
     },
+    /// As `Done`, from a server with so many writers that its disk fills evenly without more.
+    Crowded,
 }
 
 /// Why an object server has not done as asked.

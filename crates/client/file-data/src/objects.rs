@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::health::Health;
-use crate::place::Turn;
+use crate::place::Round;
 
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -34,7 +34,7 @@ pub struct Objects {
     servers: Servers,
     health: Mutex<Health>,
     next_serial: AtomicU64,
-    turn: Mutex<Turn>,
+    round: Mutex<Round>,
     reads: Outage,
     writes: Outage,
 }
@@ -125,8 +125,8 @@ impl Objects {
     pub fn new(cluster: Arc<dyn Cluster>) -> Self {
         let watched = cluster.clone();
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
-        let (next_serial, (health, turn, reads, writes)) = (AtomicU64::new(1), Default::default());
-        Self { cluster, servers, health, next_serial, turn, reads, writes }
+        let (next_serial, (health, round, reads, writes)) = (AtomicU64::new(1), Default::default());
+        Self { cluster, servers, health, next_serial, round, reads, writes }
     }
 
     pub fn is_hopeless_to_write(&self, called: Instant) -> bool {

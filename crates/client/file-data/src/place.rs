@@ -1,15 +1,17 @@
 //! How large an object is, which code it gets, and which servers. Nothing here does I/O.
 //!
 //! With the default layout a file widens by itself. A tiny object is a few copies, a small one has
-//! six data fragments, and one of 1 MiB or more has eight. Each further object goes to the next group,
-//! so that a large file is on every server.
+//! six data fragments, and one of 1 MiB or more has eight. Each further object goes to the next group
+//! of the session's [`Round`], so that a large file is on every server.
 //!
 //! Small objects keep to the same servers until they add up to a full one. So they share connections,
 //! packets and syncs.
 
+mod round;
 #[cfg(test)]
 mod tests;
 
+pub use round::{Round, Turn};
 use shoal_proto::data::{
     BLOCK_BYTES, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, PlacementGroupId,
     SMALL_COMMIT_BYTES,
@@ -52,29 +54,6 @@ impl Wish {
     /// deletion, and would either be kept for ever or take readable files with it.
     pub fn accepts(&self, plan: Plan) -> bool {
         !self.is_pack || plan.placement.needed > 1
-    }
-}
-
-/// How far a session has got in its round of the groups, in parts of a full object.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Turn(u64);
-
-impl Turn {
-    const PARTS: u64 = 1 << 16;
-
-    /// Gives this turn to an object, and moves on by its size.
-    pub fn take(&mut self, map: &ClusterMap, layout: Layout, len: usize) -> Self {
-        let parts = (len as u64 * Self::PARTS).div_ceil(object_bytes(map, layout) as u64);
-        std::mem::replace(self, Self(self.0 + parts))
-    }
-
-    /// Moves on to the next group, for an attempt that failed.
-    pub fn skip(&mut self) {
-        self.0 += Self::PARTS;
-    }
-
-    pub fn whole(self) -> usize {
-        (self.0 / Self::PARTS) as usize
     }
 }
 
@@ -125,8 +104,8 @@ pub fn choose(
     let count = usize::from(wish.layout.stripe_count);
     let is_pinned = (1..map.groups.servers.len()).contains(&count);
     let first = match is_pinned {
-        true => wish.file.0 as usize + wish.turn.whole() % count.div_ceil(MOST_DATA_FRAGMENTS),
-        false => first_group(wish.session, groups.len()) + wish.turn.whole(),
+        true => wish.file.0 as usize + wish.turn.objects % count.div_ceil(MOST_DATA_FRAGMENTS),
+        false => first_group(wish.session, groups.len()) + wish.turn.step,
     };
     let keeps_owners = is_pinned || wish.len < stripe;
     let condition = |server| match condition(server) {

@@ -115,6 +115,20 @@ impl Server<'_> {
         self.call(&put, bytes).await.map(drop)
     }
 
+    /// As [`Self::put`], for a job. Says whether the server is [crowded](Answer::Crowded).
+    pub async fn write(
+        self,
+        capability: Option<Capability>,
+        part: Part,
+        fragment: Fragment,
+    ) -> Result<bool, Failure> {
+        if !self.map.has_level(Level::FOUR) {
+            return Box::pin(self.put(capability, part, fragment)).await.and(Ok(false));
+        }
+        let write = Request::Write { capability, epoch: self.map.epoch, part, sums: fragment.sums };
+        Ok(self.call(&write, fragment.bytes).await?.0 == Answer::Crowded)
+    }
+
     /// What this returns has been checked against its writer's checksums.
     pub async fn get(
         self,

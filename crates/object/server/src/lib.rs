@@ -20,6 +20,7 @@ mod server;
 mod store;
 mod survey;
 mod urgency;
+mod writers;
 
 use std::io;
 use std::path::PathBuf;
@@ -139,6 +140,7 @@ pub async fn serve(
         duties: duties.clone(),
         pace: pace::Pace::default(),
         decoding: tokio::sync::Semaphore::new(repair::DECODES_AT_ONCE),
+        writers: Mutex::new(writers::Writers::new(tokio::time::Instant::now())),
         hot: hot::Hot::default(),
         peers: Servers::following(&endpoint, move || duties.lock().map().cloned()),
         served_bytes: 0.into(),

@@ -25,6 +25,7 @@ use crate::hot::Hot;
 use crate::pace::{Chore, Pace};
 use crate::repair;
 use crate::store::{Page, READS_AT_ONCE, Store, keys_of};
+use crate::writers::Writers;
 
 /// The most parts in an answer.
 const PAGE_PARTS: usize = 4096;
@@ -43,6 +44,7 @@ pub struct Server {
     pub pace: Pace,
     /// Bounds the memory of repair's decoding, for this server and for others.
     pub decoding: Semaphore,
+    pub writers: Mutex<Writers>,
     pub hot: Hot,
     pub peers: Servers,
     pub served_bytes: AtomicU64,
@@ -106,7 +108,7 @@ impl Server {
 
     pub async fn handle(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
         let kind = match request {
-            Request::Put { .. } => "put",
+            Request::Put { .. } | Request::Write { .. } => "put",
             Request::Get { .. } | Request::Read { .. } | Request::Borrow { .. } => "get",
             _ => "upkeep",
         };
@@ -127,6 +129,11 @@ impl Server {
             (Err(refusal), _) => Err(refusal),
             (_, Request::Put { epoch, part, sums, .. }) => {
                 self.put(from, epoch, part, Fragment { bytes, sums }).await
+            }
+            (_, Request::Write { epoch, part, sums, .. }) => {
+                let is_crowded = self.writers.lock().note(part, Instant::now());
+                let done = self.put(from, epoch, part, Fragment { bytes, sums }).await;
+                if is_crowded { done.and(Ok(Answer::Crowded)) } else { done }
             }
             (_, Request::Get { part, blocks, .. }) => {
                 let _job = self.take_disk(from, part.object.block_bytes(&blocks).len()).await;
@@ -175,7 +182,7 @@ impl Server {
             _ => is_server,
         };
         let (parts, is_allowed) = match request {
-            Request::Put { capability, part, .. } => {
+            Request::Put { capability, part, .. } | Request::Write { capability, part, .. } => {
                 let ObjectId { session, serial, .. } = part.object.id;
                 let may_number = serial < ObjectId::FIRST_FREEING_SERIAL
                     || serial >> 32 == self.key.freeing_serial(session) >> 32;

@@ -84,7 +84,8 @@ impl Objects {
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
         let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
         let mut outage_ended = Duration::ZERO;
-        let mut turn = self.turn.lock().take(&self.map(), layout, len);
+        let mut turn =
+            self.round.lock().take(len, place::object_bytes(&self.map(), layout), Instant::now());
         loop {
             let credit = match first_credit {
                 None => effort.await_credit(&*self.cluster, len as u64, CALL_TIMEOUT).await,
@@ -192,7 +193,7 @@ impl Objects {
         let mut hopeful = map.clone();
         let nodes = hopeful.nodes.values_mut();
         let mut down: Vec<_> = nodes.filter(|node| node.role == Role::Object && !node.up).collect();
-        let turn = wish.turn.whole().checked_rem(down.len());
+        let turn = wish.turn.objects.checked_rem(down.len());
         down[turn.filter(|_| why == Unplaceable::TooFewServers).ok_or(why)?].up = true;
         self.plan(&hopeful, wish).or(Err(why))
     }
@@ -233,7 +234,7 @@ impl Objects {
                 let server = map.groups.owner(part).expect("the placement is from this map");
                 let len = fragment.bytes.len() as u64;
                 let put =
-                    move || self.servers.at(map, server).put(capability, part, fragment.clone());
+                    move || self.servers.at(map, server).write(capability, part, fragment.clone());
                 puts.push(async move { (server, self.call(server, len, put).await) });
                 silent.push(server);
             }
@@ -241,11 +242,12 @@ impl Objects {
         let (witness, asked, all) = (silent[0], Instant::now(), silent.len());
         // After a failure the other fragments are still on their way. Were their credit given back
         // at once, the relay would take that for a fast network, and let ever more be sent.
-        let mut trouble = None;
+        let (mut trouble, mut crowded) = (None, 0);
         while !silent.is_empty() {
             match timeout(GLANCE, puts.next()).await {
                 Ok(Some((server, stored))) => {
                     silent.retain(|&other| other != server);
+                    crowded += usize::from(matches!(stored, Ok(true)));
                     trouble = trouble.or(stored.err().map(|it| Trouble::Failed(server, it)));
                 }
                 // While most of them are silent, it is the cluster or this client that is slow.
@@ -267,6 +269,7 @@ impl Objects {
             told.map_err(|failure| Trouble::Failed(witness, failure))?;
         }
         self.health.lock().stored_an_object();
+        self.round.lock().is_in_crowd = 2 * crowded > all;
         Ok(object)
     }
 

@@ -188,11 +188,13 @@ impl Disk {
     fn apply(&mut self, request: Request, payload: &Bytes) -> Result<(Answer, Bytes), Refusal> {
         match request {
             _ if self.is_broken => return Err(Refusal::Io),
-            Request::Put { .. } if self.is_full => return Err(Refusal::NoSpace),
-            Request::Put { epoch, .. } if epoch < self.epoch => {
+            Request::Put { .. } | Request::Write { .. } if self.is_full => {
+                return Err(Refusal::NoSpace);
+            }
+            Request::Put { epoch, .. } | Request::Write { epoch, .. } if epoch < self.epoch => {
                 return Err(Refusal::Stale { epoch: self.epoch });
             }
-            Request::Put { part, sums, .. } => {
+            Request::Put { part, sums, .. } | Request::Write { part, sums, .. } => {
                 self.bytes_written += payload.len();
                 self.fragments.insert(part, Fragment { bytes: payload.clone(), sums });
             }
