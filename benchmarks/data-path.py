@@ -194,8 +194,8 @@ def cpu(floor_program: str) -> None:
 
 
 def connections() -> None:
-    shoal("local", "up", "--object", SERVERS, "--mounts", 0)
-    shoal("setstripe", "-S", setting("STRIPE", 1 << 20), "/")
+    shoal("local", "up", "--object", SERVERS, "--mounts", 1)
+    together([[SHOAL, "setstripe", "-S", setting("STRIPE", 1 << 20), DIR / "mnt/0"]])
     dialled = lambda: int(re.findall(r"^Tcp: (?:\S+ ){4}(\d+)", Path("/proc/net/snmp").read_text(), re.M)[0])
     time.sleep(5)
     before, wrote = dialled(), bandwidth("--write-only")

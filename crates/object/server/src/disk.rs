@@ -66,9 +66,6 @@ pub trait File: Send + Sync {
         self.read(range)
     }
 
-    /// Starts to read a range into the page cache.
-    fn read_ahead(&self, range: Range<u64>);
-
     /// Writes the pieces one after another, as whole pages. Until [`File::sync`], any may be lost.
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()>;
 

@@ -49,6 +49,7 @@ pub const FORMAT: u32 = 3;
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
 pub const READS_AT_ONCE: usize = 4;
+const READ_AHEAD_STEP_BYTES: u64 = 1 << 20;
 /// Enough threads for every batch and read in flight, and some for the index, deletes and the probe.
 pub const DISK_THREADS: usize = BATCHES_AT_ONCE + READS_AT_ONCE + 4;
 /// How often the index's file is brought up to date. A start reads the log files written since.
@@ -84,6 +85,12 @@ impl Store {
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
             batching: Batching::SHORT.into(),
+            // A spinning disk would seek between the pieces of two reads.
+            readers: Semaphore::new(if disk.medium() == Medium::Spinning {
+                1
+            } else {
+                READS_AT_ONCE
+            }),
             read_policy: ReadPolicy::new(disk.medium()).into(),
             disk,
             capacity_bytes,
@@ -91,7 +98,6 @@ impl Store {
             has_lost_its_index: Notify::new(),
             puts,
             queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
-            readers: Semaphore::new(READS_AT_ONCE),
             probe,
         };
         // With no table every log file is read, and their entries may not all fit in memory.
@@ -401,7 +407,14 @@ fn read(
     let mut file = entry.log_file.open(disk)?;
     match mode {
         ReadMode::Direct => return entry.record.read(|range| file.read_direct(range), blocks),
-        ReadMode::Ahead(region) => file.read_ahead(region),
+        ReadMode::Ahead(region) => {
+            let end = region.end.min(file.size()?);
+            let mut starts = (region.start..end).step_by(READ_AHEAD_STEP_BYTES as usize);
+            // A bad sector elsewhere says nothing of this fragment.
+            _ = starts.try_for_each(|start| {
+                file.read(start..end.min(start + READ_AHEAD_STEP_BYTES)).map(drop)
+            });
+        }
         ReadMode::Cached => {}
     }
     entry.record.read(|range| file.read(range), blocks)

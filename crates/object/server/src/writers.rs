@@ -9,7 +9,7 @@ use tokio::time::Instant;
 /// With so many writers, chance moves a server's share of the bytes by under a tenth.
 const CROWD: usize = 128;
 /// A writer counts for one or two periods after its last fragment.
-const PERIOD: Duration = Duration::from_secs(5);
+const PERIOD: Duration = Duration::from_secs(15);
 /// Writers of smaller fragments, or of packs, keep to a few servers anyway, and hardly fill them.
 const LEAST_BYTES: u32 = 64 << 10;
 

@@ -84,8 +84,7 @@ impl Objects {
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
         let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
         let mut outage_ended = Duration::ZERO;
-        let mut turn =
-            self.round.lock().take(len, place::object_bytes(&self.map(), layout), Instant::now());
+        let mut turn = None;
         loop {
             let credit = match first_credit {
                 None => effort.await_credit(&*self.cluster, len as u64, CALL_TIMEOUT).await,
@@ -95,7 +94,11 @@ impl Objects {
                 break;
             }
             let map = self.map();
-            let wish = Wish { file, is_pack, layout, len, session, turn, was_refused };
+            // After the wait for credit, the session knows better whether it is in a crowd.
+            let take =
+                || self.round.lock().take(len, place::object_bytes(&map, layout), Instant::now());
+            let turn = turn.get_or_insert_with(take);
+            let wish = Wish { file, is_pack, layout, len, session, turn: *turn, was_refused };
             let plan = self.plan(&map, wish);
             let has_too_few = plan == Err(Unplaceable::TooFewServers);
             match plan.or_else(|why| self.plan_in_hope(&map, wish, why)) {

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::fs;
 use std::io::{self, IoSlice};
-use std::num::NonZero;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,8 +20,6 @@ use shoal_proto::map::Role;
 use super::{Disk, File, Medium, PAGE_BYTES, Step};
 
 const PAGE: usize = PAGE_BYTES as usize;
-/// The kernel may cut a longer request for read-ahead short.
-const ADVICE_BYTES: u64 = 128 << 10;
 
 thread_local! {
     /// For the unaligned parts of a direct write. It is kept, since fresh memory costs a fault a page.
@@ -109,12 +106,6 @@ impl File for fs::File {
         match directly(self, |file| read_aligned(file, pages, PAGE))? {
             Some(pages) => Ok(pages.slice(wanted)),
             None => self.read(range),
-        }
-    }
-
-    fn read_ahead(&self, range: Range<u64>) {
-        for start in range.step_by(ADVICE_BYTES as usize) {
-            _ = rustix::fs::fadvise(self, start, NonZero::new(ADVICE_BYTES), Advice::WillNeed);
         }
     }
 

@@ -268,10 +268,6 @@ impl File for MemoryFile {
         Ok(Bytes::from(bytes).slice((range.start - first) as usize..(range.end - first) as usize))
     }
 
-    fn read_ahead(&self, range: Range<u64>) {
-        self.disk.0.lock().read_bytes += range.end - range.start;
-    }
-
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
         let bytes = Bytes::from(pieces.concat());
         let end = offset + bytes.len() as u64;
