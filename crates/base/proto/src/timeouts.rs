@@ -129,7 +129,7 @@ const _: () = assert!(fit(&[CONNECTION_TIMEOUT, LONGEST_ELECTION_TIMEOUT], INSPE
 pub const REPORT_PERIOD: Duration = scale(DOWN_AFTER, 1, 12);
 /// How long one heartbeat is tried before a fresher one takes its place.
 pub const REPORT_TIMEOUT: Duration = scale(DOWN_AFTER, 2, 3);
-/// How often an idle link between servers is tried, so that it is mended before it is needed.
+/// How often an idle link between the members of a Raft group is tried, so that it is mended before it is needed.
 pub const LINK_PROBE_PERIOD: Duration = scale(CONNECTION_TIMEOUT, 5, 6);
 /// For how long a shard takes changes on the managers' word, or on a session's, from when it asked for that.
 pub const FENCE_LEASE: Duration = scale(DOWN_AFTER, 9, 10);
@@ -138,6 +138,8 @@ pub const FENCE_LEASE: Duration = scale(DOWN_AFTER, 9, 10);
 pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;
 /// It stays down, and tests what was slow, until its waits are shorter than this.
 pub const RECOVERED_WAIT: Duration = scale(SLOW_WAIT, 1, 2);
+/// A link is judged sooner, since the handovers must then cross it behind all that has queued.
+pub const SLOW_LINK_WAIT: Duration = RECOVERED_WAIT;
 
 // A server whose manager dies in silence finds that out, and tries another, before it is marked down.
 const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));

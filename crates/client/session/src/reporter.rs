@@ -8,10 +8,11 @@ use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
 use shoal_proto::level::Release;
 use shoal_proto::manager::{
-    Ages, Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Seen, Space,
+    Ages, Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Resource, Seen,
+    Space,
 };
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
-use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
+use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT, SLOW_LINK_WAIT};
 use shoal_rpc::{Endpoint, Listener, Pledge};
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +56,8 @@ pub struct Reporter {
     complaint: Option<String>,
     is_displaced: bool,
     has_refused_level: bool,
+    /// The last heartbeat told of a link that may be about to be judged slow.
+    is_link_lagging: bool,
     started: Instant,
 }
 
@@ -72,6 +75,7 @@ impl Reporter {
             complaint: None,
             is_displaced: false,
             has_refused_level: false,
+            is_link_lagging: false,
             started: Instant::now(),
         }
     }
@@ -106,7 +110,7 @@ impl Reporter {
 
     /// Waits until the next heartbeat is due.
     pub async fn pause(&self) {
-        sleep(REPORT_PERIOD).await;
+        sleep(if self.is_link_lagging { REPORT_PERIOD / 5 } else { REPORT_PERIOD }).await;
     }
 
     /// Sends a heartbeat in the request that `wrap` makes of it.
@@ -120,6 +124,10 @@ impl Reporter {
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
         let suspects = self.prober.suspects();
+        if let (Report::Meta(report), Some(map)) = (&report, &self.map) {
+            let lag = report.waits[Resource::Link as usize].present;
+            self.is_link_lagging = lag > SLOW_LINK_WAIT / 3 && map.is_fit(id);
+        }
         let (release, pledged) = (Release::ours(), self.pledge.level());
         let heartbeat = Heartbeat { id, profile, release, pledged, seen, space, suspects, report };
         let answer = self.uplink.call_within(REPORT_TIMEOUT, &wrap(heartbeat.into())).await;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Heartbeat, Report, Resource, Wait, Waits};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_WAIT};
+use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_LINK_WAIT, SLOW_WAIT};
 
 /// At most one metadata server in so many is stood down. If it would take more, the trouble is
 /// everyone's, and moving work would only add to it.
@@ -106,6 +106,7 @@ fn slow_servers(map: &ClusterMap, servers: &[(NodeId, Waits)]) -> BTreeMap<NodeI
             let Wait { present, peak } = waits[resource as usize];
             let (wait, least) = match map.stood_down.contains(&server) {
                 true => (peak, RECOVERED_WAIT),
+                false if resource == Resource::Link => (present, SLOW_LINK_WAIT),
                 false => (present, SLOW_WAIT),
             };
             wait > least.max(SLOW_FACTOR * medians[resource as usize])
@@ -154,11 +155,12 @@ mod tests {
         assert_eq!(slow(&[], &[[0; 3], [0; 3], [1100; 3]]), [(2, cpu)]);
         assert_eq!(slow(&[], &[[0; 3], [0, 1100, 2000], [0; 3]]), [(1, disk)]);
         assert_eq!(slow(&[], &[[0, 1000, 0], [0, 1100, 2000], [0, 900, 0]]), [(1, link)]);
+        assert_eq!(slow(&[], &[[0; 3], [0; 3], [600; 3]]), [(2, link)]);
     }
 
     #[test]
     fn waits_that_are_short_or_that_half_of_all_have_make_no_server_slow() {
-        assert_eq!(slow(&[], &[[0; 3], [0; 3], [1000; 3]]), []);
+        assert_eq!(slow(&[], &[[0; 3], [0; 3], [1000, 1000, 500]]), []);
         assert_eq!(slow(&[], &[[3000; 3], [0; 3], [9000; 3]]), []);
         assert_eq!(slow(&[], &[[0; 3], [0; 3], [1100; 3], [3000; 3]]), []);
     }

@@ -441,7 +441,8 @@ impl Consensus {
         self.pin_log_for(now, node, position);
     }
 
-    /// Who should take over, if this leader is stood down by its node's word or by a quorum's.
+    /// Who should take over, if this leader is stood down by its node's word or by a quorum's. It is the
+    /// one that lacks the fewest entries, since those may have to cross a slow link.
     fn relief(&self, now: Time, leadership: &Leadership) -> Option<NodeId> {
         let voters = &self.applied.membership.voters;
         // Late echoes count, since this leader's own link may be what holds them up.
@@ -455,7 +456,9 @@ impl Consensus {
         let is_wanted_out = leadership.is_stood_down
             || self.is_stood_down(self.me)
             || is_quorum(fit.clone().filter(|(_, it)| it.has_leader_stood_down).count());
-        let (&successor, best) = fit.clone().max_by_key(|(_, it)| it.caught_up_since.is_some())?;
+        let (&successor, best) = fit
+            .clone()
+            .max_by_key(|(node, it)| (it.caught_up_since.is_some(), self.matched(**node)))?;
         // Entries may never reach them. The handover then fails, and a quorum elects its own.
         let can_go_on = best.caught_up_since.is_some() || is_quorum(fit.count());
         (is_wanted_out && can_go_on).then_some(successor)
