@@ -18,6 +18,8 @@ use crate::{Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, Target,
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// Long enough for a new connection to fall silent in its turn.
 const PROBATION: Duration = scale(CONNECTION_TIMEOUT, 3, 1);
+/// How often an idle link is tried if nobody asks whether it is up. That keeps firewalls from forgetting it.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 
 /// Messages arrive in order, but any may be lost. Dropping the link ends it.
 pub struct Link {
@@ -43,10 +45,10 @@ pub enum LinkEvent {
 impl Link {
     /// Holds up to `queue_bytes` of messages that wait to be written.
     pub fn new(endpoint: &Endpoint, target: Target, lane: Lane, queue_bytes: usize) -> Self {
-        Self::two_way(endpoint, target, lane, queue_bytes, |_| Ok(()))
+        Self::start(endpoint, target, lane, queue_bytes, LINK_PROBE_PERIOD, |_| Ok(()))
     }
 
-    /// A link whose peer answers.
+    /// A link whose peer answers. Its owner sends again after a break, so an idle one is rarely tried.
     pub fn two_way(
         endpoint: &Endpoint,
         target: Target,
@@ -54,8 +56,27 @@ impl Link {
         queue_bytes: usize,
         handle: impl FnMut(LinkEvent) -> Result<(), Malformed> + Send + 'static,
     ) -> Self {
+        Self::start(endpoint, target, lane, queue_bytes, KEEPALIVE, handle)
+    }
+
+    fn start(
+        endpoint: &Endpoint,
+        target: Target,
+        lane: Lane,
+        queue_bytes: usize,
+        ping_period: Duration,
+        handle: impl FnMut(LinkEvent) -> Result<(), Malformed> + Send + 'static,
+    ) -> Self {
         let (outbox, health) = (Outbox::new(queue_bytes), Arc::<Health>::default());
-        let work = maintain(endpoint.clone(), target, lane, outbox.clone(), health.clone(), handle);
+        let work = maintain(
+            endpoint.clone(),
+            target,
+            lane,
+            outbox.clone(),
+            health.clone(),
+            ping_period,
+            handle,
+        );
         Self { outbox, health, _task: AbortOnDropHandle::new(tokio::spawn(work)) }
     }
 
@@ -84,6 +105,7 @@ async fn maintain(
     lane: Lane,
     outbox: Outbox,
     health: Arc<Health>,
+    ping_period: Duration,
     mut handle: impl FnMut(LinkEvent) -> Result<(), Malformed>,
 ) {
     let (mut redial, mut has_complained) = (REDIAL, false);
@@ -91,7 +113,7 @@ async fn maintain(
         match endpoint.dial(&target, lane, &outbox, CONNECTION_TIMEOUT).await {
             Ok(connection) => {
                 health.is_up.store(true, Relaxed);
-                let Err(error) = attend(connection, &mut handle).await;
+                let Err(error) = attend(connection, ping_period, &mut handle).await;
                 health.is_up.store(false, Relaxed);
                 if matches!(error, Closed::Silent) {
                     *health.stalled.lock() = Some(endpoint.env().now());
@@ -113,11 +135,12 @@ async fn maintain(
 
 async fn attend(
     mut connection: Connection,
+    ping_period: Duration,
     handle: &mut impl FnMut(LinkEvent) -> Result<(), Malformed>,
 ) -> Result<std::convert::Infallible, Closed> {
     handle(LinkEvent::Connected)?;
     loop {
-        match tokio::time::timeout(LINK_PROBE_PERIOD, connection.receive()).await {
+        match tokio::time::timeout(ping_period, connection.receive()).await {
             Ok(frames) => handle(LinkEvent::Received(frames?))?,
             Err(_) => connection.ping(),
         }

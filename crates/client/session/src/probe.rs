@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::{NodeId, Time};
 use shoal_rpc::{Endpoint, Env, Lane, Listener, Remote, Target};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +25,9 @@ static LOAD: [u8; 16 << 10] = [0; _];
 /// One round in so many carries the load, and every round while a peer is in question. It is all of a
 /// role's probes or none, since they are compared with each other.
 const LOADED_EVERY: u64 = 4;
+/// While all is clear, a server with many peers leaves out rounds, so as to send about [`SAMPLE`] probes
+/// in each. But it probes them all once in so many.
+const LONGEST_STRIDE: usize = 8;
 /// How many servers of a role are probed, unless any two of them have work together.
 const SAMPLE: usize = 8;
 /// Each samples its own role and those after it, so that no manager is probed by hundreds.
@@ -50,6 +54,7 @@ struct Peers {
 struct Probe {
     target: Target,
     exchange: Arc<Mutex<Exchange>>,
+    due: Arc<Notify>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -140,6 +145,10 @@ async fn judge(env: Env, peers: Arc<Mutex<[Peers; ROLES.len()]>>) {
             if round.is_multiple_of(LOADED_EVERY) || !suspicion.is_all_clear() {
                 probes.values().for_each(|probe| probe.exchange.lock().is_load_due = true);
             }
+            let stride = (probes.len() / SAMPLE).clamp(1, LONGEST_STRIDE);
+            if round.is_multiple_of(stride as u64) || !suspicion.is_all_clear() {
+                probes.values().for_each(|probe| probe.due.notify_one());
+            }
         }
     }
 }
@@ -148,7 +157,8 @@ impl Probe {
     fn start(endpoint: &Endpoint, target: Target) -> Self {
         let remote = Echo::new(endpoint, target.clone(), Lane::Probe);
         let (env, exchange) = (endpoint.env().clone(), Arc::<Mutex<Exchange>>::default());
-        let shared = exchange.clone();
+        let due = Arc::new(Notify::new());
+        let (shared, next) = (exchange.clone(), due.clone());
         let task = endpoint.env().heartbeat_thread().spawn(async move {
             loop {
                 let since = *shared.lock().unanswered_since.get_or_insert(env.now());
@@ -158,10 +168,10 @@ impl Probe {
                     (exchange.last_delay, exchange.unanswered_since) = (env.now() - since, None);
                     exchange.is_load_due &= load.is_empty();
                 }
-                sleep(PERIOD).await;
+                next.notified().await;
             }
         });
-        Self { target, exchange, _task: AbortOnDropHandle::new(task) }
+        Self { target, exchange, due, _task: AbortOnDropHandle::new(task) }
     }
 
     /// How long the latest probe took, or has taken so far.
