@@ -112,7 +112,7 @@ impl<M: Machine> Replica<M> {
         assert!(self.proposals.is_empty() || self.office.is_some(), "only a leader proposes");
         self.propose();
         self.consensus.write(now);
-        self.consensus.deadline(now)
+        self.consensus.deadline(now, self.machine.is_at_rest(now))
     }
 
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (NodeId, Message)> {

@@ -18,7 +18,7 @@ pub use store::{BULK, Empty, PREFIX_BYTES, Read, Store, Visitor, Waiter};
 /// Members that an operator has written off may have held elections that nobody else heard of. A
 /// vouch leaps over any term that they can have reached, so that no term is used twice.
 pub const VOUCH_LEAP: u64 = 1 << 32;
-/// A leading machine has a turn at least this often.
+/// A leading machine has a turn at least this often, unless it [is at rest](Machine::is_at_rest).
 pub const LEADER_TURN: Duration = Duration::from_millis(10);
 
 /// One replica of one Raft group's state, and the leader's duties on top of it.
@@ -49,6 +49,11 @@ pub trait Machine: Send + 'static {
     /// Whether it keeps its clients' leases within [`LeaseBounds`], and level 4 is active. If not, a
     /// confirmed leader may always grant a whole lease, and its successor waits for that.
     fn allows_short_leases(&self) -> bool {
+        false
+    }
+
+    /// Whether this leader has had no work for a while, and can do with a turn at each of Raft's heartbeats.
+    fn is_at_rest(&self, _now: Time) -> bool {
         false
     }
 

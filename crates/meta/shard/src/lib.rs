@@ -67,7 +67,7 @@ use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share, ToShard};
 use shoal_proto::recovery::Retention;
-use shoal_proto::timeouts::FENCE_LEASE;
+use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
 use shoal_proto::{
     CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, Timestamp, codec,
 };
@@ -183,13 +183,15 @@ pub struct Shard {
     /// From the last entry that was applied, if that was one.
     handover: Option<Handover>,
     bequests: Bequests,
+    /// When a client or another shard last sent it something.
+    last_work: Time,
 }
 
 impl Shard {
     pub fn new(config: Config) -> Self {
         let namespace = Namespace::load(config.id, config.name_key, &Empty);
-        let (leader, fences, handover, bequests) = Default::default();
-        Self { config, namespace, leader, fences, handover, bequests }
+        let (leader, fences, handover, bequests, last_work) = Default::default();
+        Self { config, namespace, leader, fences, handover, bequests, last_work }
     }
 
     fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
@@ -249,6 +251,12 @@ impl Machine for Shard {
         !self.config.may_have_old_clients
     }
 
+    fn is_at_rest(&self, now: Time) -> bool {
+        now >= self.last_work + LEASE
+            && (self.leader.as_ref())
+                .is_some_and(|it| it.ops.is_empty() && it.log.has_applied(it.log.end()))
+    }
+
     fn hand_over(&mut self, cx: &mut Context<'_, Output>) {
         self.turn(cx).expect("only a leader hands over").hand_over();
     }
@@ -264,6 +272,9 @@ impl Machine for Shard {
             Input::Charged(input, charge) => (*input, Some(charge)),
             input => (input, None),
         };
+        if matches!(input, Input::Client(..) | Input::Shared(..) | Input::Peer(..)) {
+            self.last_work = cx.now;
+        }
         match (input, self.turn(cx)) {
             (Input::Map { epoch, shards, level }, _) => {
                 self.config.epoch = self.config.epoch.max(epoch);

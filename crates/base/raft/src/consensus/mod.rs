@@ -506,11 +506,14 @@ impl Consensus {
     }
 
     /// When it next has something to do, if nothing arrives and nothing is synced.
-    pub fn deadline(&self, now: Time) -> Time {
+    pub fn deadline(&self, now: Time, is_machine_at_rest: bool) -> Time {
         match &self.leadership {
             _ if self.is_finished() => now,
             _ if self.is_retired => now + timing::HOUSEKEEPING,
             _ if !self.applicable(now).is_empty() => now,
+            Some(leadership) if is_machine_at_rest && self.unapplied().is_empty() => {
+                leadership.next_heartbeat
+            }
             Some(leadership) => leadership.next_heartbeat.min(now + LEADER_TURN),
             None if self.yielding.is_on => now + timing::HEARTBEAT,
             None if self.inquiry.is_some() => self.next_question,
