@@ -98,6 +98,7 @@ impl Driver {
         if leftovers.is_stood_down {
             self.shards.stand_down();
         }
+        leftovers.newly_led.into_iter().for_each(|shard| self.shards.note_new_leader(shard));
         let mut refusals = Vec::new();
         for (shard, mut sender, payload) in leftovers.deliveries {
             if let Err(refusal) = self.deliver(shard, &mut sender, payload)
@@ -211,6 +212,7 @@ impl Driver {
                 let hops = open_all(frames)?;
                 self.turn(|router, now| {
                     for (hop, payload) in hops {
+                        router.wires.overhear(&hop);
                         router.handle_server(now, server, lane, hop, payload);
                     }
                 });

@@ -47,6 +47,9 @@ pub trait Shards: Send + Sync + 'static {
     /// This server is stood down, though its own map may not say so yet. Must not wait.
     fn stand_down(&self) {}
 
+    /// What was sent to this shard before now may be lost, and what is sent next will not. Must not wait.
+    fn note_new_leader(&self, _shard: ShardId) {}
+
     /// Whether they take root for nobody.
     fn squashes_root(&self) -> bool {
         false

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use shoal_proto::level::Level;
 use shoal_proto::relay::FromRelay;
-use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, level3};
+use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, Term, level3};
 use shoal_rpc::{Lane, Link, Outbox};
 
 use crate::hop::{Fate, Hop};
@@ -29,6 +29,8 @@ pub struct Wiring {
     due: HashSet<Port>,
     lingering: [HashSet<Port>; Linger::ALL.len()],
     leftovers: Leftovers,
+    /// The last that each shard was announced with.
+    terms: HashMap<ShardId, Term>,
     /// Until level 4 is active, any server may be of release 0.3.
     active_level: Level,
     level_3_clients: HashSet<Port>,
@@ -43,6 +45,7 @@ pub struct Leftovers {
     pub begun: Vec<Linger>,
     pub wants_reminder: bool,
     pub is_stood_down: bool,
+    pub newly_led: Vec<ShardId>,
 }
 
 impl Wiring {
@@ -92,6 +95,14 @@ impl Wiring {
                 (address.to_owned(), links)
             });
         }
+    }
+
+    /// Has this server's shards told of any new leader that `hop` announces.
+    pub fn overhear(&mut self, hop: &Hop) {
+        let Hop::Leading(shards) = hop else { return };
+        let news =
+            shards.iter().filter(|&&(shard, term)| self.terms.insert(shard, term) != Some(term));
+        self.leftovers.newly_led.extend(news.map(|(shard, _)| shard));
     }
 
     pub fn end_linger(&mut self, linger: Linger) {
@@ -181,6 +192,7 @@ impl Wires for Wiring {
     }
 
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes) {
+        self.overhear(head);
         self.queue_all(
             |port| matches!(port, Port::Server(Wire::Dialled(_, Lane::Control))),
             head,

@@ -94,6 +94,14 @@ impl Shards for Intake {
         self.squashes_root
     }
 
+    fn note_new_leader(&self, shard: ShardId) {
+        let Some(replicas) = self.replicas.get().and_then(Weak::upgrade) else { return };
+        for status in replicas.statuses().into_iter().filter(|it| it.is_leading) {
+            let _only_a_hint =
+                replicas.submit(status.group, Queue::Control, Input::NewLeader(shard));
+        }
+    }
+
     fn stand_down(&self) {
         self.replicas
             .get()

@@ -123,6 +123,8 @@ pub enum Input {
     Renew(NodeId, Vec<Renewal>),
     /// A recall may not have reached this session, for no fault of its own.
     OutOfReach(SessionId),
+    /// This shard has a new leader, which has had none of the messages to the last.
+    NewLeader(ShardId),
     /// From another shard.
     Peer(ShardId, PeerMessage),
     Fences(Arc<Fences>),
@@ -296,6 +298,7 @@ impl Machine for Shard {
                 turn.leader.collector.hold(turn.cx.now);
                 turn.evict_overdue_writers();
             }
+            (Input::NewLeader(shard), Some(mut turn)) => turn.resend_to(shard),
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
             (Input::Fences(fences), turn) => {
                 if let Some(mut turn) = turn {

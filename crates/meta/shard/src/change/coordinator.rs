@@ -127,6 +127,25 @@ impl Turn<'_, '_> {
         Err(Blocked)
     }
 
+    /// Repeats at once the prepares and commits that `shard` has not answered.
+    pub fn resend_to(&mut self, shard: ShardId) {
+        let (now, leader) = (self.cx.now, &mut *self.leader);
+        for id in leader.txns.values() {
+            if let Some(Op::Change(op)) = leader.ops.get_mut(id).map(|op| &mut **op)
+                && let Stage::Voting(ballot) = &mut op.stage
+                && ballot.awaited.contains_key(&shard)
+            {
+                ballot.resend_at = now;
+                leader.waits.wake(*id);
+            }
+        }
+        for (due, votes) in leader.deliveries.pending.values_mut() {
+            if votes.iter().any(|(voter, _)| *voter == shard) {
+                (*due, leader.deliveries.review_at) = (now, now);
+            }
+        }
+    }
+
     pub fn on_vote(&mut self, from: ShardId, txn: TxnId, ticket: Option<Ticket>, is_watched: bool) {
         let Some(&id) = self.leader.txns.get(&txn) else {
             // The transaction is over. A voter that was late must not be left in doubt.

@@ -53,6 +53,25 @@ fn a_split_and_new_directories_go_around_a_shard_once_it_is_known_to_have_no_quo
 }
 
 #[test]
+fn a_split_goes_on_as_soon_as_its_silent_shard_has_a_new_leader() {
+    let (mut world, dead) = (World::new(4, 1), ShardId(2));
+    world.mkdir(ROOT, "first");
+    world.deaf = Some(dead);
+    let split = world.begin(Change::Split { dir: ROOT, stripes: 0 });
+    world.pass(timeouts::RESEND_PERIOD / 4);
+    world.deaf = None;
+    world.fail_over_after_short_leases(dead);
+    world.pass(timeouts::RESEND_PERIOD / 4);
+    assert!(!stripes(&world, ROOT).is_split());
+
+    tell_all(&mut world, || Input::NewLeader(dead));
+    world.pass(timeouts::RESEND_PERIOD / 4);
+    assert_eq!(stripes(&world, ROOT).count(), 4);
+    assert!(world.finish(&split).0.is_ok());
+    world.assert_sound();
+}
+
+#[test]
 fn a_directory_that_has_nowhere_to_split_to_goes_on_whole() {
     let mut world = World::new(2, 1);
     world.deaf = Some(ShardId(1));
