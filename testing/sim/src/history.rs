@@ -243,9 +243,34 @@ impl History {
                 let was_freed =
                     matches!(taker.outcome, Some(Ok(_))) && taker.ended < Some(refusal.began);
                 file == wanted && Some(taker.began) <= refusal.ended && !was_freed
-            })
+            }) && !self.has_met_silent_creator(refusal, *wanted)
         });
         needless.map(|(_, call)| call)
+    }
+
+    /// A silent node counts as holding a `flock` on a file that it has just made, if it locks its new files.
+    /// Whether `refusal` came when such a node had long had the file open.
+    fn has_met_silent_creator(&self, refusal: &Call, file: FileId) -> bool {
+        let creation = |file| {
+            self.calls.iter().find(|it| {
+                matches!(it.op, Op::Create { what: Making::OpenFile, .. })
+                    && it.outcome == Some(Ok(Seen::File(file)))
+            })
+        };
+        let Some(made) = creation(file).filter(|it| it.host != refusal.host) else { return false };
+        let creators = || self.calls.iter().filter(|it| it.host == made.host);
+        let is_own = |file| creation(file).is_some_and(|it| it.host == made.host);
+        let locks_new_files = creators().any(|it| {
+            it.began <= made.began && matches!(it.op, Op::Flock { file, .. } if is_own(file))
+        });
+        let has_closed = creators().any(|it| {
+            matches!(it.op, Op::Write { file: written, .. } if written == file)
+                && it.outcome.is_some()
+                && it.ended < refusal.ended
+        });
+        // By the shard's clock, which may be fast.
+        let deadline = scale(WRITER_DEADLINE, 95, 100).as_millis() as Millis;
+        locks_new_files && !has_closed && refusal.ended >= Some(made.began + deadline)
     }
 
     /// Whether call `id` is a read that lacks nothing but appends whose writers it may have passed over. Any
