@@ -35,7 +35,27 @@ So a slice is 1/256 of what its pass has hashed so far, from 1 to 16 MiB. By ari
 
 ## Idle servers
 
-**Not cured.** Each of 24 idle metadata servers takes 7% of a core and has 359 sockets, or about 15 for each peer. Every pair keeps three lanes for Raft, three for relays and one for probes, in each direction, and each connection has its own timer and pings.
+**The aim of 3% of a core is missed.** Every pair of servers kept three lanes for Raft, three for relays and one for probes, in each direction, and each connection had its own timer and pings.
+Nearly all the cost is wake-ups, at about 70 µs each on these virtual machines.
 
-Raft's lanes could be limited to servers that share a group, but a detour takes a way that has links to both ends. Relays need every leader, so their lanes would have to open on first use, which is at the start of a checkpoint.
-The likeliest cure is one timer and one ping for each peer, shared by its lanes.
+| change | what it spares an idle server, by arithmetic |
+|---|---|
+| Raft's lanes stay open only to the managers and to the members of the server's own groups. Others open for a message or a detour, and close after 10 to 20 s unused (e3ee1e71). | 6 sockets and 2 pings a second for each other peer |
+| An idle link between relays is pinged once a minute. Nobody asks whether it is up, and a request that finds it broken is sent again (e3ee1e71). | 1.3 pings a second for each peer |
+| While no probe is late, a server with many peers probes them less often, down to every 4 s (e3ee1e71). | 222 of 254 probes a second, of 128 servers |
+| A leader that has had no work for 1 s sleeps until its next heartbeat (ee9f96c1). | 90 turns a second for each shard that it leads |
+
+One run of each, with release builds on 32 idle cores and no clients. The CPU is the mean of up to 16 servers over 5 s. The changes were not timed one by one.
+
+| metadata servers | CPU before | after | sockets before | after |
+|---|---|---|---|---|
+| 8 | 4.2% | 4.0% | 137 | 128 |
+| 128 | 15.2% | 9.4% | 1,813 | 1,066 |
+
+Deaths are found by Raft's heartbeats, the relays' announcements and the reports to the managers, whose periods are as they were. A bad link in a large cluster is found up to 3.5 s later.
+
+What is left grows with the count of servers, and not with that of shards:
+
+- Each relay announces itself to all others every second, and each announcement draws a sign of life and five ticks. That is probably most of the 5% between the two rows. Shards read a missing announcement as a lost relay, so they would first have to ask on demand.
+- A server keeps 8 sockets for each peer. Opening a relay's lanes on first use would put handshakes at the start of a checkpoint.
+- The 4% of a small cluster is largely Raft's ten heartbeats a second, each through three threads, and the monitor's two timers of 20 ms. Heartbeats could be joined for each pair of servers, and answered by the heartbeat thread.

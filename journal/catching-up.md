@@ -34,9 +34,14 @@ A story of a member that stays full had passed with 0.6 s to spare, and now fail
 - A copy from two leaders was read for wrong mixtures, and none was found: a piece is taken only at the same position, membership and digest of writes, and only at the wanted key.
 - Not tried: GiBs of log on a real disk. A restart forgets how large the kept log is, so a follower that is then short of space frees it only after 64 MiB more, or once it is full.
 
+## What a return costs a checkpoint
+
+One run of `RANKS=100800 benchmarks/replicas.py SHOAL DIR away`, with a release build on 32 idle cores. One of eight servers missed eight checkpoints, and the servers' logs held 3.9 GiB in all.
+Closes took 0.87 to 0.94 s before, 0.78 to 1.01 s without it, and 0.86 to 0.94 s just after its start. It was sent no snapshot, and the cluster was healthy when the job ended, 17 s after the start.
+
 ## What is left
 
-- The aim that catching up slows a checkpoint by at most a quarter has no timing on an idle machine. In one run on a very busy one, closes took 1.9 to 3.2 s before the absence, and 2.3 to 3.6 s just after it.
+- An absence of a whole minute of checkpoints has not been timed.
 - The log is replayed even where the table has shrunk below it, and a copy would be cheaper.
 - raft-engine moves a kept log once when it purges, so an absence costs the others one more write of it.
 - A receiver that restarts begins its copy again.

@@ -80,11 +80,31 @@ The order and the own lock were not timed by themselves. The slow link's differe
 
 With five replicas, at a load of about 200, a server added 0.55 and 1.04 s, and a rack 0.80 s. Beside a flood for 150 s, at a load of 120 to 215, 13 checkpoints caused no election, eviction or standing down.
 
+## At the barrier, and a sooner verdict
+
+A death before the split holds up every create, since a split needs all shards, and its prepare was resent only every 0.25 s. Now a relay that hears of a new leader tells its server's shards, which resend their prepares and commits at once (f49f0693).
+We did not have the relay replay its last messages instead, since a prepare could then reach a leader after its outcome.
+
+In two traces of a slow link the verdict came 1.4 and 1.6 s after the fault. A link's wait now counts from 0.5 s, and a server whose link lags reports every 50 ms (a99835e5).
+We had planned 0.4 s. But sound servers have waited 0.47 s at full scale, and a server is well again below 0.5 s, so it would have flapped.
+
+Seconds added to the slowest close with both changes, on the same kind of idle machine and with the same job as above, but with `--pause 1`. The moment of each strike is in brackets. The plain checkpoint closed in 0.65 to 0.88 s, and like mounts in 1.7 to 1.8 s.
+
+| strike | every trial | target |
+|---|---|---|
+| A server | 0.41 (−0.01), 0.43 (0.06), 0.51 (0.06), 0.63 (0.26), 0.63 (0.34), 0.73 (0.53) | 1 |
+| A server, like mounts | 0.45 (0.17), 0.28 (0.64) | 1 |
+| A rack, 0.4 s apart | 0.75 (−0.02), 0.75 (0.06), 0.68 (0.08), 0.86 (0.28), 1.25 (0.55), 1.29 (0.69) | 1.5 |
+| A slow link | **1.72** (−0.02), **1.77** (0.02), 1.34 (0.05), 1.46 (0.18), **1.62** (0.30), **2.06** (0.47) | 1.5 |
+
+The earlier build was not run beside it, and this one has other work on the burst. The resend can explain at most 0.25 s of the gain at the barrier, and was not timed by itself. No trial like mounts fell at the barrier.
+The verdict now came 0.79, 0.91 and 0.94 s after the fault. Only the six throttled servers were stood down, and 25 s beside a flood had no election, eviction or standing down.
+
 ## What is left
 
-- **A death before the split** holds up every create, since a split needs all shards. The whole checkpoint then follows the failover, and the prepare is only resent every 0.25 s. We did not trace the trial that added 1.56 s.
-- **A slow link** still takes over a second to judge, and its handover crosses the full link in 0.3 to 1 s. With a link of 4 Mbit/s, whose queue also delays heartbeats by 0.3 s, it adds about 4 s as before.
-- Nothing was run with 19,200 clients, or on separate machines.
+- **A slow link misses its target in four trials of six.** Its handovers now take most of the time, 0.55 to 1.2 s, since the successor must first get the leader's whole backlog through that link. Two of six ran out their second.
+  A leader could bound its uncommitted bytes by what the link has lately carried, or hand over from the commit index and send its list of locks outside the log.
+- Nothing was run with 19,200 clients, or on separate machines, or for an hour beside a flood.
 
 ## The simulator
 

@@ -65,7 +65,15 @@ The third design has two of five members keep the log and no rows. Such a member
 Three and two logs did not lose on these figures. It saves all the extra disk, and in two turns of three it saved CPU too. It was removed for what it lacks. Two lost servers can leave one table,
 with nothing to check it against. A log's member cannot send a snapshot, so a group stops if that last table's log is too far behind. Only three members can take over a lead. And the trial had one story and no seeds.
 
-Five costs 1.4 times the CPU and 1.67 times the disk. So the default stays three, and five is for sites that must survive any two servers. Three and two logs is worth finishing if that cost proves too high at full scale.
+Later, release builds on 32 idle cores wrote four checkpoints of 100,800 files of 4 KiB on eight servers, in each of three turns. Each server then has as many ranks as at full scale.
+
+| | the servers' CPU, s | slowest close, s | its median |
+|---|---|---|---|
+| Three | 133, 137, 113 | 0.77 to 0.99 | 0.91 |
+| Five | 192, 200, 170 | 1.09 to 1.33 | 1.23 |
+
+Five costs 1.5 times the CPU and 1.67 times the disk, and a checkpoint takes 1.36 times as long where all servers share one machine. That is 0.3 s on every checkpoint, against a stop of all checkpoints when one of 14% of the pairs is lost.
+So large sites are advised to choose five. The default stays three at any size: five also needs five managers, and a default that rose with the count of servers would surprise a site that had sized its disks. Three and two logs is worth finishing if that cost proves too high at full scale.
 
 ## Copysets
 
