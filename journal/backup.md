@@ -45,9 +45,22 @@ On one machine of 32 cores with a load average of 50 to 100, in a build at `opt-
 
 A create has no new work. A commit has one more comparison, and so has each two-phase commit.
 
+A checkpoint of 10,000 ranks on 500 clients, with 4 KiB each, ran alone and beside backups that followed one another without a pause. There were five turns of each, alternating, at a load average of about 105.
+
+| | alone | beside backups |
+|---|---|---|
+| The slowest create | 0.24 to 0.36 s | 0.21 to 0.32 s |
+| The slowest close | 0.28 to 0.42 s | 0.26 to 0.42 s |
+| Requests for each rank | 2.17 to 2.20 | 2.18 to 2.19 |
+
+One run of `shoal-check backups` took 142 backups and made 136 repairs during 16 faults, and broke no promise. The restored tree had 10,636 files.
+
 ## Wrong guesses
 
 The first repair only added a directory's missing stripes. The first seed with shards of different times still had a directory whose `stat` gave `ESTALE`, while `fsck` called the tree sound.
 `fsck` had never compared the stripes' maps. A scan for paths never ends in such a directory, nor in a cycle that a directory's second name leads into. So those flaws are now mended first.
 
 At first an object server judged nothing while collection was off. Seeds 2,950,007 and 2,950,011 then stayed unhealthy: a loss of power had brought deleted fragments back as damaged ones, on servers that had to hand them over.
+
+`fsck` overlooked a restored inode without links only if its change time was before the restore. Those times come from two servers' clocks, and in seed 2,950,056 they were in the wrong order.
+So `fsck` failed on a file that no repair may touch. Now the times play no part while collection is off.

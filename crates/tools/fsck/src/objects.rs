@@ -260,7 +260,9 @@ async fn deleted_before_restore(
     let recovery = if files.is_empty() { None } else { session.recovery().await };
     let Some(restore) = recovery.and_then(|it| it.restore) else { return Ok(BTreeSet::new()) };
     let attrs = shards.attrs(files).await?.into_iter();
-    Ok(attrs.filter(|it| it.links == 0 && it.changed < restore.at).map(|it| it.file).collect())
+    // The two times are of different servers' clocks, so a recovery must not depend on them.
+    let earlier = attrs.filter(|it| !restore.is_collecting || it.changed < restore.at);
+    Ok(earlier.filter(|it| it.links == 0).map(|it| it.file).collect())
 }
 
 struct Search<'a> {
