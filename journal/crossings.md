@@ -1,0 +1,76 @@
+# Cheaper crossings between the kernel and the daemon
+
+## The problem
+
+The kernel caches nothing for a mount, so a `stat` five names deep is 11 requests, and an `open` with its `close` is 14. Each took 70 to 120 µs. A FUSE server that does nothing takes 10 µs if it runs on its caller's core.
+The studies of release 0.3 traced the difference to waking halted cores, and then to reading `/proc`.
+
+## Each change by itself
+
+Medians in µs of `benchmarks/single-calls.c` for one bound caller, with the servers' disks on tmpfs. Each row adds to the one above. There was one run for each row, on 32 cores at a load of about 30, so the last two columns are mostly noise.
+Commit c09ff5c5 has a switch for each change.
+
+| | read | write | `stat` | `open`, `close` | create | unlink |
+|---|---|---|---|---|---|---|
+| Before (ce697046) | 69 | 106 | 1,321 | 1,595 | 6,677 | 7,999 |
+| A thread's files in `/proc` stay open | 58 | 59 | 897 | 1,188 | 7,881 | 3,167 |
+| A reader follows a lone caller to its core | 17 | 21 | 227 | 309 | 1,316 | 1,046 |
+| A cached `stat` answers checks too | 12 | 17 | 180 | 243 | 1,901 | 1,079 |
+| Hot directories' attributes are fetched | 12 | 15 | 154 | 211 | 1,291 | 873 |
+| *All, but the reader is no batch thread* | 14 | 17 | 179 | 235 | 1,390 | 995 |
+| *All, and the client's thread follows too* | 13 | 16 | 174 | 217 | 1,154 | |
+
+The second and the fourth row cannot bear on a read, so that column shows the noise: up to a third.
+A read of `/proc/TID/syscall` takes 6.3 µs with its `open` and 2.0 without, and one of a short stack 10.4 and 5.3.
+
+| the daemon's system calls on `/proc`, counted in the code | before | after |
+|---|---|---|
+| read | 0 | 0 |
+| write | 3 | 1 |
+| `stat` or `open`, five names deep | 18, for six stacks | 5, and no stack |
+
+**Eight readers, where there were four.** With 21 callers a read fell from 114 to 67 µs, a write from 154 to 81, and a `stat` from 1,602 to 890. One run each.
+
+## Choices
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| Whose loop reads requests? | fuser's. A reader that is not wanted waits at the end of its handler. | A loop of our own, which would need its own parser. |
+| When is a caller's core looked up? | After the reply. | Before it, as in the study. `execve` closes files under the lock that `/proc/TID/stat` takes, so the daemon would wait for its own answer. |
+| May the system call's number tell a check from a `stat`? | No. It spares the stack only where the whole answer is cached. | The study answers an `open` with the owner and mode alone. But an overlay makes a true `stat` in the midst of an `open`, and would copy up a directory without its times. |
+| Whose walks make a directory hot? | One thread's, within a second. | The node's. The ranks of a checkpoint would then take a lock on every node that the next create must recall. |
+| Does the twins' thread follow too? | Only a bound caller. | Any caller. An unbound one's `open` and `close` then took 510 to 770 µs beside a `stat` of 220, presumably as it was woken on another core. |
+| Does the client's thread follow? | No. | Its gain was within the noise, and recalls and preloaded programs would share the caller's core. |
+
+## Against the targets
+
+Medians of three turns in µs, by the studies' timer, at 0c25f6fb. **The machine's load was about 85 on 32 cores.** Without idle cores the scheduler wakes any daemon on its caller's core, which is why release 0.3 is quick here.
+No idle machine has been timed.
+
+| | do-nothing server | release 0.3 | now | ratio | target |
+|---|---|---|---|---|---|
+| One bound caller: cached read | 12 | 984 | 16 | 1.3 | 1.5 |
+| write; with `O_RDWR` | 11; 11 | 23; 134 | 19; 19 | 1.7 | 2.5 |
+| `stat` | 91 | 266 | 210 | **2.3** | 1.5 |
+| `open` and `close` | 117 | 317 | 263 | **2.2** | 1.5 |
+| 21 callers: cached read | 63 | 805 | 130 | **2.1** | 2 |
+| write | 63 | 325 | 202 | **3.2** | 3 |
+| `stat` | 741 | 2,942 | 2,368 | **3.2** | 2 |
+| `open` and `close` | 897 | 2,968 | 2,845 | **3.2** | 2 |
+| Serial create, against 0.3 | | 3,378 | 2,079 | **0.62** | 0.5 |
+| Serial unlink, against 0.3 | | 2,902 | 2,097 | **0.72** | 0.5 |
+
+In one of the three turns, the create and the unlink were slower than 0.3's.
+In one run of `everyday` at a load of 60 to 120, ten starts of Python took 9.1 s against MooseFS's 9.2, and `ls -l` 1.8 s against 2.4.
+
+**A checkpoint of 21 real ranks is no quicker.** In six turns on that machine it took 2 to 52% longer than release 0.3, and 10% by the median.
+Its ranks take turns, so none is followed. A trace shows about 2 ms for each create under the kernel's lock of the directory: 1.1 ms on the servers, and the rest in four crossings and two wake-ups of the client's thread.
+
+An idle mount used 0.4 ms of CPU a second before these changes, which add no timer to an idle mount.
+
+## Not done
+
+- Replies to `opendir`, `readdir` and unknown extended attributes do not keep an unbound caller on its core.
+- A commit does not carry the change of attributes that follows it in `tar` and `cp -a`.
+- FUSE over io_uring.
+- `fuse` and `vfs` did not shrink. They grew by 510 lines, of which 407 are the new mechanisms' own files.
