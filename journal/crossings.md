@@ -61,9 +61,10 @@ No idle machine has been timed.
 | Serial unlink, against 0.3 | | 2,902 | 2,097 | **0.72** | 0.5 |
 
 In one of the three turns, the create and the unlink were slower than 0.3's.
+Three more turns, at a load of about 60, gave these ratios, in the table's order: 1.4, 1.8, **1.7**, **1.8**; 1.7, 2.0, **2.2**, 2.0; 0.34, 0.43.
 In one run of `everyday` at a load of 60 to 120, ten starts of Python took 9.1 s against MooseFS's 9.2, and `ls -l` 1.8 s against 2.4.
 
-**A checkpoint of 21 real ranks is no quicker.** In six turns on that machine it took 2 to 52% longer than release 0.3, and 10% by the median.
+**A checkpoint of 21 real ranks is no quicker.** In nine turns on that machine it took 0.74 to 1.52 times as long as release 0.3, and 1.13 by the median.
 Its ranks take turns, so none is followed. A trace shows about 2 ms for each create under the kernel's lock of the directory: 1.1 ms on the servers, and the rest in four crossings and two wake-ups of the client's thread.
 
 An idle mount used 0.4 ms of CPU a second before these changes, which add no timer to an idle mount.
