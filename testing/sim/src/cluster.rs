@@ -53,6 +53,11 @@ impl Cluster {
 
     /// With an object server in each of these failure domains, unless there are none.
     pub fn boot_in(seed: u64, domains: &[String]) -> Self {
+        Self::boot_with(seed, domains, None)
+    }
+
+    /// With so many metadata servers, if their count is not left to the seed.
+    pub fn boot_with(seed: u64, domains: &[String], metas: Option<usize>) -> Self {
         let mut world = World::new(seed);
         let rng = &mut world.rng.fork();
         let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
@@ -64,7 +69,7 @@ impl Cluster {
         };
         let counts = [
             (Role::Manager, replicas.get()),
-            (Role::Meta, rng.usize(if has_five_metas { 5..=7 } else { 3..=4 })),
+            (Role::Meta, metas.unwrap_or(rng.usize(if has_five_metas { 5..=7 } else { 3..=4 }))),
             (Role::Object, if domains.is_empty() { rng.usize(objects) } else { domains.len() }),
         ];
         for (role, count) in counts {

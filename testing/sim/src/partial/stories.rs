@@ -1,5 +1,7 @@
 //! One story for each way in which a partial fault is worked around.
 
+use std::ops::Range;
+
 use shoal_proto::NodeId;
 use shoal_proto::manager::Status;
 
@@ -8,13 +10,17 @@ use crate::panics;
 use crate::user::{User, tell_of};
 
 /// Between them they have three or four metadata servers.
-const SEEDS: std::ops::Range<u64> = 0..3;
+const SEEDS: Range<u64> = 0..3;
 
 /// Has settled clusters endure the fault that `draw` makes for them.
 fn endure(draw: impl Fn(&Cluster) -> PartialFault) {
-    for seed in SEEDS {
+    endure_with(None, SEEDS, draw);
+}
+
+fn endure_with(metas: Option<usize>, seeds: Range<u64>, draw: impl Fn(&Cluster) -> PartialFault) {
+    for seed in seeds {
         let story = || {
-            let mut cluster = Cluster::boot(seed);
+            let mut cluster = Cluster::boot_with(seed, &[], metas);
             cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
             cluster.workload.set_lull(true);
             cluster.world.run_for(PRELUDE);
@@ -38,6 +44,23 @@ fn everyone(cluster: &Cluster) -> Vec<Host> {
 #[test]
 fn work_goes_on_while_two_metadata_servers_cannot_reach_each_other() {
     endure(|it| fault(it, Fault::LastingCut, Role::Meta, vec![it.hosts_of(Some(Role::Meta))[1]]));
+}
+
+/// So many servers leave out rounds of probes, and most pairs have no links for Raft.
+fn endure_among_many(kind: Fault) {
+    endure_with(Some(24), 0..1, |it| {
+        fault(it, kind, Role::Meta, vec![it.hosts_of(Some(Role::Meta))[1]])
+    });
+}
+
+#[test]
+fn work_goes_on_while_two_of_many_metadata_servers_cannot_reach_each_other() {
+    endure_among_many(Fault::LastingCut);
+}
+
+#[test]
+fn work_goes_on_while_two_of_many_metadata_servers_lose_large_packets() {
+    endure_among_many(Fault::LargePacketLoss);
 }
 
 #[test]
