@@ -377,7 +377,7 @@ fn ranks_that_each_enter_another_subdirectory_share_one_lookup() {
 }
 
 #[test]
-fn no_create_of_a_jobs_second_checkpoint_is_redirected() {
+fn only_the_first_nodes_of_a_jobs_second_checkpoint_are_redirected() {
     tell(MANY_NODES, |job| {
         let ranks = MANY_NODES * RANKS_A_NODE;
         job.prepare(async |paths| _ = paths.mkdir("/step1", 0o755).await.unwrap());
@@ -389,7 +389,8 @@ fn no_create_of_a_jobs_second_checkpoint_is_redirected() {
         job.run(async |paths, rank| {
             paths.open(format!("/step2/{rank}"), NEW_FILE).await.unwrap();
         });
-        assert_eq!(job.total(&["create"]) - first, ranks);
+        let redirected = job.total(&["create"]) - first - ranks;
+        assert!(redirected < MANY_NODES / 4, "{redirected}");
     });
 }
 

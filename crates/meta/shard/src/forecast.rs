@@ -1,12 +1,15 @@
-//! Foresees which new directory will be a checkpoint's, so that it is made already split.
+//! Foresees which new directory will be a checkpoint's, so that it splits before its first create.
 //!
 //! A job numbers its checkpoints' directories. The shard that makes them has a stripe of each that has split
-//! over all shards, and so sees the crowd come. The next directory of that series is then taken for the same.
-//! Each must earn that anew, so a wrong forecast splits one directory too many.
+//! over all shards, and so sees the crowd come. It keeps the next directory of that series for itself, and splits
+//! it as soon as a crowd looks its name up. Until then its owner can still choose its stripes.
+//! Each directory must earn that anew, so a wrong forecast splits one too many.
 
-use shoal_proto::{Attr, FileId, HashMap, HashSet, Name, SessionId, Stripes};
+use shoal_proto::{FileId, HashMap, HashSet, Name, SessionId, Time};
 
 const MOST_SERIES: usize = 4096;
+/// So many sessions are taken for the first of a crowd that is expected. One relay passes as many on at once.
+const FIRST_VISITORS: usize = 8;
 
 /// The subdirectories of one directory whose names differ only in decimal or hexadecimal digits.
 #[derive(PartialEq, Eq, Hash)]
@@ -18,11 +21,15 @@ impl Series {
     }
 }
 
-/// The latest directory of a series.
+/// The latest directory of a series. Its sets stop growing at a crowd.
+#[derive(Default)]
 struct Latest {
-    /// As it was made.
-    stripes: Stripes,
-    /// The sessions that have added names here since it split over all shards, up to a crowd.
+    expects_crowd: bool,
+    /// The sessions that have looked its name up.
+    visitors: HashSet<SessionId>,
+    /// When those became a crowd.
+    crowded_at: Option<Time>,
+    /// The sessions that have added names here since it split over all shards.
     adders: HashSet<SessionId>,
     /// Others tried to make it too. Such ranks go on to `stat` it, which costs far more once it has split.
     was_raced_for: bool,
@@ -47,15 +54,14 @@ impl Forecast {
         })
     }
 
-    pub fn note_made(&mut self, parent: FileId, name: &Name, dir: &Attr) {
+    pub fn note_made(&mut self, parent: FileId, name: &Name, dir: FileId, expects_crowd: bool) {
         if self.series.len() == MOST_SERIES {
             *self = Self::new(self.crowd);
         }
-        if let Some(earlier) = self.series.insert(Series::of(parent, name), dir.file) {
+        if let Some(earlier) = self.series.insert(Series::of(parent, name), dir) {
             self.latest.remove(&earlier);
         }
-        let (stripes, adders) = (dir.stripes, HashSet::default());
-        self.latest.insert(dir.file, Latest { stripes, adders, was_raced_for: false });
+        self.latest.insert(dir, Latest { expects_crowd, ..Latest::default() });
     }
 
     pub fn note_lost_race(&mut self, parent: FileId, name: &Name) {
@@ -77,9 +83,19 @@ impl Forecast {
         }
     }
 
-    /// Those of a directory that was lately made split.
-    pub fn stripes(&self, dir: FileId) -> Option<Stripes> {
-        self.latest.get(&dir).map(|it| it.stripes).filter(|it| it.is_split())
+    /// These sessions have looked `dir` up. Returns since when it has had the crowd that it expects.
+    pub fn note_visitors(
+        &mut self,
+        now: Time,
+        dir: FileId,
+        sessions: impl Iterator<Item = SessionId>,
+    ) -> Option<Time> {
+        let latest = self.latest.get_mut(&dir).filter(|it| it.expects_crowd)?;
+        if latest.crowded_at.is_none() {
+            latest.visitors.extend(sessions.take(FIRST_VISITORS));
+            latest.crowded_at = (latest.visitors.len() >= FIRST_VISITORS).then_some(now);
+        }
+        latest.crowded_at
     }
 
     fn latest_like(&mut self, parent: FileId, name: &Name) -> Option<&mut Latest> {

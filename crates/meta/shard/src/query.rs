@@ -406,11 +406,12 @@ impl Turn<'_, '_> {
             self.watch_miss(id, dir, hash)?;
         }
         reader.locks.extend([LockKey::Access(dir), LockKey::Name(dir, hash)]);
-        let is_subdir = entry.is_some_and(|entry| entry.kind == Kind::Directory);
-        let siblings =
-            if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
-        let subdir_stripes = entry.and_then(|entry| self.leader.forecast.stripes(entry.file));
-        Ok(Found { siblings, subdir_stripes, ..Found::new(self.dir_view(&stripe), entry) })
+        let found = Found::new(self.dir_view(&stripe), entry);
+        let Some(subdir) = entry.filter(|it| it.kind == Kind::Directory) else { return Ok(found) };
+        let sessions = reader.riders.iter().map(|it| it.session).chain([reader.asker.session]);
+        let subdir_stripes = self.watch_arrivals(id, subdir.file, sessions)?;
+        let siblings = if with_siblings { self.subdirs(reader, &stripe) } else { Vec::new() };
+        Ok(Found { siblings, subdir_stripes, ..found })
     }
 
     fn absent(

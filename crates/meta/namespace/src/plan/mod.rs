@@ -61,8 +61,8 @@ pub struct Setting<'a> {
     pub serial: u64,
     /// Whether a split directory may get more stripes now.
     pub may_widen: bool,
-    /// Whether a new directory is spread over all shards from the start.
-    pub is_made_split: bool,
+    /// A new directory gets this shard for its home.
+    pub keeps_new_directory: bool,
     pub is_short_of_space: bool,
 }
 

@@ -35,8 +35,8 @@ impl Planner<'_> {
         require(node.target.len() <= MAX_TARGET_BYTES, Errno::NameTooLong)?;
         require(self.setting.serial < FileId::SERIALS, Errno::NoSpace)?;
 
-        let home =
-            if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
+        let is_spread = node.kind == Kind::Directory && !self.setting.keeps_new_directory;
+        let home = if is_spread { self.home_for(dir, name) } else { place.shard };
         let file = FileId::minted(home, place.shard, self.setting.serial);
         let entry = Entry { file, kind: node.kind };
         let mut attr =
@@ -45,9 +45,6 @@ impl Planner<'_> {
         attr.layout = place.summary.layout;
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
 
-        if node.kind == Kind::Directory && self.setting.is_made_split {
-            self.make_split(&mut attr);
-        }
         let mut inode = Inode::new(attr.clone(), node.target.clone());
         inode.writers.creator = (is_written && node.kind == Kind::File).then_some(session);
         self.steps.push((home, Step::Make(inode)));
@@ -292,7 +289,7 @@ mod tests {
                 now,
                 serial,
                 may_widen: false,
-                is_made_split: false,
+                keeps_new_directory: false,
                 is_short_of_space: false,
             };
             setting.change(SessionId(1), &Caller::root(), &create).unwrap().outcome

@@ -122,14 +122,6 @@ impl Planner<'_> {
         }
     }
 
-    /// Gives a directory that is being made its other stripes.
-    pub(super) fn make_split(&mut self, home: &mut Attr) {
-        let Setting { shards, unavailable, .. } = *self.setting;
-        let stripes = Stripes::around(home.file, shards, shards, unavailable);
-        self.add_stripes(home, stripes, Arrivals::new());
-        (home.stripes, home.has_automatic_width) = (stripes, self.needs_leave_to_widen(stripes));
-    }
-
     pub(super) fn cut(&mut self, dir: FileId) -> Planned {
         let stripes = self.own_node(dir)?.stripes;
         self.steps.extend(stripes.shards(dir).map(|shard| (shard, Step::Pin(dir))));

@@ -391,8 +391,7 @@ impl Turn<'_, '_> {
             now: self.cx.wall,
             serial: op.serial,
             may_widen: self.config.may_widen() && self.cx.now < op.began + WIDENING_TIME,
-            // A shard that fails to vote must not keep the directory from being made.
-            is_made_split: op.expects_crowd && op.attempts == 0,
+            keeps_new_directory: op.expects_crowd,
             is_short_of_space: self.cx.is_short_of_space,
         };
         match &op.task {

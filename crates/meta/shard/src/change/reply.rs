@@ -19,7 +19,7 @@ impl Turn<'_, '_> {
         let is_done = !matches!(outcome, Outcome::Refused(_) | Outcome::Moved(_));
         match (op.task.mkdir(), &outcome) {
             (Some((dir, name)), Outcome::Created { attr, .. }) => {
-                self.leader.forecast.note_made(dir, name, attr)
+                self.leader.forecast.note_made(dir, name, attr.file, op.expects_crowd)
             }
             (Some((dir, name)), Outcome::Refused(Errno::Exists)) => {
                 self.leader.forecast.note_lost_race(dir, name)

@@ -21,6 +21,8 @@ const RECALL_TIME: Duration = Duration::from_millis(50);
 /// Creates and misses wait this long for a split. Each one answered would bring all its client's
 /// other requests here.
 const HEAD_START: Duration = Duration::from_secs(5);
+/// Lookups of a checkpoint's directory wait this long for its split. They may not be about to create.
+const ARRIVAL_WAIT: Duration = Duration::from_millis(250);
 
 /// A split or a widening that the home has begun.
 pub struct Splitting {
@@ -69,18 +71,40 @@ impl Turn<'_, '_> {
         }
     }
 
+    /// Splits a checkpoint's directory that these sessions have found in its parent, if it is time. Returns its
+    /// stripes if it has split so, which spares its home a request of each.
+    pub fn watch_arrivals(
+        &mut self,
+        id: OpId,
+        dir: FileId,
+        sessions: impl Iterator<Item = SessionId>,
+    ) -> Result<Option<Stripes>, Blocked> {
+        let crowded_at = self.leader.forecast.note_visitors(self.cx.now, dir, sessions);
+        let Some(until) = crowded_at.map(|it| it + ARRIVAL_WAIT) else { return Ok(None) };
+        let stripes = self.view().attr(dir).map(|it| it.stripes).filter(|it| it.is_split());
+        if stripes.is_none() && self.cx.now < until && self.home_with_room(dir).is_some() {
+            self.start_split(dir, self.config.shards);
+            self.await_split(id, dir, until)?;
+        }
+        Ok(stripes)
+    }
+
+    /// Waits for a split that is under way, but not beyond `until`.
+    fn await_split(&mut self, id: OpId, dir: FileId, until: Time) -> Result<(), Blocked> {
+        if until <= self.cx.now || !self.leader.splitting.contains_key(&dir) {
+            return Ok(());
+        }
+        self.leader.waits.wake_at(id, until);
+        Err(self.block_on(id, Event::Split(dir)))
+    }
+
     /// Counts a name towards the directory's split, and gives a split its head start.
     fn want_new_name(&mut self, id: OpId, dir: FileId, name: NameHash) -> Result<(), Blocked> {
         if self.leader.heat.note_new_name(dir, name, self.config.shards) {
             self.start_split(dir, self.config.thresholds.first_width);
         }
-        match self.leader.splitting.get(&dir) {
-            Some(&Splitting { head_start_ends: until, .. }) if self.cx.now < until => {
-                self.leader.waits.wake_at(id, until);
-                Err(self.block_on(id, Event::Split(dir)))
-            }
-            _ => Ok(()),
-        }
+        let until = self.leader.splitting.get(&dir).map(|it| it.head_start_ends);
+        until.map_or(Ok(()), |until| self.await_split(id, dir, until))
     }
 
     pub fn split_if_large(&mut self, dir: FileId) {

@@ -86,15 +86,31 @@ fn a_directory_that_has_nowhere_to_split_to_goes_on_whole() {
     world.assert_sound();
 }
 
+/// Has so many sessions look a directory up, and returns how many are told of its stripes.
+fn visit(world: &mut World, text: &str, sessions: u64) -> usize {
+    let (name, intent, silent) = (Name::new(text).unwrap(), Intent::Walk, Vec::new());
+    let lookup = Query::Lookup { dir: ROOT, name, intent, with_siblings: false, silent };
+    let is_told = |session: &u64| {
+        world.session = SessionId(*session);
+        let Ok(Answer::Found(found)) = world.query(ROOT.shard(), lookup.clone()) else {
+            panic!("{text} is not found")
+        };
+        found.subdir_stripes.is_some()
+    };
+    (1..=sessions).filter(is_told).count()
+}
+
 #[test]
-fn the_directory_after_a_checkpoints_is_made_split_and_no_other() {
+fn the_directory_after_a_checkpoints_splits_when_a_crowd_finds_it_and_no_other() {
     let mut world = World::new(4, 1);
     let mut make_and_fill = |text, files, sessions| {
         let dir = world.mkdir(ROOT, text);
         world.pass(timeouts::RESEND_PERIOD);
-        let was_made_split = stripes(&world, dir).is_split();
+        assert_eq!(visit(&mut world, text, 3), 0);
+        assert!(!stripes(&world, dir).is_split(), "its owner may yet choose a count");
+        let has_split_early = visit(&mut world, text, 100) > 60;
         fill(&mut world, dir, 0..files, sessions);
-        was_made_split
+        has_split_early
     };
     assert!(!make_and_fill("step100", 1000, 200));
     assert!(!make_and_fill("logs", 10, 1));
@@ -107,26 +123,26 @@ fn the_directory_after_a_checkpoints_is_made_split_and_no_other() {
     assert_eq!(again, Err(Errno::Exists.into()));
     let dir = world.mkdir(ROOT, "step600");
     world.pass(timeouts::RESEND_PERIOD);
+    visit(&mut world, "step600", 100);
     assert!(!stripes(&world, dir).is_split(), "all ranks make these, and then stat them");
     world.assert_sound();
 }
 
 #[test]
-fn a_directory_that_was_to_be_made_split_is_made_whole_if_a_shard_is_silent() {
-    let mut made = Vec::new();
+fn a_checkpoints_directory_is_made_and_found_though_a_shard_is_silent() {
     for silent in 1..4 {
         let mut world = World::new(4, 1);
         let first = world.mkdir(ROOT, "step1");
         fill(&mut world, first, 0..1000, 200);
         world.deaf = Some(ShardId(silent));
-        let call = world.begin(create(ROOT, "step2", Kind::Directory));
-        world.pass(2 * timeouts::VOTE_TIMEOUT);
-        made.push(world.poll(&call).is_some());
+        world.mkdir(ROOT, "step2");
+        let began = world.now;
+        visit(&mut world, "step2", 100);
+        assert!(world.now - began < timeouts::LEASE);
         world.deaf = None;
-        world.finish(&call).0.unwrap();
+        world.pass(4 * timeouts::VOTE_TIMEOUT);
         world.assert_sound();
     }
-    assert!(made.iter().filter(|it| !**it).count() <= 1, "only its home is needed: {made:?}");
 }
 
 fn without_old_clients(shards: u16, seed: u64) -> World {

@@ -44,6 +44,11 @@ fn setdirstripe_makes_a_directory_with_its_count_also_in_a_series_of_checkpoints
     assert!(complaint(&mut cluster.shoal(&format!("setdirstripe -c 2 /{dir}"))).contains("split"));
     assert_eq!(count(&dir), 3, "a directory that was there is left alone");
 
+    let dir = next_after_checkpoint("made");
+    fs::create_dir(cluster.mount(0).join(&dir)).unwrap();
+    run(cluster.tool("setdirstripe -c 3").arg(cluster.mount(0).join(&dir)));
+    assert_eq!(count(&dir), 3);
+
     let dir = next_after_checkpoint("direct");
     cluster.json(&format!("setdirstripe -c 3 /{dir}"));
     assert_eq!(count(&dir), 3);
