@@ -47,3 +47,17 @@ The forecast is in the leader's memory. It misses a job's first checkpoint, one 
 On a real cluster, a user who followed root's remembered path on the same mount was refused at a directory of mode 700, before and after the leases had lapsed. A path whose middle another mount had replaced led to the new file.
 
 The longer wait for a guessed lookup changed the product and not its test. Its price, by the code, is that a directory's mode can come a short lease late, where it was 250 ms, while the guessed name is in doubt. That was not measured, and shared sibling lookups were only read.
+
+## Splitting when the crowd arrives
+
+Release 0.3 allows `mkdir d; shoal setdirstripe -c N d`, so we timed what breaking it had bought. A release build of ce697046 filled foreseen and unforeseen directories in turn, six of each: 8 servers, 1,200 clients, 25,200 empty files, and a load average of 45.
+
+| s: mean (range) | made split | split by the burst |
+|---|---|---|
+| libraries | 0.19 (0.11 to 0.25) | 0.19 (0.16 to 0.22) |
+| like mounts | 0.71 (0.61 to 0.81) | 0.70 (0.55 to 0.91) |
+
+**No gain shows.** But one machine hides a hot shard, and without a forecast every node sends the home a create. So we kept the forecast, and took the split out of `mkdir` (2e4c5da6 has that design).
+The directory is now made whole, on its parent's shard. That splits it once a few sessions have looked it up, holds their lookups for up to 250 ms, and tells them the stripes. The price is that the burst waits for the split again.
+
+It first waited for 32 sessions, as for any crowd. In the simulator 55 and 253 of 500 nodes' creates were then redirected, probably because each node that is answered before the split sends its other 20 to the home. It now waits for 8, and both seeds have fewer than 125.

@@ -35,6 +35,19 @@ Two more gains are counted in the simulator. A node's 21 ranks take their shared
 
 **netCDF-4 stays at 1.5 times the benchmark's requests,** which is its floor. Renewals and repeated lookups add 0.02 to 0.04 to both, so four runs came within 0.01 requests of 1.5 times, and the last was above it. An overwritten netCDF-3 file takes 0.15 requests more than its three, and the cause was not found. Several ranks' trial lookups could share a request, but only by waiting for each other under the directory's lock. That was not built.
 
+### Lookups that miss together
+
+Trial lookups were then made to share a request after all (83b8327c). They need not wait for each other: the kernel wakes all of a directory's readers at once, so one yield gathers them.
+In the run above a new netCDF-4 file fell from **3.01 requests to 2.35**, beside the benchmark's 2.02. An overwritten one stays at 3.01. No gain in time was measured.
+
+Only names of one stripe share a request, and that run's directory has not split. By arithmetic, a node's 20 lookups still take about 7 requests on 8 shards, and 15 on 32.
+
+| what a batch answers | verdict |
+|---|---|
+| Each name's entry and inode | Not built. One file's silent writer would hold up the other names. |
+| Each name's entry | Not built. A hit would still need a second round trip, for its inode. |
+| **Whether all names are absent** | Built. After a hit each asks again, and the client batches none for 10 s. |
+
 ### At depth 9
 
 `shoal bench checkpoint --clients 200 --ranks 4200 --bytes 4096 --depth 9 --rounds 3 --pause 1`, on 4 metadata servers, gave these slowest closes, in seconds. The load average was about 140, and most rounds reported the generator as the limit. "Before" is a release build and "after" a dev build, so compare only within a row.

@@ -80,7 +80,53 @@ A second run, in the same way, compared b032efdd with f81cbebd at depth 9, like 
 | `netcdf4` | 2.95 to 3.14; 3.02 to 3.38 | 3.09 to 3.24; 3.09 to 3.24 | 2.16 to 2.36; 2.27 to 2.61 | **2.86 to 3.13; 2.75 to 2.90** | 6.1, and now 5.1 |
 
 **Fortran's second round gains 12%. netCDF-4 gains nothing, and its slowest create is a fifth to a third later.** It takes 1.4 to 1.7 times `exclusive`'s time, where the aim is 1.3.
-Its ranks send 5.1 requests here and 3.04 in a small run. The excess grows with a run's length, also at depth 1, so lapsed leases or lapsed promises to keep locks are the suspects. It has not been traced.
+Its ranks send 5.1 requests here and 3.04 in a small run. The excess grows with a run's length, also at depth 1, so lapsed leases or lapsed promises to keep locks are the suspects. That guess was mostly wrong.
+
+### What the excess is
+
+The benchmark's figure counts every message that a client sends. These are second rounds of ce697046 in the same shape, on a machine with a load average of up to 58:
+
+| for a rank | messages sent | requests at the shards | of those, for the path | the generator's CPU |
+|---|---|---|---|---|
+| `exclusive` | 2.86 | 2.27 | 0.27 | 134 µs |
+| `netcdf4` | 5.17 | 3.26 | 0.25 | 245 µs |
+
+So a node walks its path once, and renewals and promises to keep locks together are 0.02 requests a rank. By the code, the other messages are demands for credit, heartbeats and wishes for renewal, and for netCDF-4 each file's return of its delegation.
+netCDF-4's generator took 2.06 s of CPU in each of its 12 workers, which alone is more than all of `exclusive`'s time on the idle machine. So its ratio there tells more of the clients' code than of the servers.
+
+## The realistic checkpoints
+
+Release builds of ebdbdef6 and of 83b8327c with the [later forecast](paths-and-forecasts.md#splitting-when-the-crowd-arrives), in its first form, ran in three turns on 32 idle cores. Each had its own generator, 8 metadata servers and library clients.
+The four workloads are those of the studies of release 0.3, for 2,400 clients and 50,400 ranks. Their rest was cut from 10 s to 4, and their untimed last phases were left out. No result was wrong.
+
+| slowest close, s: median (range) | release 0.3 | now | analysis late by, before | now |
+|---|---|---|---|---|
+| `bora` | 2.10 (2.06 to 2.22) | 1.61 (1.48 to 1.64) | 0.47 | **0.90** |
+| `chinook`, planning | 0.21 (0.19 to 0.23) | 0.21 (0.20 to 0.23) | | |
+| `chinook` | 0.68 (0.68 to 0.77) | 0.63 (0.59 to 0.65) | 0.25 | 0.27 |
+| `mistral`, eight waves | 1.31 (1.30 to 1.36) | 0.90 (0.85 to 0.91) | 0.14 | 0.14 |
+| `mistral`, draining | 2.30 (2.28 to 2.30) | 1.61 (1.59 to 1.72) | 0.36 | 0.18 |
+| `zonda` | 1.10 (1.07 to 1.32) | 0.63 (0.61 to 0.78) | 0.32 | **0.47** |
+| in all | 7.70 (7.68 to 8.10) | 5.55 (5.41 to 5.88) | | |
+
+**That is 28% less, where the aim was half,** and it includes whatever the generator gained. Analysis is later beside two of them, probably because no head start idles the servers any more.
+
+Ten shapes of empty files ran too, with 2,000 clients and 42,000 ranks. Their medians hardly moved, and every range overlaps the old one:
+
+| s | release 0.3 | now | | release 0.3 | now |
+|---|---|---|---|---|---|
+| `plain` | 0.15 | 0.16 | `one-inode` | 0.12 | 0.14 |
+| `same-mkdir` | 0.06 | 0.07 | `slabs` | 0.33 | 0.31 |
+| `stat-first` | 0.27 | 0.27 | `many-directories` | 0.37 | 0.37 |
+| `listed-first` | 0.29 | 0.25 | `search-path` | 0.64 | 0.67 |
+| `rename` | 0.34 | 0.37 | `housekeeping` | 0.49 | 0.49 |
+
+## Beside deletion and a flood
+
+This is one run of ce697046 with 4 servers and 25,200 library ranks of 4 KiB, at a load average of about 50. A first checkpoint closed in 0.39 s.
+Nine more took 0.35 to 0.64 s, each beside the deletion of the last by 100 clients, which took 0.65 to 1.19 s. Five beside a flood of creates took 0.66 to 0.88 s.
+
+Each unlink cost about one recall. The new checkpoint renews the leases under which the old files' writers and readers hold their locks. Giving such locks back unasked was not tried.
 
 ## Not built, or not settled
 
@@ -88,4 +134,5 @@ Its ranks send 5.1 requests here and 3.04 in a small run. The excess grows with 
 - **A nap of 250 µs before a busy network thread sleeps,** to take packets in batches: 249 to 358 µs a rank against 290 to 307, on the busy machine.
 - **Small files on the object servers** were [tried before](packs.md#4-kib-stays-inline), and saved the metadata servers 15%.
 - **Bytes kept out of RocksDB** would save most of the 58 µs and half of the disk's writes, but all after the burst. It needs a new format on disk, with its own reclaiming, scrub and snapshots.
-- **Analysis** at 50,000 operations a second had a p99 of 169 to 194 ms beside libraries, and 510 to 636 ms beside mounts. The generator's own delay had a p99 of 76 to 603 ms, so that machine cannot judge the shards. Shorter lingers, entries and windows changed nothing. Floods were not measured.
+- **Analysis** at 50,000 operations a second had a p99 of 169 to 194 ms beside libraries, and 510 to 636 ms beside mounts. The generator's own delay had a p99 of 76 to 603 ms, so that machine cannot judge the shards. Shorter lingers, entries and windows changed nothing.
+  By the code, a relay lingers by its whole load, so a light job's batched replies can wait 60 to 160 ms. Lingering by each job's own load was not tried.
