@@ -86,7 +86,7 @@ impl Rig {
         let replicas = replicas_under_test()?;
         let needed = replicas.filter(|it| *it == ReplicaCount::Five).map_or(0, ReplicaCount::get);
         let shape = Shape { meta: shape.meta.max(needed), ..shape };
-        let cluster = Cluster::create_with(&launcher(&shoal, &dir)?, &dir, shape, replicas)?;
+        let cluster = Cluster::create_with(&launcher(&shoal, &dir)?, &dir, shape, replicas, &[])?;
         let journal = Journal::create(&dir.join("history"), "faults", Clock::set_now())?;
         let (verdict, disturbances, flawed) = Default::default();
         Ok(Self { cluster, shoal, journal, verdict, disturbances, flawed })

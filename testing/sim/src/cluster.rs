@@ -8,6 +8,7 @@ use shoal_client::{Client, Options};
 use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
 use shoal_proto::manager::{Request, Verb};
 use shoal_proto::map::Role;
+use shoal_proto::pool::PoolName;
 use shoal_proto::{NodeId, ReplicaCount};
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
@@ -34,6 +35,7 @@ pub struct Cluster {
     pub domains: BTreeMap<Host, String>,
     /// Whether a server that gets another drive keeps its host's mark. If not, the whole machine is swapped.
     pub keeps_marks: bool,
+    pools: BTreeMap<Host, PoolName>,
     strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,
@@ -96,6 +98,7 @@ impl Cluster {
             // One small block lives with the inode, and more go to the object servers.
             inline_bytes: SMALL_BLOCK_BYTES,
             domains,
+            pools: BTreeMap::new(),
             keeps_marks: crate::slips::keeps_marks(seed),
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders, replicas },
             keys: ServerKeys::from_seed(seed),
@@ -137,9 +140,14 @@ impl Cluster {
 
     /// Starts a server that the managers have not heard of.
     pub fn add_server(&mut self, role: Role) {
+        self.add_server_to(role, PoolName::DEFAULT);
+    }
+
+    pub fn add_server_to(&mut self, role: Role, pool: PoolName) {
         let number = self.hosts_of(Some(role)).len();
         let host = self.world.add_host(format!("{role:?}{number}").to_lowercase());
         self.servers.insert(host, Server { role, drive: Drive::empty() });
+        self.pools.insert(host, pool);
         self.start(host);
     }
 
@@ -292,7 +300,8 @@ impl Cluster {
         member.domain = self.domains.get(&host).cloned().unwrap_or(member.domain);
         let listen = member.address.parse().expect("a host's address is numeric");
         let plain = self.roster.node(member, listen, PathBuf::new(), PathBuf::new());
-        NodeConfig { shards_per_server: self.shards_per_server, ..plain }
+        let pool = self.pools.get(&host).copied().unwrap_or_default();
+        NodeConfig { shards_per_server: self.shards_per_server, pool, ..plain }
     }
 }
 

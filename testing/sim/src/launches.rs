@@ -29,7 +29,7 @@ fn contents(path: usize, version: u64, len: usize) -> Vec<u8> {
 }
 
 async fn narrow_the_code(client: &Client) {
-    let layout = Some(Layout { stripe_count: 2, stripe_bytes: 0 });
+    let layout = Some(Layout { stripe_count: 2, stripe_bytes: 0, ..Layout::default() });
     let narrow = SetAttr { layout, ..SetAttr::default() };
     client.paths(&Caller::root()).set_attr("/", narrow).await.unwrap();
 }

@@ -56,6 +56,8 @@ mod past;
 mod patience;
 mod perform;
 #[cfg(test)]
+mod pools;
+#[cfg(test)]
 mod programs;
 #[cfg(test)]
 mod quotas;

@@ -197,6 +197,11 @@ impl Drive {
         self.fragments.flip(rng.u64(..1 << 32));
     }
 
+    #[cfg(test)]
+    pub fn set_fragment_room(&self, total_bytes: u64) {
+        self.fragments.set_total_bytes(total_bytes);
+    }
+
     pub fn set_full(&self, is_full: bool) {
         self.replicas.set_full(is_full);
     }

@@ -16,6 +16,7 @@ pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret, random_b
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 use shoal_proto::map::Role;
+use shoal_proto::pool::PoolName;
 use shoal_proto::{NameKey, NodeId, ReplicaCount};
 
 /// Tells one file system from all others, so that neither a node nor a disk can join the wrong one.
@@ -75,6 +76,9 @@ pub struct NodeConfig {
     pub shards_per_server: u16,
     /// How many replicas the managers give each shard of a new file system, if not three.
     pub replicas: Option<ReplicaCount>,
+    /// The pool that an object server is in.
+    #[serde(default, skip_serializing_if = "PoolName::is_default")]
+    pub pool: PoolName,
     /// The most that an object server stores, if that is less than its disk holds.
     pub capacity_bytes: Option<u64>,
     /// How long an object server rests between two scrubs of its disk, if not five minutes.
@@ -132,6 +136,9 @@ impl NodeConfig {
             if !ids.insert(id) || !names.insert(name) {
                 return Err(format!("founder {name} (id {id}) repeats another's name or id"));
             }
+        }
+        if self.role != Role::Object && !self.pool.is_default() {
+            return Err("only an object server is in a `pool`".into());
         }
         if self.shards_per_server == 0 {
             return Err("`shards_per_server` must be at least 1".into());

@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::pool::PoolName;
 use crate::{FileId, SessionId};
 
 /// A file's extents are kept, fetched and compacted in pieces that cover this many bytes.
@@ -28,10 +29,20 @@ pub const MAX_FILE_BYTES: u64 = 1 << 60;
 
 /// A user's wishes for a file's data. Zero leaves the choice to the writer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Layout {
     pub stripe_count: u16,
     pub stripe_bytes: u32,
+    /// Takes all but the `first_bytes`, which go to the `first_pool`.
+    #[serde(skip)]
+    pub pool: PoolName,
+    #[serde(skip)]
+    pub first_pool: PoolName,
+    #[serde(skip)]
+    pub first_bytes: u64,
 }
+
+crate::optional_fields!(Layout { pool, first_pool, first_bytes });
 
 impl Layout {
     /// A stripe count that is as wide as the cluster, however that grows.
@@ -39,14 +50,38 @@ impl Layout {
 
     /// Reads what `Display` writes.
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let (count, bytes) = str::from_utf8(text).ok()?.split_once(' ')?;
-        Some(Self { stripe_count: count.parse().ok()?, stripe_bytes: bytes.parse().ok()? })
+        let (count, bytes, pool, first_pool, first_bytes) =
+            match Vec::from_iter(str::from_utf8(text).ok()?.split(' '))[..] {
+                [count, bytes] => (count, bytes, "default", "default", "0"),
+                [count, bytes, pool, first_pool, first] => (count, bytes, pool, first_pool, first),
+                _ => return None,
+            };
+        Some(Self {
+            stripe_count: count.parse().ok()?,
+            stripe_bytes: bytes.parse().ok()?,
+            pool: pool.parse().ok()?,
+            first_pool: first_pool.parse().ok()?,
+            first_bytes: first_bytes.parse().ok()?,
+        })
+    }
+
+    pub fn pool_at(&self, offset: u64) -> PoolName {
+        if offset < self.first_bytes { self.first_pool } else { self.pool }
+    }
+
+    /// All that level 3 has of it.
+    pub fn without_pools(self) -> Self {
+        Self { stripe_count: self.stripe_count, stripe_bytes: self.stripe_bytes, ..Self::default() }
     }
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.stripe_count, self.stripe_bytes)
+        write!(f, "{} {}", self.stripe_count, self.stripe_bytes)?;
+        if *self != self.without_pools() {
+            write!(f, " {} {} {}", self.pool, self.first_pool, self.first_bytes)?;
+        }
+        Ok(())
     }
 }
 

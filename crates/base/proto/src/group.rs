@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use crate::NodeId;
 use crate::data::PlacementGroupId;
 use crate::object::Part;
+use crate::pool::PoolName;
 
 /// The most positions in a group: enough for 8+2 with two servers out.
 pub const MAX_WIDTH: usize = 12;
@@ -55,7 +56,8 @@ pub struct Group {
 }
 
 /// What the managers know of an object server, beyond its [`Node`](crate::map::Node).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Standing {
     /// The run of its process that they last heard from, or `None` while it is down.
     pub incarnation: Option<Incarnation>,
@@ -63,7 +65,11 @@ pub struct Standing {
     pub weight: u32,
     /// Writers should go elsewhere if they can.
     pub is_full: bool,
+    #[serde(skip)]
+    pub pool: PoolName,
 }
+
+crate::optional_fields!(Standing { pool });
 
 /// Drawn at random each time that an object server starts. Its disk may have been swapped for an
 /// older one in between, and nothing on the disk can tell.

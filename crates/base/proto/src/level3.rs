@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use crate::data::Verdict;
 use crate::lock::{Ahead, CensusId, Challenge, LockKey, Recall, Release, Releases, Stamp, UseMode};
+use crate::map::MapUpdate;
 use crate::meta::{Answer, Query, Reply};
 use crate::{Errno, FileId, Term, codec, optional};
 
@@ -25,6 +26,11 @@ pub fn lower_reply(reply: &[u8]) -> Option<Bytes> {
     // Release 0.3 would take it for a whole lease.
     reply.grant.take_if(|grant| grant.shortfall_ms > 0);
     Some(optional::encode_without(&reply).into())
+}
+
+/// An encoded [`MapUpdate`] as level 3 has it, which is without pools. `None` if it is none.
+pub fn lower_map(update: &[u8]) -> Option<Bytes> {
+    Some(optional::encode_without(&codec::decode::<MapUpdate>(update).ok()?).into())
 }
 
 fn lower_answer(answer: Answer) -> Result<Answer, Errno> {

@@ -24,6 +24,7 @@ pub mod meta;
 mod name;
 pub mod object;
 pub mod optional;
+pub mod pool;
 pub mod quota;
 pub mod recovery;
 pub mod relay;

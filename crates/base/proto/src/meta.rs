@@ -301,6 +301,9 @@ pub enum Query {
     Absent { dir: FileId, names: Vec<Name> },
     /// From level 4 on, for the session whose [`Order::BeginBackup`] is under way. Answer: `Snapshot`.
     Snapshot { began: Timestamp, step: SnapshotStep },
+    /// From level 4 on. Lets a regular file's owner compact it, whatever its mode, and even while it
+    /// runs. Answer: `Capability`.
+    Migrate(FileId),
 }
 
 impl Query {
@@ -637,6 +640,7 @@ pub enum Answer {
     },
     Retention(Duration),
     Snapshot(SnapshotPage),
+    Capability(Capability),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -857,7 +861,8 @@ impl Body {
             Self::Query(query) => match query {
                 Query::Lookup { intent: Intent::Open(_), .. }
                 | Query::Inode { intent: Intent::Open(_), .. }
-                | Query::Reopen { .. } => "open",
+                | Query::Reopen { .. }
+                | Query::Migrate(_) => "open",
                 Query::Lookup { .. } | Query::Absent { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } => "segments",

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::{Object, ObjectId, PlacementGroupId};
 use crate::group::{Group, Incarnation};
+use crate::pool::PoolName;
 use crate::{Capability, FileId, NodeId, SessionId, ShardId};
 
 /// Names one fragment of an object.
@@ -180,6 +181,7 @@ pub enum Refusal {
 
 /// An object server's part of its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ObjectReport {
     pub incarnation: Incarnation,
     /// The epoch of the map that the rest of this report goes by.
@@ -200,7 +202,12 @@ pub struct ObjectReport {
     pub audits: Vec<Audit>,
     /// Why its disk does not work. Such a server counts as down.
     pub disk_fault: Option<String>,
+    /// The one that its configuration names.
+    #[serde(skip)]
+    pub pool: PoolName,
 }
+
+crate::optional_fields!(ObjectReport { pool });
 
 /// The objects that one shard's files refer to, compared with what their owners hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -125,13 +125,21 @@ impl Encoded {
     }
 }
 
-/// Encodes `value` for a build that knows of no optional fields.
+/// A value as a build has it that knows of no optional fields.
+pub struct Without<T>(pub T);
+
+impl<T: Serialize> Serialize for Without<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        // Serde has no way to pass an option down to the values within.
+        ARE_LEFT_OUT.set(true);
+        let serialized = self.0.serialize(to);
+        ARE_LEFT_OUT.set(false);
+        serialized
+    }
+}
+
 pub(crate) fn encode_without<T: Serialize>(value: &T) -> Vec<u8> {
-    // Serde has no way to pass an option down to the values within.
-    ARE_LEFT_OUT.set(true);
-    let encoded = codec::encode(value);
-    ARE_LEFT_OUT.set(false);
-    encoded
+    codec::encode(&Without(value))
 }
 
 pub fn serialize<T: OptionalFields, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {

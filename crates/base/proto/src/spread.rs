@@ -18,7 +18,8 @@ use smallvec::SmallVec;
 use crate::NodeId;
 use crate::data::Placement;
 use crate::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
-use crate::map::{ClusterMap, Node, Role};
+use crate::map::{Node, Role};
+use crate::pool::PoolName;
 
 /// From this many failure domains on, an object must survive the loss of one.
 pub const ENOUGH_DOMAINS: usize = 3;
@@ -32,14 +33,8 @@ pub const MOST_PARITY: usize = losses_to_survive(usize::MAX);
 
 type Nodes = BTreeMap<NodeId, Node>;
 
-/// How many parity fragments a new object gets. Groups never narrow, so it never falls back to one
-/// in groups that are wider than any head.
-pub fn parity(groups: &Groups) -> usize {
-    let width = groups.list.first().map_or(0, |group| group.owners.len());
-    parity_of(groups.servers.len(), width)
-}
-
-/// [`parity`], with so many servers and groups so wide.
+/// How many parity fragments a new object gets, in a pool with so many servers and groups so wide.
+/// Groups never narrow, so it never falls back to one in groups that are wider than any head.
 pub fn parity_of(servers: usize, width: usize) -> usize {
     match width > LONGEST_HEAD {
         true => MOST_PARITY,
@@ -47,26 +42,33 @@ pub fn parity_of(servers: usize, width: usize) -> usize {
     }
 }
 
-/// Whether objects must survive the loss of a failure domain. That begins with enough domains of
-/// servers that stay, and does not end when one of them is drained or lost.
-pub fn must_survive_a_domain(nodes: &Nodes, groups: &[Group]) -> bool {
-    let servers = || nodes.values().filter(|node| node.role == Role::Object);
-    are_enough(servers().map(|node| &*node.domain))
-        && (are_enough(servers().filter(|node| node.stays()).map(|node| &*node.domain))
-            || are_enough(groups.iter().flat_map(|group| Spread::of(nodes, group).domains())))
-}
-
-/// What objects must survive in a cluster.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// What the new objects of a pool must survive.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Promise {
-    parity: usize,
-    has_domains: bool,
+    pub parity: usize,
+    /// Whether they must survive the loss of a failure domain. That begins with enough domains of
+    /// servers that stay, and does not end when one of them is drained or lost.
+    pub has_domains: bool,
 }
 
 impl Promise {
-    pub fn of(map: &ClusterMap) -> Self {
-        let has_domains = must_survive_a_domain(&map.nodes, &map.groups.list);
-        Self { parity: parity(&map.groups), has_domains }
+    pub fn of(nodes: &Nodes, groups: &Groups, pool: PoolName) -> Self {
+        let own_groups = || groups.in_pool(pool).map(|(_, group)| group);
+        let is_member = |(id, node): &(&NodeId, &Node)| {
+            node.role == Role::Object && groups.pool_of_server(**id) == pool
+        };
+        let servers = || nodes.iter().filter(is_member).map(|(_, node)| node);
+        let has_domains = are_enough(servers().map(|node| &*node.domain))
+            && (are_enough(servers().filter(|node| node.stays()).map(|node| &*node.domain))
+                || are_enough(own_groups().flat_map(|group| Spread::of(nodes, group).domains())));
+        let count = groups.servers.values().filter(|standing| standing.pool == pool).count();
+        let width = own_groups().next().map_or(0, |group| group.owners.len());
+        Self { parity: parity_of(count, width), has_domains }
+    }
+
+    /// Whether an object that keeps this promise keeps the `other` too.
+    pub fn covers(self, other: Self) -> bool {
+        self.parity >= other.parity && self.has_domains >= other.has_domains
     }
 
     /// Whether an object survives less, in a group that is so spread.

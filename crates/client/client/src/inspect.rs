@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::{ServerStatus, Space};
 use shoal_proto::map::Role;
+use shoal_proto::pool::PoolName;
 use shoal_proto::{Attr, Caller, Errno, FileId, ShardId};
 
 use crate::Client;
@@ -20,6 +21,7 @@ pub struct DirStripe {
 
 /// A server's disk, as it last reported it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Disk {
     pub server: String,
     pub role: Role,
@@ -27,7 +29,11 @@ pub struct Disk {
     pub space: Space,
     /// Those of the shards that it leads.
     pub inodes: u64,
+    #[serde(skip)]
+    pub pool: PoolName,
 }
+
+shoal_proto::optional_fields!(Disk { pool });
 
 impl Client {
     /// Its home first.
@@ -53,7 +59,9 @@ impl Client {
     pub async fn disks(&self) -> Result<Vec<Disk>, Errno> {
         let status = self.session().managers().status().await.map_err(|_| Errno::TimedOut)?;
         let servers = status.servers.into_iter().filter(|it| it.node.role != Role::Manager);
-        let describe = |ServerStatus { node, space, inodes, .. }| Disk {
+        let map = self.map();
+        let describe = |ServerStatus { id, node, space, inodes, .. }| Disk {
+            pool: map.groups.pool_of_server(id),
             server: node.name,
             role: node.role,
             is_up: node.up,

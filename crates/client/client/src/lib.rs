@@ -19,6 +19,7 @@ mod lookup;
 mod misses;
 mod overflow;
 mod path;
+mod pools;
 mod quota;
 mod recalls;
 mod repeats;
@@ -61,6 +62,7 @@ pub use listing::{Attributes, Listing, ListingMemory};
 use lookup::{Question, StripeAttrs};
 pub use overflow::{Overflow, Spilled};
 pub use path::Paths;
+pub use pools::Migrated;
 use session_state::SessionState;
 use silent::SilentWriters;
 use space::KnownSpace;
@@ -115,6 +117,8 @@ struct Shared {
     probes: SingleFlight<FileId, ()>,
     miss_batches: misses::MissBatches,
     silent: SilentWriters,
+    /// Started by the first [`Client::migrate`].
+    migrator: tokio::sync::OnceCell<Client>,
 }
 
 impl Client {
@@ -153,6 +157,7 @@ impl Client {
             probes: SingleFlight::default(),
             miss_batches: misses::MissBatches::default(),
             silent: SilentWriters::default(),
+            migrator: Default::default(),
         }));
         client.listen(&client.current(), notices);
         Ok(client)
@@ -174,8 +179,10 @@ impl Client {
 
     /// Ends the session for good. Writes that were not flushed are dropped.
     pub async fn close(&self) {
-        *self.0.is_closed.lock().await = true;
-        self.session().close().await;
+        for client in [self].into_iter().chain(self.0.migrator.get()) {
+            *client.0.is_closed.lock().await = true;
+            client.session().close().await;
+        }
     }
 
     /// From now on [`Self::prove`] has answers. Their proofs are about this board.

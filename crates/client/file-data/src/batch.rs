@@ -13,12 +13,13 @@ use shoal_session::Credit;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::Data;
 use crate::dirty::{ChunkId, Dirty};
 use crate::memory::Charge;
 use crate::objects::wait_in_line;
 use crate::pack::MOST_SHARE_BYTES;
+use crate::place::Target;
 use crate::window::Room;
-use crate::{Data, place};
 
 /// A commit may linger at its shard for one part in this many of the time that it has waited for its
 /// objects. So the commits of a checkpoint share entries of the log, and a prompt one waits for none.
@@ -33,6 +34,8 @@ struct Shared {
     data: Data,
     capability: Capability,
     layout: Layout,
+    /// Overrides the layout's pools.
+    target: Option<Target>,
     mode: CommitMode,
     state: Mutex<State>,
 }
@@ -52,24 +55,43 @@ struct State {
 struct Sealed {
     chunk: ChunkId,
     bytes: Bytes,
+    target: Target,
     _charge: Option<Charge>,
 }
 
-impl State {
-    fn seal(&mut self) {
-        let _charge = self.charge.take();
-        self.sealed.extend(self.dirty.seal().map(|(chunk, bytes)| Sealed {
-            chunk,
-            bytes,
-            _charge,
-        }));
+impl Shared {
+    fn target_at(&self, offset: u64) -> Target {
+        self.target.unwrap_or(Target::Prefer(self.layout.pool_at(offset)))
+    }
+
+    /// `None` if the log has bytes for two pools.
+    fn target_of_log(&self, dirty: &Dirty) -> Option<Target> {
+        let Range { start, end } = dirty.logged_span();
+        Some(self.target_at(start)).filter(|first| *first == self.target_at(end.saturating_sub(1)))
+    }
+
+    /// Makes a chunk of what the log has for each pool.
+    fn seal(&self, State { dirty, charge, sealed, .. }: &mut State) {
+        let mut queue = |target, chunk: Option<_>, _charge| {
+            sealed.extend(chunk.map(|(chunk, bytes)| Sealed { chunk, bytes, target, _charge }));
+        };
+        if self.target_of_log(dirty).is_none() {
+            queue(self.target_at(0), dirty.seal_before(self.layout.first_bytes), None);
+        }
+        queue(self.target_at(dirty.logged_span().start), dirty.seal(), charge.take());
     }
 }
 
 impl Batch {
-    pub fn new(data: &Data, capability: Capability, layout: Layout, mode: CommitMode) -> Self {
+    pub fn new(
+        data: &Data,
+        capability: Capability,
+        layout: Layout,
+        target: Option<Target>,
+        mode: CommitMode,
+    ) -> Self {
         let state = Mutex::default();
-        Self(Arc::new(Shared { data: data.clone(), capability, layout, mode, state }))
+        Self(Arc::new(Shared { data: data.clone(), capability, layout, target, mode, state }))
     }
 
     pub fn check(&self) -> Result<(), Errno> {
@@ -126,9 +148,9 @@ impl Batch {
         self.send_sealed(called).await;
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.inline_bytes() {
-            match self.may_join_a_pack() {
-                true => Box::pin(self.offer_to_a_pack(logged, called)).await,
-                false => self.send(called).await,
+            match self.target_of_share() {
+                Some(target) => Box::pin(self.offer_to_a_pack(target, logged, called)).await,
+                None => self.send(called).await,
             }
         }
         self.settle().await;
@@ -144,29 +166,33 @@ impl Batch {
         Ok(commit)
     }
 
-    /// Only one run in a file's first segment may, so that whoever empties the pack finds it there.
-    fn may_join_a_pack(&self) -> bool {
+    /// The pool of the packs that the log may join. Only one run in a file's first segment may join
+    /// one, so that whoever empties the pack finds it there.
+    fn target_of_share(&self) -> Option<Target> {
         let dirty = &self.0.state.lock().dirty;
-        dirty.logged_bytes() <= MOST_SHARE_BYTES
-            && self.0.layout == Layout::default()
+        let may_join = dirty.logged_bytes() <= MOST_SHARE_BYTES
+            && self.0.layout.without_pools() == Layout::default()
             && dirty.ranges() == 1
-            && dirty.min_size() <= SEGMENT_BYTES
+            && dirty.min_size() <= SEGMENT_BYTES;
+        self.0.target_of_log(dirty).filter(|_| may_join)
     }
 
-    /// The size of its share, if it could have one in a pack.
-    pub fn share_bytes(&self) -> Option<usize> {
+    /// The pool and the size of its share, if it could have one in a pack.
+    pub fn share(&self) -> Option<(Target, usize)> {
         let logged = self.0.state.lock().dirty.logged_bytes();
-        (logged > self.0.data.inline_bytes() && self.may_join_a_pack()).then_some(logged)
+        (logged > self.0.data.inline_bytes()).then_some((self.target_of_share()?, logged))
     }
 
     /// Stores the logs, which must fit in a pack, as one. If that fails, so do the batches.
-    pub async fn pack_together(data: &Data, batches: &[&Self]) {
+    pub async fn pack_together(data: &Data, target: Target, batches: &[&Self]) {
         let seal = |Self(batch): &Self| {
             let (chunk, bytes) = batch.state.lock().dirty.seal()?;
             Some(((batch.clone(), chunk), (batch.capability, bytes)))
         };
         let (chunks, files): (Vec<_>, _) = batches.iter().copied().filter_map(seal).unzip();
-        for ((batch, chunk), stored) in chunks.into_iter().zip(data.0.packer.pack(files).await) {
+        for ((batch, chunk), stored) in
+            chunks.into_iter().zip(data.0.packer.pack(target, files).await)
+        {
             let state = &mut *batch.state.lock();
             match stored {
                 Some(stored) => state.dirty.stored(chunk, stored),
@@ -176,13 +202,21 @@ impl Batch {
     }
 
     /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
-    async fn offer_to_a_pack(&self, logged: usize, called: Instant) {
+    async fn offer_to_a_pack(&self, target: Target, logged: usize, called: Instant) {
         let Shared { data, capability, state, .. } = &*self.0;
         let Some(room) = self.room_to_send(logged, called).await else { return };
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
-        let (stored, credit) = data.0.packer.offer(*capability, bytes.clone(), called).await;
+        let (stored, credit) =
+            data.0.packer.offer(target, *capability, bytes.clone(), called).await;
         let state = &mut *state.lock();
-        let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
+        let Some(stored) = stored else {
+            return self.upload(
+                state,
+                Sealed { chunk, bytes, target, _charge: None },
+                room,
+                credit,
+            );
+        };
         state.dirty.stored(chunk, stored);
         data.0.memory.window.finish(room, false);
     }
@@ -210,7 +244,7 @@ impl Batch {
             let limit = if may_stay_inline {
                 usize::MAX
             } else {
-                place::object_bytes(&data.objects.map(), self.0.layout)
+                data.objects.object_bytes(self.0.target_at(offset), self.0.layout)
             };
             let is_large = state.dirty.has_chunks() || logged + bytes.len() > MOST_SHARE_BYTES;
             if is_large && !may_stay_inline {
@@ -224,7 +258,7 @@ impl Batch {
             let logged = state.dirty.logged_bytes();
             state.charge.get_or_insert_with(|| data.memory.charge()).set(logged);
             if !may_stay_inline && (logged >= limit || data.memory.is_short()) {
-                state.seal();
+                self.0.seal(state);
             }
         }
         Ok(())
@@ -232,7 +266,7 @@ impl Batch {
 
     /// Seals the log, and starts to upload it.
     pub async fn send(&self, called: Instant) {
-        self.0.state.lock().seal();
+        self.0.seal(&mut self.0.state.lock());
         self.send_sealed(called).await;
     }
 
@@ -245,8 +279,8 @@ impl Batch {
             };
             let state = &mut *self.0.state.lock();
             // Another writer, which waited for room as well, may have sent it.
-            if let Some(Sealed { bytes, .. }) = state.sealed.pop_front_if(|it| it.chunk == chunk) {
-                self.upload(state, chunk, bytes, room, None);
+            if let Some(sealed) = state.sealed.pop_front_if(|it| it.chunk == chunk) {
+                self.upload(state, sealed, room, None);
             }
         }
     }
@@ -265,8 +299,7 @@ impl Batch {
     fn upload(
         &self,
         state: &mut State,
-        chunk: ChunkId,
-        bytes: Bytes,
+        Sealed { chunk, bytes, target, _charge }: Sealed,
         room: Room,
         credit: Option<Credit>,
     ) {
@@ -274,8 +307,9 @@ impl Batch {
         state.uploads.retain(|upload| !upload.is_finished());
         state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;
-            let stored =
-                objects.put(batch.capability, batch.layout, bytes, credit, room.called).await;
+            let stored = objects
+                .put(batch.capability, batch.layout, target, bytes, credit, room.called)
+                .await;
             let mut state = batch.state.lock();
             match stored {
                 Ok(object) => state.dirty.stored(chunk, object.into()),

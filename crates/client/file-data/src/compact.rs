@@ -11,8 +11,10 @@ use bytes::Bytes;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, SEGMENT_BYTES, Source};
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
+use shoal_proto::pool::BytesByPool;
 
 use crate::batch::Batch;
+use crate::place::Target;
 use crate::segments::clip;
 use crate::{Caching, Data, Link};
 
@@ -54,7 +56,7 @@ impl Data {
                 let page = link.segments(first, u32::MAX).await?;
                 for segment in &page.segments {
                     if segment.extents.iter().any(is_old) {
-                        self.replace_in(link, segment.index, is_old).await?;
+                        self.replace_in(link, segment.index, None, is_old).await?;
                     }
                 }
                 first = page.next;
@@ -69,20 +71,21 @@ impl Data {
     }
 
     /// A busy segment changes during every copy. So a copy that is refused is offered again, without
-    /// the bytes that no longer lie where they were read.
-    async fn replace_in(
+    /// the bytes that no longer lie where they were read. Returns how many bytes it has replaced.
+    pub(crate) async fn replace_in(
         &self,
         link: &impl Link,
         index: u64,
+        target: Option<Target>,
         is_old: impl Fn(&Extent) -> bool,
-    ) -> Result<(), Errno> {
+    ) -> Result<u64, Errno> {
         let mut read = Vec::new();
         let choose = |extents: &[Extent]| {
             read.extend(extents.iter().filter(|it| is_old(it)).cloned());
             read.clone()
         };
-        let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, choose).await? else {
-            return Ok(());
+        let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, target, choose).await? else {
+            return Ok(0);
         };
         let mut commit =
             Commit { abandon_below: 0, min_size: 0, ..batch.finish(link.called()).await? };
@@ -91,11 +94,13 @@ impl Data {
         for _ in 0..MOST_OFFERS {
             match link.commit(commit.clone()).await {
                 Err(Errno::WouldBlock) => {}
-                committed => return committed.map(drop),
+                committed => {
+                    return committed.map(|_| commit.extents.iter().map(Extent::bytes).sum());
+                }
             }
             let page = link.segments(index, 1).await?;
             let Some(now) = page.segments.iter().find(|it| it.index == index) else {
-                return Ok(());
+                return Ok(0);
             };
             let same = now.extents.iter().filter(|&it| clip(&read, &range(it)).eq([it.clone()]));
             commit.extents =
@@ -118,7 +123,7 @@ impl Data {
         version: u64,
     ) -> Result<Option<Batch>, Errno> {
         let choose = |extents: &[Extent]| worth_rewriting(extents, &due.thin);
-        self.rewrite_chosen(link, due.segment, version, choose).await
+        self.rewrite_chosen(link, due.segment, version, None, choose).await
     }
 
     pub(crate) async fn rewrite_chosen(
@@ -126,6 +131,7 @@ impl Data {
         link: &impl Link,
         index: u64,
         version: u64,
+        target: Option<Target>,
         choose: impl FnOnce(&[Extent]) -> Vec<Extent>,
     ) -> Result<Option<Batch>, Errno> {
         let page = link.segments(index, 1).await?;
@@ -138,7 +144,22 @@ impl Data {
         }
         let epoch = self.0.objects.map().epoch;
         let mode = CommitMode::CompactSince { segment: index, version: segment.version, epoch };
-        self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
+        let target = target.or_else(|| self.keep_in_place(page.attr.layout, &chosen));
+        self.copy(link, page.attr.layout, target, mode, &chosen).await.map(Some)
+    }
+
+    /// The pool that has most of these bytes, unless they lie where the layout puts them. A compaction
+    /// would otherwise undo a migration.
+    fn keep_in_place(&self, layout: Layout, extents: &[Extent]) -> Option<Target> {
+        let (map, mut sums) = (self.0.objects.map(), BytesByPool::new());
+        let pools = self.0.objects.pools(&map);
+        let has_moved = |extent: &Extent| {
+            let meant = pools.resolve(layout.pool_at(extent.offset)).name;
+            map.groups.pool_of_extent(extent).is_some_and(|pool| pool != meant)
+        };
+        map.groups.count_by_pool(extents, &mut sums);
+        let (most, _) = sums.into_iter().max_by_key(|&(_, bytes)| bytes)?;
+        extents.iter().any(has_moved).then_some(Target::Prefer(most))
     }
 
     /// A new batch with the bytes of these extents.
@@ -146,10 +167,11 @@ impl Data {
         &self,
         link: &impl Link,
         layout: Layout,
+        target: Option<Target>,
         mode: CommitMode,
         extents: &[Extent],
     ) -> Result<Batch, Errno> {
-        let batch = Batch::new(self, link.capability(), layout, mode);
+        let batch = Batch::new(self, link.capability(), layout, target, mode);
         for (offset, bytes) in
             self.0.reader.fetch(link.capability(), Caching::Direct, extents).await?
         {

@@ -156,6 +156,31 @@ impl Dirty {
     /// Empties the log. What was still visible of it, if anything, is to be stored as an object.
     pub fn seal(&mut self) -> Option<(ChunkId, Bytes)> {
         let (bytes, ranges) = self.take_log();
+        self.add_chunk(bytes, ranges)
+    }
+
+    /// As [`Self::seal`], but the bytes from `end` on stay in the log.
+    pub fn seal_before(&mut self, end: u64) -> Option<(ChunkId, Bytes)> {
+        let mut before = Self::default();
+        for (found, shift) in self.logged.overlapping(&(0..end)) {
+            before.write(found.start, &self.log[shift.apply(&(found.start..found.end.min(end)))]);
+        }
+        self.logged.remove(0..end);
+        let (bytes, ranges) = before.take_log();
+        self.add_chunk(bytes, ranges)
+    }
+
+    /// From the first of the file's bytes that are in the log to the last.
+    pub fn logged_span(&self) -> Range<u64> {
+        let ends = self.logged.first_range_value().zip(self.logged.last_range_value());
+        ends.map_or(0..0, |((first, _), (last, _))| first.start..last.end)
+    }
+
+    fn add_chunk(
+        &mut self,
+        bytes: Bytes,
+        ranges: Vec<(Range<u64>, Shift)>,
+    ) -> Option<(ChunkId, Bytes)> {
         let id = (!bytes.is_empty()).then_some(ChunkId(self.chunks.len()))?;
         self.settled.extend(ranges.into_iter().map(|(at, shift)| (at, Settled::Sealed(id, shift))));
         self.chunks.push(Chunk::Sending(bytes.clone()));

@@ -260,7 +260,13 @@ impl FileData {
     }
 
     fn new_batch(&self, link: &impl Link, state: &State) -> Batch {
-        Batch::new(&self.data, link.capability(), state.committed.attr.layout, CommitMode::Write)
+        Batch::new(
+            &self.data,
+            link.capability(),
+            state.committed.attr.layout,
+            None,
+            CommitMode::Write,
+        )
     }
 
     fn note_write(&self, state: &mut State) {

@@ -2,15 +2,16 @@
 //!
 //! The hard part is to tell one slow server from a cluster that is merely busy: going around a
 //! server costs extra work, and in a busy cluster extra work makes more servers look slow. Three
-//! rules keep that from feeding itself. A server is slow only compared with the others; only a few
-//! may count as slow at once; and objects are written again only out of a budget that stored
-//! objects refill.
+//! rules keep that from feeding itself. A server is slow only compared with the others of its pool;
+//! only a few may count as slow at once; and objects are written again only out of a budget that
+//! stored objects refill.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_proto::group::{Incarnation, losses_to_survive};
 use shoal_proto::map::ClusterMap;
+use shoal_proto::pool::PoolName;
 use shoal_proto::{HashMap, NodeId};
 use tokio::time::Instant;
 
@@ -50,7 +51,7 @@ pub enum Condition {
 #[derive(Default)]
 pub struct Health {
     servers: HashMap<NodeId, Record>,
-    recent: VecDeque<(NodeId, Duration)>,
+    recent: BTreeMap<PoolName, VecDeque<(NodeId, Duration)>>,
     /// When any server last answered well.
     pub served_at: Option<Instant>,
     pub slack: Slack,
@@ -129,9 +130,10 @@ impl Health {
         self.servers.entry(server).or_default().load -= bytes;
     }
 
-    pub fn served_in(&mut self, server: NodeId, took: Duration) {
-        self.recent.truncate(RECENT_ANSWERS - 1);
-        self.recent.push_front((server, took));
+    pub fn served_in(&mut self, map: &ClusterMap, server: NodeId, took: Duration) {
+        let recent = self.recent.entry(map.groups.pool_of_server(server)).or_default();
+        recent.truncate(RECENT_ANSWERS - 1);
+        recent.push_front((server, took));
     }
 
     pub fn failed(&mut self, map: &ClusterMap, server: NodeId, now: Instant) {
@@ -161,7 +163,8 @@ impl Health {
         asked: Instant,
         now: Instant,
     ) -> bool {
-        let others = self.recent.iter().filter(|(answerer, _)| *answerer != server);
+        let of_its_pool = self.recent.get(&map.groups.pool_of_server(server)).into_iter().flatten();
+        let others = of_its_pool.filter(|(answerer, _)| *answerer != server);
         let mut recent = Vec::from_iter(others.map(|&(_, took)| took));
         recent.sort_unstable();
         let usual = recent.get(recent.len() * 9 / 10).copied().unwrap_or_default();
@@ -195,13 +198,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_disk_is_slow_only_beside_other_disks() {
+        let (mut map, asked) = (ClusterMap::blank(1, NameKey(0)), Instant::now());
+        for (server, pool) in (0..).zip(["disk", "disk", "flash", "flash"]) {
+            map.groups.servers.entry(NodeId(server)).or_default().pool = pool.parse().unwrap();
+        }
+        let (mut health, second) = (Health::default(), Duration::from_secs(1));
+        health.served_in(&map, NodeId(1), second);
+        (0..100).for_each(|_| health.served_in(&map, NodeId(3), second / 1000));
+        let is_slow = |(server, took)| health.finds_slow(&map, NodeId(server), asked, asked + took);
+        assert_eq!([(0, second), (2, second), (0, 4 * second)].map(is_slow), [false, true, true]);
+    }
+
+    #[test]
     fn a_long_queue_among_busy_servers_is_seldom_taken_for_a_slow_one() {
         let (map, asked) = (ClusterMap::blank(1, NameKey(0)), Instant::now());
         let mut random = fastrand::Rng::with_seed(1);
         let mut wait = || Duration::from_secs_f64(-(1.0 - random.f64()).ln());
         let mut is_slow = |took: Option<Duration>| {
             let mut health = Health::default();
-            (1..=RECENT_ANSWERS as u32).for_each(|other| health.served_in(NodeId(other), wait()));
+            (1..=RECENT_ANSWERS as u32)
+                .for_each(|other| health.served_in(&map, NodeId(other), wait()));
             health.finds_slow(&map, NodeId(0), asked, asked + took.unwrap_or_else(&mut wait))
         };
         // An object has ten fragments, so this many would have one object in fourteen written again.

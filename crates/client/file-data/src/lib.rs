@@ -17,6 +17,7 @@ mod dirty;
 mod file;
 mod health;
 mod memory;
+mod migrate;
 mod mirrors;
 mod objects;
 mod pack;
@@ -102,7 +103,7 @@ impl Data {
     fn inline_bytes(&self) -> usize {
         match self.0.settings.inline_bytes {
             Some(bytes) => bytes.min(INLINE_BYTES as usize),
-            None => place::inline_bytes(&self.0.objects.map()),
+            None => place::inline_bytes(&self.0.objects.pools(&self.0.objects.map())),
         }
     }
 }

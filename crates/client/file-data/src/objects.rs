@@ -3,6 +3,7 @@
 mod get;
 mod put;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use shoal_erasure::{Failure, Servers};
 use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
+use shoal_proto::pool::{PoolName, Pools};
 use shoal_proto::timeouts::{CALL_TIMEOUT, READ_TIMEOUT};
 use shoal_rpc::{Backoff, Env};
 use shoal_session::Credit;
@@ -34,7 +36,10 @@ pub struct Objects {
     servers: Servers,
     health: Mutex<Health>,
     next_serial: AtomicU64,
-    round: Mutex<Round>,
+    /// One for each pool that objects are meant for.
+    rounds: Mutex<BTreeMap<PoolName, Round>>,
+    /// Those of the map of this epoch.
+    pools: Mutex<Option<(u64, Arc<Pools>)>>,
     reads: Outage,
     writes: Outage,
 }
@@ -125,8 +130,9 @@ impl Objects {
     pub fn new(cluster: Arc<dyn Cluster>) -> Self {
         let watched = cluster.clone();
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
-        let (next_serial, (health, round, reads, writes)) = (AtomicU64::new(1), Default::default());
-        Self { cluster, servers, health, next_serial, round, reads, writes }
+        let (next_serial, (health, rounds, pools, reads, writes)) =
+            (AtomicU64::new(1), Default::default());
+        Self { cluster, servers, health, next_serial, rounds, pools, reads, writes }
     }
 
     pub fn is_hopeless_to_write(&self, called: Instant) -> bool {
@@ -139,6 +145,12 @@ impl Objects {
 
     pub fn have_slack(&self) -> bool {
         self.health.lock().slack.is_ample()
+    }
+
+    pub fn pools(&self, map: &ClusterMap) -> Arc<Pools> {
+        let mut known = self.pools.lock();
+        known.take_if(|(epoch, _)| *epoch != map.epoch);
+        known.get_or_insert_with(|| (map.epoch, Pools::of(map).into())).1.clone()
     }
 
     pub fn env(&self) -> &Env {
@@ -184,7 +196,7 @@ impl Objects {
         match result {
             Ok(_) => {
                 health.served_at = Some(now);
-                health.served_in(server, now - asked);
+                health.served_in(&self.map(), server, now - asked);
                 health.slack.note(bytes, asked, now);
             }
             Err(Failure::Refused(Refusal::NoSpace)) => health.was_full(server, now),

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::dirty::Stored;
 use crate::objects::Objects;
-use crate::place::LEAST_CODED_BYTES;
+use crate::place::{LEAST_CODED_BYTES, Target};
 
 /// More fills fragments by itself.
 pub const MOST_SHARE_BYTES: usize = 1 << 20;
@@ -42,6 +42,7 @@ struct Queue {
 struct Ticket(u64);
 
 struct Share {
+    target: Target,
     capability: Capability,
     bytes: Bytes,
     called: Instant,
@@ -66,12 +67,14 @@ impl Queue {
         self.last
     }
 
-    /// Takes `first` and as many others as fit in a pack, or only `first` if they are too few for one.
+    /// Takes `first` and as many others of its pool as fit in a pack, or only `first` if they are too few.
     /// Takes nothing if `first` is in a pack already.
     fn take(&mut self, first: Ticket) -> Vec<Share> {
         let Some(first) = self.shares.remove(&first) else { return Vec::new() };
         let (mut bytes, mut files) = (first.bytes.len(), BTreeSet::from([first.capability.file]));
-        for share in self.shares.values().take(usize::from(u8::MAX) - 1) {
+        let fellows = self.shares.iter().filter(|(_, share)| share.target == first.target);
+        let mut others = Vec::new();
+        for (&ticket, share) in fellows.take(usize::from(u8::MAX) - 1) {
             // A share's id is its file and the pack's serial, so a file can have only one.
             if bytes + share.bytes.len() > MAX_PACK_BYTES as usize
                 || !files.insert(share.capability.file)
@@ -79,10 +82,10 @@ impl Queue {
                 break;
             }
             bytes += share.bytes.len();
+            others.push(ticket);
         }
-        let others = if bytes < LEAST_CODED_BYTES { 0 } else { files.len() - 1 };
-        let others = std::iter::from_fn(|| self.shares.pop_first()).take(others);
-        [first].into_iter().chain(others.map(|(_, share)| share)).collect()
+        let others = others.iter().filter(|_| bytes >= LEAST_CODED_BYTES);
+        [first].into_iter().chain(others.filter_map(|it| self.shares.remove(it))).collect()
     }
 }
 
@@ -95,14 +98,17 @@ impl Packer {
     /// not be stored. Also returns any credit that they have been granted and not used.
     pub async fn offer(
         &self,
+        target: Target,
         capability: Capability,
         bytes: Bytes,
         called: Instant,
     ) -> (Option<Stored>, Option<Credit>) {
         let len = bytes.len() as u64;
         let ((loan, mut loan_ends), (stored, outcome)) = (oneshot::channel(), oneshot::channel());
-        let place =
-            Place(self, self.queue.lock().push(Share { capability, bytes, called, loan, stored }));
+        let place = Place(
+            self,
+            self.queue.lock().push(Share { target, capability, bytes, called, loan, stored }),
+        );
         tokio::select! {
             biased;
             _ = &mut loan_ends => {}
@@ -120,11 +126,15 @@ impl Packer {
     }
 
     /// Stores the bytes of different files as one pack, and says where each lies if that succeeds.
-    pub async fn pack(&self, files: Vec<(Capability, Bytes)>) -> Vec<Option<Stored>> {
+    pub async fn pack(
+        &self,
+        target: Target,
+        files: Vec<(Capability, Bytes)>,
+    ) -> Vec<Option<Stored>> {
         let share = |(capability, bytes)| {
             let (stored, outcome) = oneshot::channel();
             let (called, loan) = (Instant::now(), oneshot::channel().0);
-            (Share { capability, bytes, called, loan, stored }, outcome)
+            (Share { target, capability, bytes, called, loan, stored }, outcome)
         };
         let (shares, outcomes): (_, Vec<_>) = files.into_iter().map(share).unzip();
         store(self.objects.clone(), shares).await;
@@ -136,7 +146,7 @@ impl Packer {
 /// would be many times the requests, just when the servers can least afford them.
 async fn store(objects: Arc<Objects>, shares: Vec<Share>) {
     let (mut members, mut loans, mut places, mut len) = (Vec::new(), Vec::new(), Vec::new(), 0);
-    let called = shares[0].called;
+    let Share { target, called, .. } = shares[0];
     for Share { capability, bytes, loan, stored, .. } in shares {
         let skip = len;
         len += bytes.len();
@@ -152,7 +162,9 @@ async fn store(objects: Arc<Objects>, shares: Vec<Share>) {
         }
         pack.into()
     };
-    let Ok(pack) = objects.put_pack(&members, &encrypted, loans, called).await else { return };
+    let Ok(pack) = objects.put_pack(target, &members, &encrypted, loans, called).await else {
+        return;
+    };
     mark!("files shared a pack");
     for (capability, _, skip, stored) in places {
         let object = Object { id: ObjectId { file: capability.file, ..pack.id }, ..pack };

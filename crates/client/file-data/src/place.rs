@@ -18,7 +18,8 @@ use shoal_proto::data::{
 };
 use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::spread::{self, Spread};
+use shoal_proto::pool::{Pool, PoolName, Pools};
+use shoal_proto::spread::Spread;
 use shoal_proto::{FileId, NodeId, SessionId};
 
 use crate::health::Condition;
@@ -36,12 +37,28 @@ const LOSSES_OF_A_SHARD: usize = 2;
 /// How many groups are tried for one that can take the whole code, before a narrower one will do.
 const GROUPS_TRIED: usize = 8;
 
+/// The pool that an object is meant for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// If it is full, the object spills into another.
+    Prefer(PoolName),
+    Only(PoolName),
+}
+
+impl Target {
+    pub fn pool(self) -> PoolName {
+        let (Self::Prefer(pool) | Self::Only(pool)) = self;
+        pool
+    }
+}
+
 /// An object that is about to be written.
 #[derive(Clone, Copy, Debug)]
 pub struct Wish {
     pub file: FileId,
     pub is_pack: bool,
     pub layout: Layout,
+    pub target: Target,
     pub len: usize,
     pub session: SessionId,
     pub turn: Turn,
@@ -72,37 +89,64 @@ pub enum Unplaceable {
 
 /// The most bytes that a commit should carry itself. Where an object would survive fewer losses
 /// than the shard does, that is as many as the shard takes.
-pub fn inline_bytes(map: &ClusterMap) -> usize {
-    (if parity(map) < LOSSES_OF_A_SHARD { INLINE_BYTES } else { SMALL_COMMIT_BYTES }) as usize
+pub fn inline_bytes(pools: &Pools) -> usize {
+    let parity = pools.resolve(PoolName::DEFAULT).promise.parity;
+    (if parity < LOSSES_OF_A_SHARD { INLINE_BYTES } else { SMALL_COMMIT_BYTES }) as usize
 }
 
 /// How many bytes of a file make a full object.
-pub fn object_bytes(map: &ClusterMap, layout: Layout) -> usize {
+pub fn object_bytes(map: &ClusterMap, pool: &Pool, layout: Layout) -> usize {
     let stripe = match layout.stripe_bytes {
         0 => DEFAULT_STRIPE_BYTES,
         bytes => bytes.clamp(BLOCK_BYTES, MAX_FRAGMENT_BYTES),
     };
     // It must still fit the narrower code that is left when servers are lost.
-    let narrowest = width(map).saturating_sub(2 * parity(map)).max(1);
-    (stripe as usize * widest(map, layout)).min(MAX_FRAGMENT_BYTES as usize * narrowest)
+    let narrowest = width(map, pool).saturating_sub(2 * pool.promise.parity).max(1);
+    (stripe as usize * widest(map, pool, layout)).min(MAX_FRAGMENT_BYTES as usize * narrowest)
+}
+
+/// Has `plan_in` place an object in its target, or else in the first pool with room that it may spill into.
+pub fn choose_pool(
+    pools: &Pools,
+    wish: Wish,
+    plan_in: impl Fn(&Pool, Wish) -> Result<Plan, Unplaceable>,
+) -> Result<Plan, Unplaceable> {
+    let target = match wish.target {
+        Target::Prefer(name) => pools.resolve(name),
+        Target::Only(name) => {
+            return plan_in(pools.named(name).ok_or(Unplaceable::TooFewServers)?, wish);
+        }
+    };
+    let others = pools.overflow_of(target);
+    let plan_or_spill = |wish| match plan_in(target, wish) {
+        Err(Unplaceable::NoSpace) => {
+            others.clone().find_map(|pool| plan_in(pool, wish).ok()).ok_or(Unplaceable::NoSpace)
+        }
+        plan => plan,
+    };
+    // While another pool has room, no bytes are sent to servers that would most likely refuse them.
+    let has_others = others.clone().next().is_some();
+    let sure = has_others.then(|| plan_or_spill(Wish { was_refused: true, ..wish }));
+    sure.filter(Result::is_ok).unwrap_or_else(|| plan_or_spill(wish))
 }
 
 pub fn choose(
     map: &ClusterMap,
+    pool: &Pool,
     wish: Wish,
     condition: impl Fn(NodeId) -> Condition,
 ) -> Result<Plan, Unplaceable> {
-    let groups = &map.groups.list;
-    let parity = parity(map);
-    let widest = widest(map, wish.layout);
-    let stripe = object_bytes(map, wish.layout) / widest;
+    let groups = &pool.groups;
+    let parity = pool.promise.parity;
+    let widest = widest(map, pool, wish.layout);
+    let stripe = object_bytes(map, pool, wish.layout) / widest;
     let wanted = data_fragments(wish.len, stripe).clamp(1, widest);
     // A narrower code has larger fragments, and they have a limit.
     let fewest = wish.len.div_ceil(MAX_FRAGMENT_BYTES as usize);
 
     // A file with a stripe count keeps to the same few groups, and to the same owners in them.
     let count = usize::from(wish.layout.stripe_count);
-    let is_pinned = (1..map.groups.servers.len()).contains(&count);
+    let is_pinned = (1..pool.servers).contains(&count);
     let first = match is_pinned {
         true => wish.file.0 as usize + wish.turn.objects % count.div_ceil(MOST_DATA_FRAGMENTS),
         false => first_group(wish.session, groups.len()) + wish.turn.step,
@@ -113,17 +157,17 @@ pub fn choose(
         other => other,
     };
 
-    let is_spread = spread::must_survive_a_domain(&map.nodes, groups);
     let mut best: Option<Seating> = None;
     for tried in 0..groups.len() {
-        let id = (first + tried) % groups.len();
+        let nth = (first + tried) % groups.len();
+        let (id, group) = (groups[nth], &map.groups.list[groups[nth].0 as usize]);
         // Every server owns each position equally often. So ties go to the same positions for a
         // whole round of the groups: a different choice in each would only add noise.
-        let start = if is_pinned { id } else { first / groups.len() };
-        let mut seating = Seating::new(PlacementGroupId(id as u32), &groups[id], start, condition);
-        if is_spread {
+        let start = if is_pinned { nth } else { first / groups.len() };
+        let mut seating = Seating::new(id, group, start, condition);
+        if pool.promise.has_domains {
             let candidates = seating.owners.iter().map(|&(_, at)| at);
-            let apart = Spread::of(&map.nodes, &groups[id]).pick(parity, candidates);
+            let apart = Spread::of(&map.nodes, group).pick(parity, candidates);
             seating.owners.retain(|(_, at)| apart >> at & 1 == 1);
         }
         if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
@@ -142,7 +186,7 @@ pub fn choose(
 
     // With servers down, a fragment may be left to repair while the rest survives a further loss.
     // Of two servers, one has to do.
-    let may_skip = usize::from(parity > 1 || map.groups.servers.len() == 2).min(parity);
+    let may_skip = usize::from(parity > 1 || pool.servers == 2).min(parity);
     if missing > down && best.owners.len() >= fragments {
         return Err(Unplaceable::NoSpace);
     } else if missing > down.min(may_skip) {
@@ -191,10 +235,13 @@ fn first_group(session: SessionId, groups: usize) -> usize {
 }
 
 /// How many data fragments an object gets while all servers are fit, and how many in all.
-pub fn usual_code(map: &ClusterMap, len: usize) -> (usize, usize) {
-    let needed =
-        data_fragments(len, DEFAULT_STRIPE_BYTES as usize).min(widest(map, Layout::default()));
-    (needed, needed + parity(map))
+pub fn usual_code(map: &ClusterMap, pool: &Pool, len: usize) -> (usize, usize) {
+    let needed = data_fragments(len, DEFAULT_STRIPE_BYTES as usize).min(widest(
+        map,
+        pool,
+        Layout::default(),
+    ));
+    (needed, needed + pool.promise.parity)
 }
 
 /// How many an object should have, if the cluster and the layout allow.
@@ -204,22 +251,18 @@ fn data_fragments(len: usize, stripe: usize) -> usize {
 }
 
 /// How many positions of a group one object can take.
-fn width(map: &ClusterMap) -> usize {
-    let (groups, parity) = (&map.groups.list, parity(map));
-    let usable = |group: &Group| match spread::must_survive_a_domain(&map.nodes, groups) {
+fn width(map: &ClusterMap, pool: &Pool) -> usize {
+    let parity = pool.promise.parity;
+    let usable = |group: &Group| match pool.promise.has_domains {
         true => Spread::of(&map.nodes, group).pick(parity, group.positions()).count_ones() as usize,
         false => group.owners.len(),
     };
-    groups.first().map_or(0, usable).max(parity + 1)
-}
-
-fn parity(map: &ClusterMap) -> usize {
-    spread::parity(&map.groups)
+    pool.groups.first().and_then(|&id| map.groups.get(id)).map_or(0, usable).max(parity + 1)
 }
 
 /// How many data fragments a full object has.
-fn widest(map: &ClusterMap, layout: Layout) -> usize {
-    let possible = (width(map) - parity(map)).min(MOST_DATA_FRAGMENTS);
+fn widest(map: &ClusterMap, pool: &Pool, layout: Layout) -> usize {
+    let possible = (width(map, pool) - pool.promise.parity).min(MOST_DATA_FRAGMENTS);
     match layout.stripe_count {
         0 => possible,
         count => possible.min(count.into()),

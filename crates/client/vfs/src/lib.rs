@@ -63,8 +63,8 @@ pub use crate::ops::names::Names;
 pub use crate::ops::reads::Reads;
 pub use crate::ops::writes::{PendingWrite, WriteRequest, Writes};
 pub use crate::ops::xattrs::{
-    DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, PROBLEMS_XATTR, PROJECT_XATTR, RETENTION_XATTR,
-    STRIPES_XATTR, Xattrs, usage_xattr,
+    BYTES_BY_POOL_XATTR, DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, POOLS_XATTR, PROBLEMS_XATTR,
+    PROJECT_XATTR, RETENTION_XATTR, STRIPES_XATTR, Xattrs, migrate_xattr, usage_xattr,
 };
 use crate::ports::{Kernel, Processes};
 use crate::request::Request;

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use shoal_proto::group::Group;
+use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::spread::{self, ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
+use shoal_proto::pool::{PoolName, Pools};
+use shoal_proto::spread::{ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
 use shoal_proto::{HashMap, NodeId};
 
 use crate::{Reports, object_servers};
@@ -20,14 +22,16 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             *behind.entry(owner).or_default() += usize::from(group.is_catching_up(position));
         }
     }
-    let (mut problems, is_spread) = (Vec::new(), is_spread(map));
+    let (mut problems, pools) = (Vec::new(), Pools::of(map));
     let mut exiled = HashMap::<NodeId, usize>::default();
-    for server in map.groups.list.iter().filter(|_| is_spread).flat_map(|it| exiles(map, it)) {
+    for server in map.groups.list.iter().flat_map(|it| exiles(map, &pools, it)) {
         *exiled.entry(server).or_default() += 1;
     }
     for (id, node) in object_servers(map) {
         let mut say = |problem: &str| problems.push(format!("{} {problem}", node.name));
+        let pool = map.groups.pool_of_server(id);
         if !node.stays() && behind.contains_key(&id) {
+            let is_spread = pools.resolve(pool).promise.has_domains;
             let owns =
                 "still owns placement groups; if this lasts, add an object server to take them";
             say(&format!("{owns}{}", if is_spread { WHERE_TO_ADD } else { "" }));
@@ -41,6 +45,18 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
         let Some((_, report)) = reports.get(&id).filter(|_| node.up) else { continue };
         let known = map.groups.servers.get(&id).and_then(|standing| standing.incarnation);
         let groups = behind.get(&id).copied().unwrap_or(0).max(report.unsettled.len());
+        let wished = report.pool;
+        if wished != pool && !map.has_level(Level::FOUR) {
+            say(&format!(
+                "is set to pool {wished}, and pools take level 4; see `shoal upgrade --help`"
+            ));
+        } else if wished != pool && known.is_some() {
+            say(&format!("is set to pool {wished}, but stays in pool {pool} until it is drained"));
+        } else if known.is_some() && node.stays() && pools.named(pool).is_none() {
+            say(&format!(
+                "is alone in pool {pool}, which takes no data until it has another server"
+            ));
+        }
         if known != Some(report.incarnation) {
             say("has yet to find out which objects it lacks");
         } else if groups > 0 {
@@ -71,7 +87,7 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
              every object that files refer to; if this lasts, bring back those that are down"
         ));
     }
-    if let crowded @ 1.. = count_crowded(map) {
+    if let crowded @ 1.. = pools.iter().map(|pool| count_crowded(map, pool.name)).sum::<usize>() {
         problems.push(format!(
             "{crowded} placement groups are yet to be spread over the failure domains, and some \
              files may not survive the loss of one; if this lasts, make room on the full disks"
@@ -80,21 +96,22 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     problems
 }
 
-fn is_spread(map: &ClusterMap) -> bool {
-    spread::must_survive_a_domain(&map.nodes, &map.groups.list)
-}
-
 /// The servers whose positions in this group are exiled.
-fn exiles(map: &ClusterMap, group: &Group) -> impl Iterator<Item = NodeId> {
-    let is_exiled = |(position, _): &&(u8, _)| Spread::of(&map.nodes, group).is_exiled(*position);
+fn exiles(map: &ClusterMap, pools: &Pools, group: &Group) -> impl Iterator<Item = NodeId> {
+    let is_exiled = |(position, _): &&(u8, _)| {
+        pools.resolve(map.groups.pool_of(group)).promise.has_domains
+            && Spread::of(&map.nodes, group).is_exiled(*position)
+    };
     group.displaced.iter().filter(is_exiled).map(|&(_, server)| server)
 }
 
 /// The groups that are crowded, though the domains have room for them. One that has grown wider than
 /// that, while there were under three domains, stays crowded, and writers take only a part of it.
-fn count_crowded(map: &ClusterMap) -> usize {
+fn count_crowded(map: &ClusterMap, pool: PoolName) -> usize {
     let mut sizes = BTreeMap::<_, usize>::new();
-    for (_, node) in object_servers(map).filter(|(_, node)| node.stays()) {
+    for (_, node) in object_servers(map)
+        .filter(|(id, node)| node.stays() && map.groups.pool_of_server(*id) == pool)
+    {
         *sizes.entry(&node.domain).or_default() += 1;
     }
     let room: usize = sizes.values().map(|&size| size.min(MOST_PARITY)).sum();
@@ -104,16 +121,16 @@ fn count_crowded(map: &ClusterMap) -> usize {
         spread.worst_loss(head) > 1 || spread.worst_loss(u16::MAX) > MOST_PARITY
     };
     let fits = |group: &&Group| sizes.len() >= ENOUGH_DOMAINS && group.owners.len() <= room;
-    map.groups.list.iter().filter(fits).filter(is_crowded).count()
+    map.groups.in_pool(pool).map(|(_, group)| group).filter(fits).filter(is_crowded).count()
 }
 
 /// How many groups each server owns a position of, is a former owner in, or has one exiled in.
 pub fn holdings(map: &ClusterMap) -> HashMap<NodeId, u64> {
-    let (mut holdings, is_spread) = (HashMap::default(), is_spread(map));
+    let (mut holdings, pools) = (HashMap::default(), Pools::of(map));
     for group in &map.groups.list {
         let mut holders = Vec::from(&group.owners[..]);
         holders.extend(group.former.iter().map(|&(_, former)| former));
-        holders.extend(exiles(map, group).filter(|_| is_spread));
+        holders.extend(exiles(map, &pools, group));
         holders.sort_unstable();
         holders.dedup();
         holders.into_iter().for_each(|holder| *holdings.entry(holder).or_default() += 1);

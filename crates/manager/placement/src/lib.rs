@@ -4,6 +4,7 @@
 //! it has them; nothing is dropped until its new owner has it. So a bad plan costs time, never data.
 
 mod health;
+mod pools;
 mod seating;
 #[cfg(test)]
 mod tests;
@@ -11,13 +12,13 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use health::{holdings, problems};
-use seating::{POSITIONS_PER_SERVER, Seating};
+use seating::POSITIONS_PER_SERVER;
 use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::object::{Audit, ObjectReport};
-use shoal_proto::{HashSet, NodeId, spread};
+use shoal_proto::{HashSet, NodeId};
 
 /// The last word from each object server that has been heard from.
 pub type Reports = BTreeMap<NodeId, (Space, ObjectReport)>;
@@ -30,19 +31,8 @@ pub fn plan(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
         return None;
     }
     let mut groups = as_reported(map, reports);
-    Seating::new(map, &mut groups).arrange();
-    // A writer with an earlier map would store less than is now promised.
-    if !map.groups.list.is_empty() && promise(map, &groups) != promise(map, &map.groups) {
-        groups.list.iter_mut().for_each(|group| group.epoch = map.epoch + 1);
-    }
+    pools::arrange(map, &mut groups);
     (groups != map.groups).then_some(groups)
-}
-
-/// The parity of new objects, and whether the servers are in enough domains to lose one.
-fn promise(map: &ClusterMap, groups: &Groups) -> (usize, bool) {
-    let nodes = groups.servers.keys().filter_map(|id| map.nodes.get(id));
-    let domains = nodes.filter(|node| node.stays()).map(|node| &*node.domain);
-    (spread::parity(groups), spread::are_enough(domains))
 }
 
 /// Whether the reports tell anything that the map lacks. If not, and [`plan`] has left this map as
@@ -70,10 +60,13 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     let mut returned = HashSet::default();
     for (id, node) in object_servers(map) {
         let before = groups.servers.get(&id).copied();
-        let reported = reports.get(&id).map(|(space, report)| Standing {
-            incarnation: Some(report.incarnation),
-            weight: weight(*space, before.map(|standing| standing.weight)),
-            is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
+        let reported = reports.get(&id).and_then(|(space, report)| {
+            Some(Standing {
+                incarnation: Some(report.incarnation),
+                weight: weight(*space, before.map(|standing| standing.weight)),
+                is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
+                pool: pools::admit(map, id, report.pool)?,
+            })
         });
         let Some(mut standing) = reported.or(before) else { continue };
         standing.incarnation = standing.incarnation.filter(|_| node.up);

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
 use shoal_proto::map::ClusterMap;
-use shoal_proto::spread::{self, HEAD, LONGEST_HEAD, Spread};
+use shoal_proto::pool::PoolName;
+use shoal_proto::spread::{self, HEAD, LONGEST_HEAD, Promise, Spread};
 use shoal_proto::{HashMap, NodeId};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -73,11 +74,17 @@ pub struct Seating<'a> {
 }
 
 impl<'a> Seating<'a> {
-    pub fn new(map: &'a ClusterMap, groups: &'a mut Groups) -> Self {
+    /// `groups` is a copy of those that `pool` has in `all`.
+    pub fn new(
+        map: &'a ClusterMap,
+        all: &Groups,
+        pool: PoolName,
+        groups: &'a mut Vec<Group>,
+    ) -> Self {
         let (mut servers, mut domains, mut names) = (HashMap::default(), BTreeMap::new(), vec![]);
-        for (&id, standing) in &groups.servers {
+        for (&id, standing) in &all.servers {
             let node = &map.nodes[&id];
-            if node.stays() {
+            if node.stays() && standing.pool == pool {
                 let domain = *domains.entry(&node.domain).or_insert_with(|| {
                     names.push(&*node.domain);
                     names.len() - 1
@@ -89,7 +96,7 @@ impl<'a> Seating<'a> {
                 );
             }
         }
-        for owner in groups.list.iter().flat_map(|group| &group.owners) {
+        for owner in groups.iter().flat_map(|group| &group.owners) {
             servers.entry(*owner).and_modify(|server| server.positions += 1);
         }
         let mut queues = vec![BTreeSet::new(); domains.len()];
@@ -98,8 +105,8 @@ impl<'a> Seating<'a> {
         }
         let fronts = queues.iter().filter_map(BTreeSet::first).copied().zip(0..).collect();
         let room = std::array::from_fn(|most| queues.iter().map(|it| it.len().min(most)).sum());
-        let is_spread = spread::must_survive_a_domain(&map.nodes, &groups.list);
-        Self { map, groups: &mut groups.list, servers, names, queues, fronts, room, is_spread }
+        let is_spread = Promise::of(&map.nodes, all, pool).has_domains;
+        Self { map, groups, servers, names, queues, fronts, room, is_spread }
     }
 
     pub fn arrange(mut self) {

@@ -264,3 +264,32 @@ fn heads_that_an_earlier_release_has_crowded_are_a_problem_until_they_are_apart(
         assert_eq!(BTreeSet::from_iter(group.owners[..4].iter().map(|it| it.0 % 4)).len(), 4);
     }
 }
+
+#[test]
+fn a_pool_has_groups_of_its_own_and_a_server_changes_pools_only_when_drained() {
+    let (mut cluster, flash) = (Cluster::new(14, 14), "flash".parse().unwrap());
+    let before = cluster.map.groups.clone();
+    for id in 14..18 {
+        cluster.add(id, id, DISK / 10);
+        cluster.report(id).1.pool = flash;
+        cluster.settle();
+        assert_eq!(cluster.problems().concat().contains("is alone in pool flash"), id == 14);
+    }
+    assert_eq!(cluster.moved_since(&before), 0);
+
+    cluster.report(0).1.pool = flash;
+    cluster.settle();
+    assert!(cluster.problems()[0].contains("stays in pool default until it is drained"));
+    for is_draining in [true, false] {
+        cluster.node(0).draining = is_draining;
+        for _ in 0..2 {
+            cluster.settle();
+            cluster.map.groups.list.iter_mut().for_each(|group| group.unaudited_since = None);
+        }
+    }
+    let groups = &cluster.map.groups;
+    assert!(groups.pool_of_server(NodeId(0)) == flash && cluster.holds(0) > 0);
+    for group in &groups.list {
+        assert!(group.owners.iter().all(|it| groups.pool_of_server(*it) == groups.pool_of(group)));
+    }
+}

@@ -266,7 +266,8 @@ fn no_map_has_the_standing_of_a_server_that_is_forgotten() {
     let (role, address, domain) = (Role::Object, name.clone(), name.clone());
     let mut cluster =
         Cluster::form(1, NameKey(0), &[(id, Profile { name, role, address, domain })]);
-    let standing = shoal_proto::group::Standing { incarnation: None, weight: 1, is_full: false };
+    let standing =
+        shoal_proto::group::Standing { incarnation: None, weight: 1, ..Default::default() };
     cluster.map_mut().groups.servers.insert(id, standing);
     assert_eq!(cluster.operate("object1", Verb::Forget), Ok(()));
     assert!(cluster.map.groups.servers.is_empty());

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::group::{Group, Incarnation};
 use shoal_proto::manager::Ages;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::spread::Promise;
 use shoal_proto::timeouts::GONE_AFTER;
-use shoal_proto::{NodeId, Time, spread};
+use shoal_proto::{NodeId, Time};
 
 /// The disk that an object server was last let in with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,7 +69,7 @@ impl Disks {
             let owners = group.owners.iter().copied().filter(|&it| is_in_doubt(it) || is_out(it));
             let displaced = group.displaced.iter().map(|it| it.1).filter(|&it| is_in_doubt(it));
             let lost = BTreeSet::from_iter(owners.chain(displaced));
-            lost.contains(&server) && !can_be_lost(map, &lost)
+            lost.contains(&server) && !can_be_lost(map, group, &lost)
         };
         if is_stand_in && map.groups.list.iter().any(loses_objects) {
             self.barred.insert(server, since..now);
@@ -124,9 +125,9 @@ pub fn stand_ins(records: &Records) -> impl Iterator<Item = NodeId> {
 }
 
 /// Whether every new object of a group survives the loss of these of its servers.
-fn can_be_lost(map: &ClusterMap, servers: &BTreeSet<NodeId>) -> bool {
+fn can_be_lost(map: &ClusterMap, group: &Group, servers: &BTreeSet<NodeId>) -> bool {
     let domains = servers.iter().filter_map(|server| Some(&map.nodes.get(server)?.domain));
-    servers.len() <= spread::parity(&map.groups)
-        || (BTreeSet::from_iter(domains).len() == 1
-            && spread::must_survive_a_domain(&map.nodes, &map.groups.list))
+    let promise = Promise::of(&map.nodes, &map.groups, map.groups.pool_of(group));
+    servers.len() <= promise.parity
+        || (BTreeSet::from_iter(domains).len() == 1 && promise.has_domains)
 }

@@ -165,6 +165,7 @@ impl Wires for Wiring {
         let lowered = match head {
             _ if !self.level_3_clients.contains(&port) => None,
             FromRelay::Reply { .. } => level3::lower_reply(payload),
+            FromRelay::Map => level3::lower_map(payload),
             FromRelay::Recall { .. } => level3::lower_recall(payload),
             _ => None,
         };

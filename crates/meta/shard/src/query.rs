@@ -236,6 +236,15 @@ impl Turn<'_, '_> {
                 let intent = Intent::Open(capability.rights);
                 Answer::Node(self.node(id, reader, capability.file, intent, &[])?)
             }
+            Query::Migrate(file) => {
+                self.refuse_if_shelved(file)?;
+                let attr = self.settled(id, reader, file)?.attr;
+                if attr.kind != Kind::File || !reader.caller.owns(&attr.access) {
+                    return Err(Errno::NotPermitted.into());
+                }
+                let key = &self.config.capability_key;
+                Answer::Capability(key.issue(reader.asker.session, file, Rights::WRITE))
+            }
             Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
             Query::Segments { ref capability, first, count } => {
                 let inode = self.opened(id, reader, capability, Rights(0))?;

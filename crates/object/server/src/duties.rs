@@ -371,7 +371,8 @@ mod tests {
 
     /// A map with one group of one position, in which the managers know this run of ours.
     fn map(epoch: u64, run: u32, group: Group) -> Arc<ClusterMap> {
-        let standing = Standing { incarnation: Some(Incarnation(run)), weight: 1, is_full: false };
+        let standing =
+            Standing { incarnation: Some(Incarnation(run)), weight: 1, ..Default::default() };
         let groups = Groups { list: vec![group], servers: [(ME, standing)].into() };
         Arc::new(ClusterMap { groups, ..ClusterMap::blank(epoch, NameKey(0)) })
     }

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::spread::{Promise, Spread};
+use shoal_proto::pool::Pools;
+use shoal_proto::spread::Spread;
 
 /// Beyond this many, an object that is committed is missed until the next look.
 const MOST_NEW: usize = 1 << 16;
@@ -20,7 +21,7 @@ pub type Counts = BTreeMap<Placement, u64>;
 /// look at the store takes it out again. Otherwise the cluster could be healthy with it.
 #[derive(Default)]
 pub struct Exposure {
-    promise: Promise,
+    pools: Pools,
     safe: Counts,
     exposed: Counts,
     /// Those that were exposed when a writer put them, and that no file has been seen to refer to.
@@ -29,7 +30,7 @@ pub struct Exposure {
 
 impl Exposure {
     pub fn learn(&mut self, map: &ClusterMap) {
-        self.promise = Promise::of(map);
+        self.pools = Pools::of(map);
         let all = [&mut self.safe, &mut self.exposed].map(std::mem::take).into_iter().flatten();
         (self.exposed, self.safe) = all.partition(|&(placement, _)| self.exposes(map, placement));
     }
@@ -93,6 +94,7 @@ impl Exposure {
 
     /// An exile is the managers' to report, and a new object would be no safer.
     fn exposes_in(&self, map: &ClusterMap, group: &Group, placement: Placement) -> bool {
-        self.promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
+        let promise = self.pools.resolve(map.groups.pool_of(group)).promise;
+        promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
     }
 }

@@ -42,6 +42,8 @@ use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
 use shoal_proto::level::Level;
 use shoal_proto::manager::{Orders, Report, Request, Space};
+use shoal_proto::object::ObjectReport;
+use shoal_proto::pool::PoolName;
 use shoal_rpc::{Endpoint, Lane, ListenError};
 use shoal_session::{Edition, Gossip, Options, Reporter, Session};
 use store::Store;
@@ -155,7 +157,7 @@ pub async fn serve(
     let gossip = Gossip::new(&endpoint);
     tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
     let reporter = Reporter::new(&endpoint, &listener, config);
-    tasks.spawn(report(server.clone(), reporter, gossip));
+    tasks.spawn(report(server.clone(), config.pool, reporter, gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     // The one task that may end.
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
@@ -207,7 +209,7 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
 }
 
 /// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
-async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
+async fn report(server: Arc<Server>, pool: PoolName, mut reporter: Reporter, gossip: Gossip) {
     let mut space = Space::default();
     loop {
         // A disk that has just died must not seem to have shrunk.
@@ -215,7 +217,8 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
         // An old disk may lack less than one tick of the managers' clock, so it counts as empty.
         let age = if server.store.mark().verdict() == Verdict::Old { 0 } else { server.age.get() };
         let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, age);
-        let answer = reporter.report(space, Report::Object(server.report()), wrap).await;
+        let report = Report::Object(ObjectReport { pool, ..server.report() });
+        let answer = reporter.report(space, report, wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());
         let later = match answer {
             Ok((Orders { seen, map, .. }, progress)) => {

@@ -167,7 +167,7 @@ impl<'a> Packs<'a> {
     /// Whether the files no longer need the pack, or soon will not, or are best left in it.
     async fn evacuate(&self, pack: &Pack, survivors: &[&Member], deadline: Instant) -> bool {
         let lens = Vec::from_iter(survivors.iter().map(|member| member.len as usize));
-        let (id, cost) = (pack.part.object.id, self.data.cost_of_moving(&lens));
+        let (id, cost) = (pack.part.object.id, self.data.cost_of_moving(pack.part.object, &lens));
         if survivors.is_empty() || cost >= stored_bytes(&pack.part) {
             return true;
         }

@@ -110,7 +110,8 @@ impl Rewriter<'_> {
 
     /// A full disk would take these puts, in the room that it keeps for emptying packs.
     fn has_room(&self, map: &ClusterMap) -> bool {
-        let mut full = map.groups.servers.iter().filter(|(_, standing)| standing.is_full);
+        let pool = map.groups.pool_of_server(self.server.me);
+        let mut full = map.groups.servers.iter().filter(|(_, it)| it.is_full && it.pool == pool);
         !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
             && self.server.store.space().is_ok_and(|it| it.free_bytes > it.total_bytes / LEFT_FREE)
     }

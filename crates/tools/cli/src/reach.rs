@@ -12,6 +12,7 @@ use shoal_backup::Operator;
 use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
 use shoal_proto::manager::{Request, Status};
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, FileId, NodeId, codec};
 use shoal_rpc::{Endpoint, Env};
@@ -121,6 +122,17 @@ pub fn make_if_absent(path: &Path, make: impl FnOnce() -> io::Result<()>) -> any
     }
 }
 
+/// Fails unless the file system of a mounted path has this pool.
+pub fn check_pool(path: &Path, pool: PoolName) -> anyhow::Result<()> {
+    let pools: Vec<PoolName> = ask_mount(path, shoal_vfs::POOLS_XATTR)?;
+    let names = Vec::from_iter(pools.iter().map(PoolName::to_string)).join(", ");
+    anyhow::ensure!(
+        pools.contains(&pool),
+        "there is no pool {pool}; this file system has: {names}"
+    );
+    Ok(())
+}
+
 /// Reads one of a mount's virtual attributes, which takes no key.
 pub fn read_attribute(path: &Path, attribute: &str) -> anyhow::Result<Vec<u8>> {
     locate(path)?;
@@ -131,4 +143,16 @@ pub fn read_attribute(path: &Path, attribute: &str) -> anyhow::Result<Vec<u8>> {
 /// As [`read_attribute`], for one that is encoded.
 pub fn ask_mount<T: DeserializeOwned>(path: &Path, attribute: &str) -> anyhow::Result<T> {
     Ok(codec::decode(&read_attribute(path, attribute)?)?)
+}
+
+/// As [`ask_mount`]. `None` if the mount is of release 0.3, and lacks the attribute.
+pub fn ask_new_mount<T: DeserializeOwned>(
+    path: &Path,
+    attribute: &str,
+) -> anyhow::Result<Option<T>> {
+    let is_unknown = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
+    match ask_mount(path, attribute) {
+        Err(error) if error.downcast_ref().is_some_and(is_unknown) => Ok(None),
+        answer => answer.map(Some),
+    }
 }

@@ -17,7 +17,8 @@ use shoal_proto::data::{Object, ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::map::{ClusterMap, Node};
 use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Cursor, Depth, Part, Request};
-use shoal_proto::spread::{Promise, Spread};
+use shoal_proto::pool::Pools;
+use shoal_proto::spread::Spread;
 use shoal_proto::{FileId, HashMap, NodeId};
 use shoal_session::Session;
 use tokio::time::sleep;
@@ -67,10 +68,13 @@ pub struct Objects {
 
 impl Objects {
     fn count_exposed<'a>(&mut self, map: &ClusterMap, referred: impl Iterator<Item = &'a Tally>) {
-        let promise = Promise::of(map);
+        let pools = Pools::of(map);
         let is_exposed = |Tally { object: Object { placement, .. }, .. }: &&Tally| {
             let group = map.groups.get(placement.group);
-            group.is_some_and(|group| promise.exposes(*placement, &Spread::of(&map.nodes, group)))
+            group.is_some_and(|group| {
+                let promise = pools.resolve(map.groups.pool_of(group)).promise;
+                promise.exposes(*placement, &Spread::of(&map.nodes, group))
+            })
         };
         for tally in referred.filter(is_exposed) {
             self.exposed_objects += 1;

@@ -11,6 +11,7 @@ use nix::sys::signal::Signal;
 use serde::Deserialize;
 use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
+use shoal_proto::pool::PoolName;
 
 use crate::error::At;
 use crate::plan::{self, Plan};
@@ -69,32 +70,34 @@ impl Cluster {
 
     /// Makes a cluster in `dir`, or gives the one that is there this shape. Starts nothing.
     pub fn create(program: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
-        Self::create_with(program, dir, shape, None)
+        Self::create_with(program, dir, shape, None, &[])
     }
 
-    /// As [`Self::create`], with managers for so many replicas. A cluster that has run before must
-    /// also be told the count, by `shoal replicas`.
+    /// As [`Self::create`], with pools of these sizes, and managers for so many replicas. A cluster that
+    /// has run before must also be told the count, by `shoal replicas`.
     pub fn create_with(
         program: &Path,
         dir: &Path,
         shape: Shape,
         replicas: Option<ReplicaCount>,
+        pools: &[(PoolName, usize)],
     ) -> Result<Self, Error> {
         if let Err(Error::NoCluster(_)) = folder::claim(dir) {
             folder::make(dir)?;
         }
         folder::claim(dir)?;
         let dir = &dir.canonicalize().at(dir)?;
-        let mut plan = match Self::open(program, dir) {
+        let (mut plan, old_objects) = match Self::open(program, dir) {
             Ok(old) => {
                 shape.check(old.shape())?;
                 old.unmount(&old.of_role(Role::Mount).skip(shape.mounts).collect::<Vec<_>>())?;
-                old.plan
+                (old.plan.clone(), old.shape().object)
             }
-            Err(Error::NoCluster(_)) => Plan::found(dir, shape)?,
+            Err(Error::NoCluster(_)) => (Plan::found(dir, shape)?, 0),
             Err(error) => return Err(error),
         };
         plan.shape = shape;
+        plan.set_pools(old_objects, pools)?;
         plan.set_replicas(replicas.unwrap_or(plan.replicas));
         plan.save(dir)?;
         Self::open(program, dir)

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use shoal_proto::pool::PoolName;
+
 /// Why a cluster could not be made, started or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -22,6 +24,16 @@ pub enum Error {
     TooMany(usize),
     #[error("this cluster has {0} {1}, which hold its data; ask for no fewer, or use a new --dir")]
     Shrinks(usize, &'static str),
+    #[error("pool {0} has {1} object servers, which hold its data; ask for no fewer")]
+    PoolShrinks(PoolName, usize),
+    #[error(
+        "--pools takes more than {0} object servers, and none changes its pool; raise --object"
+    )]
+    PoolsTooLarge(usize),
+    #[error(
+        "pool {0} would have one object server, and needs two or more; change --pools or --object"
+    )]
+    AloneInPool(PoolName),
     #[error("{node} cannot listen on {address}: {cause}; `ss -ltnp` shows who has the port")]
     Listen { node: String, address: SocketAddr, cause: io::Error },
     #[error("{node} stopped by itself. The end of {log}:\n{tail}")]

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClusterId, Member, NodeConfig, Roster, ServerKeys, file};
+use shoal_proto::pool::PoolName;
 use shoal_proto::{NodeId, ReplicaCount, map};
 
 use crate::{Error, folder};
@@ -48,6 +49,8 @@ pub struct Node {
     pub place: Place,
     pub config: PathBuf,
     pub log: PathBuf,
+    #[serde(skip_serializing_if = "PoolName::is_default")]
+    pub pool: PoolName,
     #[serde(skip)]
     id: NodeId,
 }
@@ -77,6 +80,9 @@ pub(crate) struct Plan {
     /// As many as there have ever been replicas, since no manager is removed.
     #[serde(default)]
     managers: ReplicaCount,
+    /// Of the object servers, by number. Any further ones are in the default pool.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pools: Vec<PoolName>,
 }
 
 impl Role {
@@ -167,12 +173,33 @@ impl Plan {
         let port = std::iter::repeat_with(|| fastrand::u16(PORTS))
             .find(|&port| !is_taken(port) && !is_taken(port + 1))
             .expect("the draws never end");
-        let (cluster, (replicas, managers)) = (ClusterId::generate(), Default::default());
-        Ok(Self { cluster, network, port, shape, founders: shape, replicas, managers })
+        let (cluster, (replicas, managers, pools)) = (ClusterId::generate(), Default::default());
+        Ok(Self { cluster, network, port, shape, founders: shape, replicas, managers, pools })
     }
 
     pub fn set_replicas(&mut self, count: ReplicaCount) {
         (self.replicas, self.managers) = (count, self.managers.max(count));
+    }
+
+    /// Gives each of these pools so many object servers in all. The first `old` servers stay where they are.
+    pub fn set_pools(&mut self, old: usize, sizes: &[(PoolName, usize)]) -> Result<(), Error> {
+        for &(pool, size) in sizes {
+            self.pools.resize(self.pools.len().max(old), PoolName::DEFAULT);
+            let had = self.pools.iter().filter(|it| **it == pool).count();
+            let added = size.checked_sub(had).ok_or(Error::PoolShrinks(pool, had))?;
+            if added > self.shape.object - self.pools.len() {
+                return Err(Error::PoolsTooLarge(self.shape.object));
+            }
+            self.pools.extend(std::iter::repeat_n(pool, added));
+        }
+        let all = || (0..self.shape.object).map(|number| self.pool_of(number));
+        let is_alone = |pool: &PoolName| all().filter(|it| it == pool).count() == 1;
+        let alone = all().find(is_alone).filter(|_| self.shape.object > 1);
+        alone.map_or(Ok(()), |pool| Err(Error::AloneInPool(pool)))
+    }
+
+    fn pool_of(&self, object_server: usize) -> PoolName {
+        self.pools.get(object_server).copied().unwrap_or_default()
     }
 
     pub fn load(dir: &Path) -> Result<Self, Error> {
@@ -200,7 +227,7 @@ impl Plan {
                 Some(member) => {
                     let disk = node.place.path().into();
                     let plain = roster.node(member, node.address, disk, dir.join(SERVER_KEY));
-                    NodeConfig { source, metrics, ..plain }.save(&node.config)?;
+                    NodeConfig { source, metrics, pool: node.pool, ..plain }.save(&node.config)?;
                 }
                 None => ClientConfig { source, metrics, ..client.clone() }.save(&node.config)?,
             }
@@ -274,6 +301,7 @@ impl Plan {
             },
             config: dir.join(format!("config/{name}.toml")),
             log: dir.join(format!("log/{name}.log")),
+            pool: if role == Role::Object { self.pool_of(number) } else { PoolName::DEFAULT },
             id: NodeId((role as usize * MOST_OF_A_ROLE + number + 1) as u32),
             name,
         }

@@ -6,7 +6,10 @@ use std::path::PathBuf;
 use serde::Deserialize;
 use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
+use shoal_proto::group::losses_to_survive;
 use shoal_proto::map::Role;
+use shoal_proto::pool::PoolName;
+use shoal_proto::spread::are_enough;
 
 /// How far above its own port a server's metrics are.
 const METRICS_OFFSET: u16 = 1000;
@@ -37,6 +40,8 @@ struct Section {
     disks: Vec<PathBuf>,
     domain: Option<String>,
     port: Option<u16>,
+    #[serde(default)]
+    pool: PoolName,
 }
 
 /// One disk of one host, and the process that serves it.
@@ -49,6 +54,7 @@ pub struct Server {
     pub metrics_port: u16,
     pub disk: PathBuf,
     pub domain: String,
+    pub pool: PoolName,
 }
 
 impl Description {
@@ -65,6 +71,7 @@ impl Description {
             self.check_count(role, of_role.len())?;
             servers.extend(of_role);
         }
+        check_pools(&servers)?;
         let (mut ports, mut disks) = (BTreeSet::new(), BTreeSet::new());
         for Server { name, host, port, metrics_port, disk, .. } in &servers {
             if !ports.insert((host, port)) || !ports.insert((host, metrics_port)) {
@@ -93,9 +100,28 @@ impl Description {
     }
 }
 
+/// No pool may survive less than all the object servers would as one.
+fn check_pools(servers: &[Server]) -> Result<(), String> {
+    let mut all = Vec::from_iter(servers.iter().filter(|server| server.role == Role::Object));
+    all.sort_by_key(|server| server.pool);
+    let survives = |servers: &[&Server]| {
+        (losses_to_survive(servers.len()), are_enough(servers.iter().map(|it| &*it.domain)))
+    };
+    match all.chunk_by(|a, b| a.pool == b.pool).find(|pool| survives(pool) != survives(&all)) {
+        None => Ok(()),
+        Some(weak) => Err(format!(
+            "pool {} would survive less than the cluster; give it 6 servers in 3 failure domains",
+            weak[0].pool
+        )),
+    }
+}
+
 fn servers_of(role: Role, sections: &[Section], default_port: u16) -> Result<Vec<Server>, String> {
     let (mut servers, mut counts) = (Vec::new(), BTreeMap::<String, u16>::new());
-    for Section { hosts, disks, domain, port } in sections {
+    for Section { hosts, disks, domain, port, pool } in sections {
+        if role != Role::Object && !pool.is_default() {
+            return Err("only object servers are in a `pool`".into());
+        }
         let hosts = hostlist_parser::parse(hosts)
             .map_err(|_| format!("{hosts:?} is not a host list such as \"oss[01-16],spare\""))?;
         for (host, disk) in hosts.iter().flat_map(|host| disks.iter().map(move |disk| (host, disk)))
@@ -115,7 +141,16 @@ fn servers_of(role: Role, sections: &[Section], default_port: u16) -> Result<Vec
                 port.checked_add(METRICS_OFFSET).ok_or(format!("{name}'s port is too high"))?;
             let (host, disk) = (host.clone(), disk.clone());
             let domain = domain.as_ref().unwrap_or(&host).clone();
-            servers.push(Server { name, role, host, port, metrics_port, disk, domain });
+            servers.push(Server {
+                name,
+                role,
+                host,
+                port,
+                metrics_port,
+                disk,
+                domain,
+                pool: *pool,
+            });
         }
     }
     Ok(servers)

@@ -154,7 +154,7 @@ impl Site {
         let (member, listen) = (self.register.member(server), on_all_interfaces(server.port));
         let metrics = Some(on_all_interfaces(server.metrics_port));
         let plain = self.roster.node(member, listen, server.disk.clone(), SERVER_KEY.into());
-        NodeConfig { squash_root, tls, shards_per_server, metrics, ..plain }
+        NodeConfig { squash_root, tls, shards_per_server, metrics, pool: server.pool, ..plain }
     }
 
     /// In the format of Prometheus's file-based discovery.

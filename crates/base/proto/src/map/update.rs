@@ -173,7 +173,7 @@ mod tests {
         map.nodes.insert(NodeId(id), Node::up(name.clone(), role, name.clone(), name));
         map.groups
             .servers
-            .insert(NodeId(id), Standing { incarnation: None, weight: 1, is_full: false });
+            .insert(NodeId(id), Standing { incarnation: None, weight: 1, ..Default::default() });
         map.groups
             .list
             .push(Group { owners: [NodeId(id)].into_iter().collect(), ..Group::default() });

@@ -158,7 +158,7 @@ impl FileData {
     async fn spill(&self, link: &impl Link, commit: &mut Commit) -> Result<(), Errno> {
         let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
         let layout = self.state.lock().committed.attr.layout;
-        let batch = self.data.copy(link, layout, commit.mode, &inline).await?;
+        let batch = self.data.copy(link, layout, None, commit.mode, &inline).await?;
         batch.send(tokio::time::Instant::now()).await;
         let spilled = batch.finish(link.called()).await;
         commit.abandon_below = self.data.next_serial();

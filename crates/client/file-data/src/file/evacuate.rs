@@ -5,7 +5,8 @@
 
 use futures_util::future::{join_all, try_join_all};
 use shoal_proto::Errno;
-use shoal_proto::data::{Extent, ObjectId};
+use shoal_proto::data::{Extent, Object, ObjectId};
+use shoal_proto::pool::PoolName;
 
 use super::{FileData, Link};
 use crate::batch::Batch;
@@ -23,23 +24,30 @@ impl Data {
         self
     }
 
-    /// About what the disks would hold for shares of these lengths, once they had been moved.
-    pub fn cost_of_moving(&self, lens: &[usize]) -> u64 {
+    /// About what the disks would hold for shares of these lengths, once they had left `pack`.
+    pub fn cost_of_moving(&self, pack: Object, lens: &[usize]) -> u64 {
         let map = self.0.objects.map();
+        let pool = map.groups.get(pack.placement.group).map(|it| map.groups.pool_of(it));
+        let pool = pool.unwrap_or_default();
         let cost = |len: usize| {
-            let (needed, fragments) = place::usual_code(&map, len);
+            let (needed, fragments) = self.usual_code(pool, len);
             (len.div_ceil(needed) as u64 + LABEL_BYTES).next_multiple_of(PAGE_BYTES)
                 * fragments as u64
         };
-        if self.would_pack(lens) {
+        if self.would_pack(pool, lens) {
             cost(lens.iter().sum())
         } else {
             lens.iter().copied().map(cost).sum()
         }
     }
 
-    fn would_pack(&self, lens: &[usize]) -> bool {
-        lens.len() > 1 && place::usual_code(&self.0.objects.map(), lens.iter().sum()).0 > 1
+    fn would_pack(&self, pool: PoolName, lens: &[usize]) -> bool {
+        lens.len() > 1 && self.usual_code(pool, lens.iter().sum()).0 > 1
+    }
+
+    fn usual_code(&self, pool: PoolName, len: usize) -> (usize, usize) {
+        let map = self.0.objects.map();
+        place::usual_code(&map, self.0.objects.pools(&map).resolve(pool), len)
     }
 
     /// Writes the files' shares of a pack again elsewhere. It passes over a file that no longer
@@ -55,14 +63,17 @@ impl Data {
             let choose = |extents: &[Extent]| {
                 extents.iter().filter(|extent| extent.object_id() == share).cloned().collect()
             };
-            let batch = self.rewrite_chosen(link, 0, u64::MAX, choose).await?;
+            let batch = self.rewrite_chosen(link, 0, u64::MAX, None, choose).await?;
             Ok::<_, Errno>(batch.map(|batch| (data, link, batch)))
         }));
         let copies = Vec::from_iter(copies.await?.into_iter().flatten());
-        let joiners = copies.iter().filter_map(|(.., batch)| Some((batch, batch.share_bytes()?)));
-        let (joiners, lens): (Vec<_>, Vec<_>) = joiners.unzip();
-        if self.would_pack(&lens) {
-            Batch::pack_together(self, &joiners).await;
+        let joiners = copies.iter().filter_map(|(.., batch)| Some((batch, batch.share()?)));
+        let (joiners, (targets, lens)): (Vec<_>, (Vec<_>, Vec<_>)) = joiners.unzip();
+        // Every copy is meant for the old pack's pool.
+        if let Some(&target) = targets.first()
+            && self.would_pack(target.pool(), &lens)
+        {
+            Batch::pack_together(self, target, &joiners).await;
         }
         let sent = join_all(copies.iter().map(|(data, link, batch)| data.send(*link, batch))).await;
         sent.into_iter().try_for_each(|committed| committed.map(drop))

@@ -12,6 +12,7 @@ use shoal_erasure::Failure;
 use shoal_proto::data::{Layout, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
+use shoal_proto::pool::Pool;
 use shoal_proto::timeouts::{CALL_TIMEOUT, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::{Capability, Errno, FileId, NodeId, mark};
 use shoal_session::Credit;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::{Condition, SHORTEST_TIMEOUT};
-use crate::place::{self, Plan, Unplaceable, Wish};
+use crate::place::{self, Plan, Target, Unplaceable, Wish};
 
 /// How long a pack tries for a code while only some servers answer. Those of an outage return within
 /// this of each other, and after a cut that lasts, work has to resume within 15 s.
@@ -30,6 +31,7 @@ struct Contents<'a> {
     /// A pack has none.
     capability: Option<Capability>,
     layout: Layout,
+    target: Target,
     len: usize,
     /// When the call that sends it began.
     called: Instant,
@@ -51,26 +53,35 @@ impl Objects {
         &self,
         capability: Capability,
         layout: Layout,
+        target: Target,
         bytes: Bytes,
         credit: Option<Credit>,
         called: Instant,
     ) -> Result<Object, Errno> {
         let (capability, len, bytes) = (Some(capability), bytes.len(), &|_| bytes.clone());
-        self.insist(Contents { capability, layout, len, called, members: &[], bytes }, credit).await
+        self.insist(
+            Contents { capability, layout, target, len, called, members: &[], bytes },
+            credit,
+        )
+        .await
     }
 
     /// As [`Self::put`], but it also fails when there are servers only for plain copies. The members
     /// hold the credit for the first attempt, until `loan` is dropped.
     pub async fn put_pack(
         &self,
+        target: Target,
         members: &[Member],
         bytes: &(dyn Fn(u64) -> Bytes + Sync),
         loan: impl Send,
         called: Instant,
     ) -> Result<Object, Errno> {
         let (layout, len) = (Layout::default(), members.iter().map(|it| it.len as usize).sum());
-        self.insist(Contents { capability: None, layout, len, called, members, bytes }, Some(loan))
-            .await
+        self.insist(
+            Contents { capability: None, layout, target, len, called, members, bytes },
+            Some(loan),
+        )
+        .await
     }
 
     async fn insist(
@@ -78,7 +89,7 @@ impl Objects {
         contents: Contents<'_>,
         mut first_credit: Option<impl Send>,
     ) -> Result<Object, Errno> {
-        let Contents { capability, layout, len, called, .. } = contents;
+        let Contents { capability, layout, target, len, called, .. } = contents;
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
@@ -95,10 +106,17 @@ impl Objects {
             }
             let map = self.map();
             // After the wait for credit, the session knows better whether it is in a crowd.
-            let take =
-                || self.round.lock().take(len, place::object_bytes(&map, layout), Instant::now());
+            let take = || {
+                let full_len = self.object_bytes(target, layout);
+                self.rounds.lock().entry(target.pool()).or_default().take(
+                    len,
+                    full_len,
+                    Instant::now(),
+                )
+            };
             let turn = turn.get_or_insert_with(take);
-            let wish = Wish { file, is_pack, layout, len, session, turn: *turn, was_refused };
+            let wish =
+                Wish { file, is_pack, layout, target, len, session, turn: *turn, was_refused };
             let plan = self.plan(&map, wish);
             let has_too_few = plan == Err(Unplaceable::TooFewServers);
             match plan.or_else(|why| self.plan_in_hope(&map, wish, why)) {
@@ -155,7 +173,17 @@ impl Objects {
         Err(if was_refused { Errno::NoSpace } else { Errno::Io })
     }
 
+    /// How many bytes of a file make a full object.
+    pub fn object_bytes(&self, target: Target, layout: Layout) -> usize {
+        let map = self.map();
+        place::object_bytes(&map, self.pools(&map).resolve(target.pool()), layout)
+    }
+
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
+        place::choose_pool(&self.pools(map), wish, |pool, wish| self.plan_in(map, pool, wish))
+    }
+
+    fn plan_in(&self, map: &ClusterMap, pool: &Pool, wish: Wish) -> Result<Plan, Unplaceable> {
         let (health, now) = (self.health.lock(), Instant::now());
         let if_short = match wish.was_refused {
             true => Condition::Full,
@@ -166,7 +194,7 @@ impl Objects {
             false => Condition::Doubtful,
         };
         let choose = |if_avoided| {
-            place::choose(map, wish, |server| {
+            place::choose(map, pool, wish, |server| {
                 let condition = match health.condition(map, server, now) {
                     Condition::Doubtful => if_avoided,
                     condition => condition,
@@ -194,7 +222,10 @@ impl Objects {
         why: Unplaceable,
     ) -> Result<Plan, Unplaceable> {
         let mut hopeful = map.clone();
-        let nodes = hopeful.nodes.values_mut();
+        let pool = self.pools(map).resolve(wish.target.pool()).name;
+        let nodes =
+            hopeful.nodes.iter_mut().filter(|(id, _)| map.groups.pool_of_server(**id) == pool);
+        let nodes = nodes.map(|(_, node)| node);
         let mut down: Vec<_> = nodes.filter(|node| node.role == Role::Object && !node.up).collect();
         let turn = wish.turn.objects.checked_rem(down.len());
         down[turn.filter(|_| why == Unplaceable::TooFewServers).ok_or(why)?].up = true;
@@ -272,7 +303,7 @@ impl Objects {
             told.map_err(|failure| Trouble::Failed(witness, failure))?;
         }
         self.health.lock().stored_an_object();
-        self.round.lock().is_in_crowd = 2 * crowded > all;
+        self.rounds.lock().entry(wish.target.pool()).or_default().is_in_crowd = 2 * crowded > all;
         Ok(object)
     }
 

@@ -90,11 +90,13 @@ impl Site {
     }
 
     fn write(&mut self) {
+        let (pools, target) = (Pools::of(&self.map), Target::Prefer(PoolName::DEFAULT));
+        let pool = pools.resolve(target.pool());
         let (layout, random) = (Layout::default(), &mut self.random);
-        let len = [4 << 10, 100 << 10, object_bytes(&self.map, layout)][random.usize(..3)];
+        let len = [4 << 10, 100 << 10, object_bytes(&self.map, pool, layout)][random.usize(..3)];
         let (session, turn) = (SessionId(random.u64(..)), Turn::default());
         let (file, is_pack, was_refused) = (FileId(1), false, false);
-        let wish = Wish { file, is_pack, layout, len, session, turn, was_refused };
+        let wish = Wish { file, is_pack, layout, target, len, session, turn, was_refused };
         let salt = random.u64(..);
         let condition = |server: NodeId| match self.map.is_up(server) {
             true => Condition::Fit { load: salt.wrapping_mul(u64::from(server.0)) },
@@ -102,12 +104,11 @@ impl Site {
         };
         let staying = Vec::from_iter(self.map.nodes.values().filter(|node| node.stays()));
         let domains = BTreeSet::from_iter(staying.iter().map(|node| &node.domain));
-        match choose(&self.map, wish, condition) {
+        match choose(&self.map, pool, wish, condition) {
             Ok(Plan { placement, .. }) => {
                 let spread =
                     Spread::of(&self.map.nodes, self.map.groups.get(placement.group).unwrap());
-                let is_exposed =
-                    spread::Promise::of(&self.map).exposes(placement, &spread.after_exile());
+                let is_exposed = pool.promise.exposes(placement, &spread.after_exile());
                 assert!(!is_exposed, "{placement:?} would be written again and again");
                 let (servers, domain) = (losses_to_survive(staying.len()), domains.len() >= 3);
                 self.written.push(Written { placement, servers, domain });

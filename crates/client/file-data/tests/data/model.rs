@@ -31,7 +31,8 @@ async fn run(seed: u64) {
     let (servers, shard) = (Servers::start(count), Shard::new(seed));
     servers.set_speed(50);
     let stripe_bytes = random.choice([0, 16 << 10, 64 << 10]).unwrap();
-    shard.file().layout = Layout { stripe_count: random.u16(0..4), stripe_bytes };
+    shard.file().layout =
+        Layout { stripe_count: random.u16(0..4), stripe_bytes, ..Layout::default() };
     let settings = Settings {
         inline_bytes: random.choice([Some(0), None, Some(64 * KIB)]).unwrap(),
         write_memory_bytes: random.choice([200 * KIB, 64 * MIB]).unwrap(),

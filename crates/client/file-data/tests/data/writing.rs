@@ -89,7 +89,7 @@ async fn a_commit_may_linger_only_for_a_small_part_of_the_time_that_its_objects_
 #[tokio::test(start_paused = true)]
 async fn a_stripe_count_keeps_a_file_to_that_many_servers_and_parity() {
     let (servers, shard) = (Servers::start(24), Shard::new(1));
-    shard.file().layout = Layout { stripe_count: 4, stripe_bytes: 64 << 10 };
+    shard.file().layout = Layout { stripe_count: 4, stripe_bytes: 64 << 10, ..Layout::default() };
     Handle::open(&servers, &shard).save(0, &noise(1, 8 * MIB)).await;
 
     assert!(shard.objects().iter().all(|object| object.fragment_bytes() == 64 << 10));

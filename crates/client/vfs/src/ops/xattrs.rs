@@ -8,6 +8,7 @@ use shoal_bypass::message::SYNC_XATTR;
 use shoal_client::DirStripe;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
+use shoal_proto::pool::PoolName;
 use shoal_proto::quota::Account;
 use shoal_proto::{Access, Acl, AclKind, Attr, Caller, Errno, FileId, Rights, codec};
 
@@ -44,7 +45,15 @@ pub const LIMIT_XATTR: &str = "system.shoal.limit";
 pub const RETENTION_XATTR: &str = "system.shoal.keep_deleted";
 /// Begins the names that [`usage_xattr`] makes.
 const USAGE_XATTR: &str = "system.shoal.usage.";
-const OWN_XATTRS: [&str; 8] = [
+/// Shows a file's encoded `BytesByPool`.
+pub const BYTES_BY_POOL_XATTR: &str = "shoal.bytes_by_pool";
+/// Shows the names of the pools that take data, as an encoded list.
+pub const POOLS_XATTR: &str = "system.shoal.pools";
+/// Begins the names that [`migrate_xattr`] makes.
+const MIGRATE_XATTR: &str = "system.shoal.migrate.";
+const OWN_XATTRS: [&str; 10] = [
+    BYTES_BY_POOL_XATTR,
+    POOLS_XATTR,
     LAYOUT_XATTR,
     STRIPES_XATTR,
     DISKS_XATTR,
@@ -58,6 +67,12 @@ const OWN_XATTRS: [&str; 8] = [
 /// The name that shows the encoded `Usage` of up to `count` accounts, from `first` on.
 pub fn usage_xattr(first: Account, count: u16) -> String {
     format!("{USAGE_XATTR}{}", hex::encode(codec::encode(&(first, count))))
+}
+
+/// Reading this name moves a file's next segment to `pool`, and shows an encoded `Migrated`. Were it set
+/// instead, the kernel would hold the inode's lock, and so its writers, for as long as that takes.
+pub fn migrate_xattr(pool: PoolName, segment: u64) -> String {
+    format!("{MIGRATE_XATTR}{pool}.{segment}")
 }
 
 pub struct Xattrs {
@@ -74,10 +89,11 @@ impl Xattrs {
     /// Refuses labels and capabilities, which nothing here would enforce. The kernel asks for
     /// the last before every write, so this must need no server.
     pub fn check_name(name: &[u8]) -> Result<(), Errno> {
-        let is_known =
-            [USER, TRUSTED, USAGE_XATTR.as_bytes()].iter().any(|it| name.starts_with(it))
-                || OWN_XATTRS.iter().any(|it| it.as_bytes() == name)
-                || acl::kind(name).is_some();
+        let is_known = [USER, TRUSTED, USAGE_XATTR.as_bytes(), MIGRATE_XATTR.as_bytes()]
+            .iter()
+            .any(|it| name.starts_with(it))
+            || OWN_XATTRS.iter().any(|it| it.as_bytes() == name)
+            || acl::kind(name).is_some();
         is_known.then_some(()).ok_or(Errno::Unsupported)
     }
 
@@ -208,6 +224,20 @@ impl Xattrs {
                 let (first, count) = page.ok_or(Errno::Invalid)?;
                 codec::encode(&client.usage(caller, first, count).await?).into()
             }
+            Ok(BYTES_BY_POOL_XATTR) => {
+                codec::encode(&client.bytes_by_pool(caller, file).await?).into()
+            }
+            Ok(POOLS_XATTR) => codec::encode(&client.pools()).into(),
+            Ok(name) if let Some(step) = name.strip_prefix(MIGRATE_XATTR) => {
+                self.sb.check_writable()?;
+                if self.lacks_owner_s_powers(request, file).await? {
+                    return Err(Errno::NotPermitted);
+                }
+                let (pool, first) = step.split_once('.').ok_or(Errno::Invalid)?;
+                let (pool, first) =
+                    pool.parse().ok().zip(first.parse().ok()).ok_or(Errno::Invalid)?;
+                codec::encode(&Box::pin(client.migrate(caller, file, first, pool)).await?).into()
+            }
             Ok(RETENTION_XATTR) => {
                 let project = client.committed(caller, file).await?.access.project;
                 client.retention(file.shard(), caller, project).await?.as_secs().to_string().into()
@@ -230,16 +260,16 @@ impl Xattrs {
         let (client, caller) = (&self.sb.client, &request.caller);
         let set = |set| async { client.set_attr(caller, file, set).await.map(drop) };
         match name {
-            LAYOUT_XATTR | STRIPES_XATTR
-                if request.is_confined_root(Capability::ActAsOwner)
-                    && client.committed(caller, file).await?.access.uid != caller.uid =>
-            {
+            LAYOUT_XATTR | STRIPES_XATTR if self.lacks_owner_s_powers(request, file).await? => {
                 Err(Errno::NotPermitted)
             }
             LAYOUT_XATTR => {
                 let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
-                set(SetAttr { layout: Some(layout.ok_or(Errno::Invalid)?), ..SetAttr::default() })
-                    .await
+                let layout = layout.ok_or(Errno::Invalid)?;
+                let mut named =
+                    [layout.pool, layout.first_pool].into_iter().filter(|it| !it.is_default());
+                named.try_for_each(|pool| client.check_pool(pool))?;
+                set(SetAttr { layout: Some(layout), ..SetAttr::default() }).await
             }
             STRIPES_XATTR => client.split(caller, file, decimal(value)?).await,
             PROJECT_XATTR if request.is_confined_root(Capability::Administer) => {
@@ -260,6 +290,17 @@ impl Xattrs {
             }
             _ => Err(Errno::Unsupported),
         }
+    }
+
+    /// Whether the caller is a root that may not act for the owner of `file`. A shard would let it.
+    async fn lacks_owner_s_powers(
+        &self,
+        request: &Request<'_>,
+        file: FileId,
+    ) -> Result<bool, Errno> {
+        let caller = &request.caller;
+        Ok(request.is_confined_root(Capability::ActAsOwner)
+            && self.sb.client.committed(caller, file).await?.access.uid != caller.uid)
     }
 
     async fn set_acl(

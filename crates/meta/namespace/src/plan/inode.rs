@@ -40,6 +40,8 @@ impl Planner<'_> {
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
+        let has_pools = set.layout.is_some_and(|layout| layout != layout.without_pools());
+        require(!has_pools || self.setting.level >= Level::FOUR, Errno::Unsupported)?;
         if let Some(Rewrite { delegation, .. }) = set.rewrite {
             require(
                 set.size == Some(0) && delegation != Some(Generation::CREATOR),

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -7,11 +8,12 @@ use serde::Serialize;
 use shoal_client::Disk;
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
+use shoal_proto::pool::PoolName;
 
 use crate::output::{Output, table};
 use crate::reach;
 
-/// Show how full each server's disk is. Sizes are raw: copies and parity count as used.
+/// Show how full each server's disk and each pool is. Sizes are raw: copies and parity count as used.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal df -h /scratch", disable_help_flag = true)]
 pub struct Args {
@@ -35,7 +37,10 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct Usage {
+    #[serde(serialize_with = "with_pools")]
     servers: Vec<Disk>,
+    /// Of their servers that are up.
+    pools: BTreeMap<PoolName, Space>,
     /// Of the object servers that are up.
     total: Space,
     /// Of the metadata servers that are up.
@@ -59,13 +64,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let [total, metadata] = [Role::Object, Role::Meta].map(|role| {
         servers.iter().filter(|disk| disk.role == role && disk.is_up).map(|disk| disk.space).sum()
     });
+    let mut pools = BTreeMap::<PoolName, Space>::new();
+    for disk in servers.iter().filter(|disk| disk.role == Role::Object && disk.is_up) {
+        let sum = pools.entry(disk.pool).or_default();
+        *sum = [*sum, disk.space].into_iter().sum();
+    }
     args.output.print(&Usage {
+        pools,
         servers,
         total,
         metadata,
         has_units: args.human_readable,
         shows_inodes: args.inodes,
     })
+}
+
+/// A `Disk` by itself has its pool in a form that suits only the wire.
+fn with_pools<S: serde::Serializer>(disks: &[Disk], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(disks.iter().map(|Disk { server, role, is_up, space, inodes, pool }| {
+        let pool = (*role == Role::Object).then_some(pool);
+        serde_json::json!({
+            "server": server, "role": role, "is_up": is_up, "space": space, "inodes": inodes, "pool": pool
+        })
+    }))
 }
 
 impl Usage {
@@ -99,7 +120,10 @@ impl fmt::Display for Usage {
             row(format!("{server}{}", if *is_up { "" } else { " (down)" }), *space)
         });
         let sums = [("all metadata", self.metadata), ("all file data", self.total)];
-        let rows = servers.chain(sums.map(|(name, space)| row(name.into(), space)));
+        let pools =
+            self.pools.iter().filter(|(pool, _)| self.pools.len() > 1 || !pool.is_default());
+        let pools = pools.map(|(pool, space)| row(format!("pool {pool}"), *space));
+        let rows = servers.chain(pools).chain(sums.map(|(name, space)| row(name.into(), space)));
         table(["SERVER", "SIZE", "USED", "FREE", "USE"], rows).fmt(f)
     }
 }

@@ -11,6 +11,7 @@ use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES, Source};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
 use shoal_proto::object::Part;
+use shoal_proto::pool::{BytesByPool, PoolName};
 use shoal_proto::{Caller, FileId, HashSet, Rights};
 
 use crate::output::Output;
@@ -26,6 +27,9 @@ pub struct Args {
     /// Print only the stripe size.
     #[arg(short = 'S', long, group = "only")]
     stripe_size: bool,
+    /// Print only the pool of new bytes.
+    #[arg(short, long, group = "only")]
+    pool: bool,
     /// As in `lfs`. A directory's files are never listed, so this changes nothing.
     #[arg(short, long)]
     directory: bool,
@@ -49,8 +53,22 @@ pub struct Stripe {
     path: PathBuf,
     stripe_count: i32,
     stripe_size: u32,
+    /// Of new bytes, but for the `first_bytes`.
+    #[serde(skip_serializing_if = "PoolName::is_default")]
+    pool: PoolName,
+    #[serde(flatten)]
+    first: Option<First>,
+    /// Where the bytes of a file are now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pools: Option<BytesByPool>,
     #[serde(flatten)]
     spread: Option<Spread>,
+}
+
+#[derive(Serialize)]
+struct First {
+    first_pool: PoolName,
+    first_bytes: u64,
 }
 
 #[derive(Default, Serialize)]
@@ -70,18 +88,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.verbose && stripe.path.is_file() {
         stripe.spread = Some(Spread::of(&stripe.path)?);
     }
-    match (args.output.json, args.stripe_count, args.stripe_size) {
-        (false, true, _) => args.output.print(&stripe.stripe_count),
-        (false, _, true) => args.output.print(&stripe.stripe_size),
-        _ => args.output.print(&stripe),
+    match args.output.json {
+        false if args.stripe_count => args.output.print(&stripe.stripe_count),
+        false if args.stripe_size => args.output.print(&stripe.stripe_size),
+        false if args.pool => args.output.print(&stripe.pool),
+        _ => {
+            stripe.pools = reach::ask_new_mount(&stripe.path, shoal_vfs::BYTES_BY_POOL_XATTR)?;
+            args.output.print(&stripe)
+        }
     }
 }
 
 impl Stripe {
-    pub fn new(path: PathBuf, Layout { stripe_count, stripe_bytes }: Layout) -> Self {
+    pub fn new(path: PathBuf, layout: Layout) -> Self {
+        let Layout { stripe_count, stripe_bytes, pool, first_pool, first_bytes } = layout;
+        let first = (first_bytes > 0).then_some(First { first_pool, first_bytes });
         let stripe_count =
             if stripe_count == Layout::EVERY_SERVER { -1 } else { stripe_count.into() };
-        Self { path, stripe_count, stripe_size: stripe_bytes, spread: None }
+        Self {
+            path,
+            stripe_count,
+            stripe_size: stripe_bytes,
+            pool,
+            first,
+            pools: None,
+            spread: None,
+        }
     }
 }
 
@@ -144,7 +176,8 @@ async fn extents(client: &Client, caller: &Caller, file: FileId) -> anyhow::Resu
 impl fmt::Display for Stripe {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let note = |is_default, text| if is_default { text } else { "" };
-        let Self { path, stripe_count: count, stripe_size: size, spread } = self;
+        let Self { path, stripe_count: count, stripe_size: size, pool, first, pools, spread } =
+            self;
         writeln!(f, "{}", path.display())?;
         writeln!(f, "stripe_count: {count}{}", note(*count == 0, " (widens as the file grows)"))?;
         writeln!(
@@ -152,6 +185,20 @@ impl fmt::Display for Stripe {
             "stripe_size:  {size}{}",
             note(*size == 0, " (grows with the file, to 1 MiB)")
         )?;
+        match first {
+            Some(First { first_pool, first_bytes }) => writeln!(
+                f,
+                "pool:         {first_pool} up to {}, then {pool}",
+                ByteSize(*first_bytes)
+            )?,
+            None if pool.is_default() => {}
+            None => writeln!(f, "pool:         {pool}")?,
+        }
+        for (pool, &bytes) in
+            pools.iter().filter(|it| !it.keys().all(PoolName::is_default)).flatten()
+        {
+            writeln!(f, "stored:       {} in {pool}", ByteSize(bytes))?;
+        }
         let Some(Spread { extents, codes, servers }) = spread else { return Ok(()) };
         writeln!(f, "extents:      {extents}")?;
         for (title, table) in [("kept as:", codes), ("on servers:", servers)] {

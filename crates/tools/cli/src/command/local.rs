@@ -6,6 +6,7 @@ use shoal_backup::Backup;
 use shoal_local::{Cluster, Error, Node, Shape};
 use shoal_proto::manager::Request;
 use shoal_proto::meta::SetAttr;
+use shoal_proto::pool::PoolName;
 use shoal_proto::{Caller, FileId, ReplicaCount};
 
 use crate::output::{Output, table};
@@ -27,6 +28,7 @@ pub struct Args {
 const EXAMPLES: &str = "\
 Examples:
   shoal local up --dir /tmp/shoal --meta 4 --object 6 --mounts 2
+  shoal local up --dir /tmp/tiers --object 18 --pools flash=6,disk=12
   shoal local status --dir /tmp/shoal
   shoal local start --dir /tmp/shoal meta2
   shoal local down --dir /tmp/shoal";
@@ -43,6 +45,9 @@ enum Verb {
         /// How many object servers [default: as before, or 3].
         #[arg(long, value_name = "N")]
         object: Option<usize>,
+        /// How many of the object servers each pool has [default: as before, or all in one].
+        #[arg(long, value_name = "NAME=N,...", value_delimiter = ',', value_parser = pool_size)]
+        pools: Vec<(PoolName, usize)>,
         /// How many independent clients to mount, under DIR/mnt [default: as before, or 1].
         #[arg(long, value_name = "N")]
         mounts: Option<usize>,
@@ -73,14 +78,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             dir.display()
         ),
         (
-            Verb::Up { meta, object, mounts, replicas, .. },
+            Verb::Up { meta, object, pools, mounts, replicas, .. },
             old @ (Ok(_) | Err(Error::NoCluster(_))),
         ) => {
             recount = replicas.filter(|count| old.as_ref().is_ok_and(|it| it.replicas() != *count));
             let before = old.map_or(DEFAULT, |cluster| cluster.shape());
+            let pooled = pools.iter().fold(0, |sum, (_, size)| size.saturating_add(sum));
             let shape = Shape {
                 meta: meta.unwrap_or(before.meta),
-                object: object.unwrap_or(before.object),
+                object: object.unwrap_or(before.object.max(pooled)),
                 mounts: mounts.unwrap_or(before.mounts),
             };
             if !shape.survives_a_loss() {
@@ -92,7 +98,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 anyhow::ensure!(recount.is_none(), "{advice}; add --meta 5");
                 tracing::warn!("{advice}; until there are, each shard has three");
             }
-            Cluster::create_with(&program, &args.dir, shape, *replicas)?
+            if shape.object >= 6 && pools.iter().any(|(_, size)| *size < 6) {
+                tracing::warn!("a pool of under six servers survives the loss of only one");
+            }
+            Cluster::create_with(&program, &args.dir, shape, *replicas, pools)?
         }
         (_, cluster) => cluster?,
     };
@@ -123,6 +132,11 @@ fn restore(cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
     }
     backup.verify()?;
     Ok(cluster.restore(dir)?)
+}
+
+fn pool_size(text: &str) -> anyhow::Result<(PoolName, usize)> {
+    let Some((name, size)) = text.split_once('=') else { anyhow::bail!("write it as NAME=N") };
+    Ok((name.parse()?, size.parse()?))
 }
 
 /// A file system's root starts out as root's, where the user whose cluster it is could do nothing.

@@ -34,6 +34,7 @@ mod local;
 mod manager;
 mod manpages;
 mod meta;
+mod migrate;
 mod mount;
 mod object;
 mod project;
@@ -63,6 +64,7 @@ commands! {
     Undelete => undelete,
     Getstripe => getstripe,
     Setstripe => setstripe,
+    Migrate => migrate,
     Getdirstripe => getdirstripe,
     Setdirstripe => setdirstripe,
     Quota => quota,

@@ -186,7 +186,7 @@ fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
     const BYTES: u64 = 160 * MIB;
     let cluster = cluster!(object: 3);
     let user = User::of(&cluster);
-    let layout = Some(Layout { stripe_count: 0, stripe_bytes: 16 << 10 });
+    let layout = Some(Layout { stripe_count: 0, stripe_bytes: 16 << 10, ..Layout::default() });
     let narrow =
         user.client.paths(&user.caller).set_attr("/", SetAttr { layout, ..SetAttr::default() });
     user.runtime.block_on(narrow).unwrap();

@@ -5,6 +5,7 @@ mod levels;
 mod managers;
 mod monitoring;
 mod old_disks;
+mod pools;
 mod removal;
 mod replicas;
 mod servers;

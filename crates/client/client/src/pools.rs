@@ -1,0 +1,112 @@
+//! Which pools a file's bytes are in, and moving them to another.
+
+use serde::{Deserialize, Serialize};
+use shoal_file_data::Link;
+use shoal_proto::data::SEGMENT_BYTES;
+use shoal_proto::level::Level;
+use shoal_proto::meta::{Intent, Query};
+use shoal_proto::pool::{BytesByPool, PoolName, Pools};
+use shoal_proto::{Caller, Errno, FileId, Rights};
+
+use crate::Client;
+use crate::file::Permit;
+use crate::request::{errno, unpack};
+use crate::session_state::SessionState;
+
+/// What one call of [`Client::migrate`] has done.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Migrated {
+    pub bytes: u64,
+    /// The segment to go on from, unless that was the file's last.
+    pub next: Option<u64>,
+}
+
+impl Client {
+    /// Those that take data.
+    pub fn pools(&self) -> Vec<PoolName> {
+        Pools::of(&self.map()).iter().map(|pool| pool.name).collect()
+    }
+
+    /// Gives `EINVAL` unless a pool of this name takes data.
+    pub fn check_pool(&self, pool: PoolName) -> Result<(), Errno> {
+        self.pools().contains(&pool).then_some(()).ok_or(Errno::Invalid)
+    }
+
+    /// Of the committed bytes. Those that live with the inode are in no pool.
+    pub async fn bytes_by_pool(&self, caller: &Caller, file: FileId) -> Result<BytesByPool, Errno> {
+        let caller = &Caller { leaves_atimes: self.map().has_level(Level::FOUR), ..caller.clone() };
+        let open = Query::Inode { file, intent: Intent::Open(Rights::READ), silent: Vec::new() };
+        let node = unpack!(self.query(file.shard(), caller, open).await?, Node(node) => node)?;
+        let (mut sums, mut first) = (BytesByPool::new(), 0);
+        let Some(capability) = node.opened.map(|it| it.capability) else { return Ok(sums) };
+        while first < node.attr.size.div_ceil(SEGMENT_BYTES) {
+            let query = Query::Segments { capability, first, count: u32::MAX };
+            let page = self.query(file.shard(), caller, query).await?;
+            let (segments, next) =
+                unpack!(page, Segments { segments, next, .. } => (segments, next))?;
+            let (mut map, extents) =
+                (self.map(), Vec::from_iter(segments.into_iter().flat_map(|it| it.extents)));
+            if extents.iter().any(|it| !it.is_inline() && map.groups.pool_of_extent(it).is_none()) {
+                map = self.session().refresh_map(map.epoch + 1).await;
+            }
+            map.groups.count_by_pool(&extents, &mut sums);
+            first = next;
+        }
+        Ok(sums)
+    }
+
+    /// Moves the first segment from `first` on that has bytes into `pool`. Only the file's owner may.
+    ///
+    /// A second session does the work, since each commit of this one's writes to the file would give up
+    /// the copies that are under way.
+    pub async fn migrate(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        first: u64,
+        pool: PoolName,
+    ) -> Result<Migrated, Errno> {
+        if !self.map().has_level(Level::FOUR) {
+            return Err(Errno::Unsupported);
+        }
+        self.check_pool(pool)?;
+        let start = || Self::start(self.0.endpoint.clone(), self.0.options.clone());
+        let migrator = self.0.migrator.get_or_try_init(start).await.map_err(|_| Errno::TimedOut)?;
+        loop {
+            let state = migrator.session_state().await?;
+            state.session.refresh_map(self.map().epoch).await;
+            match migrate_in(&state, caller, file, first, pool).await {
+                Err(_) if state.session.is_ended() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+async fn migrate_in(
+    state: &SessionState,
+    caller: &Caller,
+    file: FileId,
+    first: u64,
+    pool: PoolName,
+) -> Result<Migrated, Errno> {
+    let answer = state.query(file.shard(), caller, Query::Migrate(file)).await.map_err(errno)?;
+    let permit =
+        Permit::new(state.session.id(), caller.clone(), unpack!(answer, Capability(it) => it)?);
+    let link = state.files.link(&permit);
+    // A wide page skips a hole of any size in one step, but is a waste in a file that has none.
+    let mut page = link.segments(first, 1).await?;
+    if page.segments.is_empty() {
+        page = link.segments(first, u32::MAX).await?;
+    }
+    let (bytes, next) = match page.segments.first() {
+        Some(segment) => (state.data.migrate(&link, segment.index, pool).await?, segment.index + 1),
+        None => (0, page.next),
+    };
+    Ok(Migrated { bytes, next: (next < page.attr.size.div_ceil(SEGMENT_BYTES)).then_some(next) })
+}
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Migrated, BytesByPool)>("mount: pools");
+}

@@ -1,0 +1,78 @@
+//! Pools, as an operator adds one and as users choose and change them.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, run};
+
+use super::complaint;
+
+const MIB: usize = 1 << 20;
+
+fn pools_of(cluster: &TestCluster, name: &str) -> Value {
+    let shown = run(cluster.tool("getstripe --json").arg(cluster.mount(1).join(name)));
+    serde_json::from_str::<Value>(&shown).unwrap()["pools"].take()
+}
+
+#[test]
+fn bytes_go_to_the_chosen_pools_and_their_owner_moves_them_under_a_running_program() {
+    let cluster = cluster!(object: 3, mounts: 2);
+    let up = |more: &str| {
+        let mut command = cluster.tool(&format!("local up {more} --dir"));
+        command.arg(cluster.local().dir());
+        command
+    };
+    assert!(complaint(&mut up("--object 4 --pools flash=3")).contains("raise --object"));
+    assert!(complaint(&mut up("--object 4 --pools flash=1")).contains("needs two or more"));
+    run(&mut up("--object 9 --pools flash=3,disk=3"));
+    let top = cluster.mount(0);
+    let tool = |arguments: &str, name: &str| {
+        let mut command = cluster.tool(arguments);
+        command.arg(top.join(name));
+        command
+    };
+    let is_known =
+        |pool| tool(&format!("migrate -p {pool}"), "").output().unwrap().status.success();
+    eventually("the mount knows the new pools", super::TIMEOUT, || {
+        is_known("flash") && is_known("disk")
+    });
+    assert!(run(&mut tool("df", "")).contains("pool flash"));
+    for wrong in ["setstripe -p tape", "migrate -p tape"] {
+        assert!(complaint(&mut tool(wrong, "")).contains("there is no pool tape"));
+    }
+
+    run(&mut tool("setstripe -E 1M -p flash -E -1 -p disk", ""));
+    let mut bytes = vec![0; 35 * MIB];
+    fastrand::fill(&mut bytes);
+    fs::create_dir(top.join("run")).unwrap();
+    fs::write(top.join("run/large"), &bytes).unwrap();
+    chmod(&top.join("run/large"), 0o444);
+    assert_eq!(pools_of(&cluster, "run/large"), json!({"flash": MIB, "disk": 34 * MIB}));
+
+    run(Command::new("cp").arg("/bin/sh").arg(top.join("run/sh")));
+    let mut program = Command::new(top.join("run/sh")).stdin(Stdio::piped()).spawn().unwrap();
+    let mut migrate = tool("migrate -p flash --json", "run");
+    if nix::unistd::geteuid().is_root() {
+        assert!(complaint(migrate.uid(1000)).contains("not permitted"));
+        run(Command::new("chown").args(["-R", "1000"]).arg(top.join("run")));
+    }
+    let times = || {
+        let found = fs::metadata(cluster.mount(1).join("run/large")).unwrap();
+        (found.accessed().unwrap(), found.modified().unwrap(), found.ctime(), found.ctime_nsec())
+    };
+    let before = times();
+    let mut moved = || serde_json::from_str::<Value>(&run(&mut migrate)).unwrap()["bytes"].take();
+    assert!(moved().as_u64() >= Some(34 * MIB as u64));
+    assert_eq!(moved(), 0);
+    assert_eq!(pools_of(&cluster, "run/large"), json!({"flash": 35 * MIB}));
+    assert_eq!(times(), before);
+    assert!(fs::read(cluster.mount(1).join("run/large")).unwrap() == bytes);
+
+    run(&mut tool("migrate -p disk", "run/sh"));
+    let size = fs::metadata("/bin/sh").unwrap().len();
+    assert_eq!(pools_of(&cluster, "run/sh"), json!({"disk": size}));
+    assert!(program.wait().unwrap().success());
+}

@@ -1,0 +1,267 @@
+//! Stories of pools: spilling, packs, repair, and migration beside writers while nodes fail.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures_util::future::try_join_all;
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::data::Layout;
+use shoal_proto::manager::Verb;
+use shoal_proto::map::Role;
+use shoal_proto::marks::{self, Mark};
+use shoal_proto::meta::SetAttr;
+use shoal_proto::object::Depth;
+use shoal_proto::pool::{BytesByPool, PoolName};
+use shoal_proto::{Caller, Errno};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::perform::DIRECT_READ;
+use crate::user::{User, users};
+use crate::world::Host;
+use crate::{audit, panics};
+
+const DISK: PoolName = PoolName::DEFAULT;
+const FILE_BYTES: usize = 200_000;
+
+fn flash() -> PoolName {
+    "flash".parse().unwrap()
+}
+
+/// Adds seven servers of flash to a cluster of eight disks, and tells `story` which they are.
+fn tell_of(seeds: std::ops::Range<u64>, story: impl Fn(&mut Cluster, &[Host])) {
+    let with_flash = |seed| {
+        let domains = Vec::from_iter((0..8).map(|nth| format!("rack{nth}")));
+        let mut cluster = Cluster::boot_in(seed, &domains);
+        cluster.world.run_for(10_000);
+        (0..7).for_each(|_| cluster.add_server_to(Role::Object, flash()));
+        cluster.world.run_for(15_000);
+        let hosts = cluster.hosts_of(Some(Role::Object));
+        story(&mut cluster, &hosts[8..]);
+    };
+    seeds.for_each(|seed| assert_eq!(panics::catch(|| with_flash(seed)), Ok(()), "seed {seed}"));
+}
+
+fn contents(seed: u64) -> Vec<u8> {
+    let mut bytes = vec![0; FILE_BYTES];
+    Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+/// Leaves the file open.
+async fn write(client: &Client, nth: u64, layout: Layout) -> File {
+    let root = Caller::root();
+    let flags = OpenFlags::WRITE.create_new(0o644);
+    let set = SetAttr { layout: Some(layout), ..SetAttr::default() };
+    client.paths(&root).set_attr("/", set).await.unwrap();
+    let file = client.paths(&root).open(format!("/{nth}"), flags).await.unwrap();
+    file.write(0, &contents(nth)).await.unwrap();
+    file
+}
+
+fn all_in(pool: PoolName) -> Layout {
+    Layout { pool, ..Layout::default() }
+}
+
+async fn read(client: &Client, nth: u64, flags: OpenFlags) -> Result<Vec<u8>, Errno> {
+    let file = client.paths(&Caller::root()).open(format!("/{nth}"), flags).await?;
+    Ok(file.read(0, 2 * FILE_BYTES).await?.into())
+}
+
+async fn pools_of(client: &Client, nth: u64) -> BytesByPool {
+    let root = Caller::root();
+    let file = client.paths(&root).stat(format!("/{nth}")).await.unwrap().file;
+    client.bytes_by_pool(&root, file).await.unwrap()
+}
+
+async fn migrate(client: &Client, nth: u64, pool: PoolName) -> Result<u64, Errno> {
+    let root = Caller::root();
+    let file = client.paths(&root).resolve(format!("/{nth}")).await?.file;
+    Ok(client.migrate(&root, file, 0, pool).await?.bytes)
+}
+
+fn await_health(cluster: &mut Cluster, user: &User) {
+    let is_healthy = |_| {
+        cluster.world.run_for(2000);
+        user.run(cluster, audit::problems).is_ok()
+    };
+    assert!((0..60).any(is_healthy));
+}
+
+#[test]
+fn packs_and_rebuilt_fragments_stay_in_their_pool() {
+    tell_of(0..2, |cluster, flash_hosts| {
+        let [writer, reader] = users(cluster);
+        let pool = |nth: u64| [flash(), DISK][nth as usize % 2];
+        marks::take();
+        writer.run(cluster, async move |client| {
+            let mut files = Vec::new();
+            for nth in 0..20 {
+                files.push(write(client, nth, all_in(pool(nth))).await);
+            }
+            client.session().suspect_congestion();
+            try_join_all(files.into_iter().map(File::close)).await.unwrap();
+            for nth in 0..20 {
+                assert_eq!(pools_of(client, nth).await, [(pool(nth), FILE_BYTES as u64)].into());
+            }
+        });
+        assert!(marks::take()[&Mark("files shared a pack")] >= 2);
+
+        let fullest =
+            flash_hosts.iter().max_by_key(|it| cluster.servers[it].drive.fragment_bytes());
+        let lost = *fullest.unwrap();
+        cluster.kill(lost);
+        cluster.operate(lost, Verb::Drain);
+        cluster.world.run_for(10_000);
+        await_health(cluster, &writer);
+
+        let disks = cluster.hosts_of(Some(Role::Object)).into_iter().take(8);
+        let two_more = flash_hosts.iter().copied().filter(|it| *it != lost).take(2);
+        disks.chain(two_more).for_each(|host| cluster.kill(host));
+        reader.run(cluster, async |client| {
+            for nth in (0..20).step_by(2) {
+                assert!(read(client, nth, DIRECT_READ).await == Ok(contents(nth)), "file {nth}");
+            }
+        });
+    });
+}
+
+#[test]
+fn writes_spill_from_a_full_pool_and_a_migration_into_it_fails_and_loses_nothing() {
+    tell_of(0..2, |cluster, flash_hosts| {
+        let [user] = users(cluster);
+        flash_hosts.iter().for_each(|host| cluster.servers[host].drive.set_fragment_room(1));
+        // The first write learns it from the servers, and the second from the map.
+        for nth in 0..2 {
+            user.run(cluster, async move |client| {
+                write(client, nth, all_in(flash())).await.close().await.unwrap();
+                assert!(!client.map().has_full_disks(), "deleted files would give way in vain");
+                assert_eq!(migrate(client, nth, flash()).await, Err(Errno::NoSpace));
+                assert_eq!(pools_of(client, nth).await, [(DISK, FILE_BYTES as u64)].into());
+                assert!(read(client, nth, DIRECT_READ).await == Ok(contents(nth)));
+            });
+            cluster.world.run_for(15_000);
+        }
+    });
+}
+
+/// What the writer, the migrator and the reader of file 0 share.
+#[derive(Default)]
+struct Race {
+    /// The file after each change that has begun.
+    versions: RefCell<Vec<Vec<u8>>>,
+    /// The latest of those that is acknowledged.
+    saved: Cell<usize>,
+    migrations: Cell<usize>,
+    reads: Cell<usize>,
+    is_over: Cell<bool>,
+}
+
+impl Race {
+    async fn keep_changing(&self, client: &Client, mut rng: Rng) {
+        let (root, mut bytes) = (Caller::root(), contents(0));
+        while !self.is_over.get() {
+            let at = rng.usize(FILE_BYTES / 4..FILE_BYTES);
+            let patch =
+                (rng.u8(..8) > 0).then(|| contents(rng.u64(..))[..rng.usize(1..40_000)].to_vec());
+            let size = patch.as_ref().map_or(at, |patch| bytes.len().max(at + patch.len()));
+            bytes.resize(size, 0);
+            patch.iter().for_each(|patch| bytes[at..][..patch.len()].copy_from_slice(patch));
+            self.versions.borrow_mut().push(bytes.clone());
+            let change = async || {
+                let Some(patch) = &patch else {
+                    let cut = SetAttr { size: Some(size as u64), ..SetAttr::default() };
+                    return client.paths(&root).set_attr("/0", cut).await.map(drop);
+                };
+                let file = client.paths(&root).open("/0", OpenFlags::WRITE).await?;
+                file.write(at as u64, patch).await?;
+                file.close().await
+            };
+            while change().await.is_err() {}
+            self.saved.set(self.saved.get() + 1);
+            sleep(Duration::from_millis(rng.u64(..300))).await;
+        }
+    }
+
+    async fn keep_migrating(&self, client: &Client) {
+        for pool in [DISK, flash()].into_iter().cycle().take_while(|_| !self.is_over.get()) {
+            let has_moved = migrate(client, 0, pool).await.is_ok_and(|bytes| bytes > 0);
+            self.migrations.set(self.migrations.get() + usize::from(has_moved));
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+
+    async fn keep_reading(&self, client: &Client) {
+        let manners = [DIRECT_READ, OpenFlags::READ].into_iter().cycle();
+        for flags in manners.take_while(|_| !self.is_over.get()) {
+            let oldest = self.saved.get();
+            if let Ok(bytes) = read(client, 0, flags).await {
+                assert!(
+                    self.versions.borrow()[oldest..].contains(&bytes),
+                    "an old or foreign byte"
+                );
+                self.reads.set(self.reads.get() + 1);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+#[test]
+fn migrations_beside_a_writer_show_no_old_or_foreign_byte_while_nodes_fail() {
+    tell_of(0..2, |cluster, _| {
+        let ([writer, migrator, reader], mut rng) = (users(cluster), cluster.world.rng.fork());
+        writer.run(cluster, async |client| {
+            let layout = Layout { first_pool: flash(), first_bytes: 70_001, ..Layout::default() };
+            write(client, 0, layout).await.close().await.unwrap();
+            assert_eq!(pools_of(client, 0).await, [(flash(), 70_001), (DISK, 129_999)].into());
+        });
+        let race = Rc::new(Race { versions: vec![contents(0)].into(), ..Race::default() });
+        let ([one, two, three], changes) = ([(); 3].map(|()| race.clone()), rng.fork());
+        let ends = [
+            // The writer's client migrates too, so two migrations also meet each other.
+            writer.begin(async move |it| {
+                _ = tokio::join!(one.keep_changing(it, changes), one.keep_migrating(it))
+            }),
+            migrator.begin(async move |client| two.keep_migrating(client).await),
+            reader.begin(async move |client| three.keep_reading(client).await),
+        ];
+
+        let servers = cluster.hosts_of(None);
+        for role in [Role::Object, Role::Meta, Role::Manager, Role::Object, Role::Meta] {
+            cluster.world.run_for(rng.u64(500..3000));
+            let victim = rng.choice(cluster.hosts_of(Some(role))).unwrap();
+            match rng.u8(..3) {
+                0 => cluster.kill(victim),
+                1 => cluster.world.set_paused(victim, true),
+                _ => cluster.world.network.set_dark(victim, true),
+            }
+            cluster.world.run_for(rng.u64(500..6000));
+            cluster.world.network.set_dark(victim, false);
+            cluster.start(victim);
+            cluster.world.set_paused(victim, false);
+        }
+        // Perhaps in the middle of a copy, and until it is evicted.
+        cluster.part(&[migrator.host], &servers);
+        cluster.world.run_for(rng.u64(1000..50_000));
+        cluster.reunite(&[migrator.host], &servers);
+        cluster.world.run_for(8000);
+        race.is_over.set(true);
+        assert!(cluster.world.run_until(60_000, || ends.iter().all(|end| !end.is_empty())));
+        let counts = [&race.saved, &race.migrations, &race.reads].map(Cell::get);
+        assert!(counts.iter().all(|count| *count > 30), "it did too little: {counts:?}");
+
+        migrator.run(cluster, async |client| migrate(client, 0, DISK).await).unwrap();
+        cluster.world.run_for(150_000);
+        await_health(cluster, &reader);
+        let last = race.versions.take().pop().unwrap();
+        reader.run(cluster, async move |client| {
+            assert!(read(client, 0, DIRECT_READ).await == Ok(last));
+            assert_eq!(Vec::from_iter(pools_of(client, 0).await.into_keys()), [DISK]);
+            let found = shoal_fsck::check(&client.session(), Depth::Bytes, &drop).await.unwrap();
+            assert_eq!((found.objects.missing_objects, found.objects.orphan_objects), (0, 0));
+        });
+    });
+}
