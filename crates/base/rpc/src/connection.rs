@@ -304,12 +304,14 @@ impl Wire {
 
     fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.writing.is_empty() {
-            let mut slices = [IoSlice::new(&[]); WRITE_CHUNKS];
-            for (slice, chunk) in slices.iter_mut().zip(&self.writing) {
-                *slice = IoSlice::new(chunk);
-            }
-            let slices = &slices[..self.writing.len().min(WRITE_CHUNKS)];
-            let mut written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
+            let stream = Pin::new(&mut self.stream);
+            // `send` goes straight to the socket, where `writev` passes the checks of a file first.
+            let mut written = ready!(if self.writing.len() == 1 {
+                stream.poll_write(cx, &self.writing[0])
+            } else {
+                let chunks = self.writing.iter().take(WRITE_CHUNKS);
+                stream.poll_write_vectored(cx, &Vec::from_iter(chunks.map(|it| IoSlice::new(it))))
+            })?;
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }

@@ -6,7 +6,7 @@
 //!
 //! If a reader stays silent, those files are kept, but count against no quota until somebody reports them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use shoal_namespace::{Namespace, Record};
@@ -14,7 +14,7 @@ use shoal_proto::level::Level;
 use shoal_proto::lock::{CensusId, Recall};
 use shoal_proto::meta::FromShard;
 use shoal_proto::timeouts::{CENSUS_DEADLINE, READER_GRACE, RESEND_PERIOD};
-use shoal_proto::{Attr, FileId, SessionId, Time};
+use shoal_proto::{Attr, FileId, HashMap, SessionId, Time};
 
 use crate::Output;
 use crate::leader::{Blocked, Leader, Turn};
@@ -30,7 +30,7 @@ pub struct Census {
     silent: BTreeSet<SessionId>,
     resend_at: Time,
     /// For each reader that this leader has served, the serials of the files that it may hold.
-    served: BTreeMap<SessionId, RangeInclusive<u64>>,
+    served: HashMap<SessionId, RangeInclusive<u64>>,
     /// Earlier leaders have shown their readers no file after this one.
     first_serial: u64,
     /// Those of `served` that are yet to be logged.
