@@ -25,6 +25,8 @@ use crate::{
 
 /// The most pieces handed to one write.
 const WRITE_CHUNKS: usize = 128;
+/// How long a corked outbox waits for another frame.
+const CORK: Duration = Duration::from_millis(1);
 
 /// Why a connection has ended.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +68,7 @@ pub(crate) struct Wire {
     /// Taken from the outbox, and not yet written.
     writing: VecDeque<Bytes>,
     gathering: Gathering,
+    cork: Option<Pin<Box<Sleep>>>,
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
@@ -224,6 +227,7 @@ impl Wire {
             outbox,
             writing: VecDeque::new(),
             gathering: Gathering::Never,
+            cork: None,
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
@@ -267,8 +271,9 @@ impl Wire {
             if orders.is_closed {
                 return Err(Closed::Dismissed);
             }
-            if orders.is_due && self.writing.is_empty() && self.has_gathered(cx) {
-                self.writing = self.outbox.take();
+            let is_due = orders.is_due || orders.is_corked && self.is_uncorked(cx);
+            if is_due && self.writing.is_empty() && self.has_gathered(cx) {
+                (self.writing, self.cork) = (self.outbox.take(), None);
             }
             let had_work = !self.writing.is_empty();
             if self.poll_write(cx)?.is_ready() && had_work {
@@ -288,6 +293,10 @@ impl Wire {
                 Verdict::Dead => return Err(Closed::Silent),
             }
         }
+    }
+
+    fn is_uncorked(&mut self, cx: &mut Context<'_>) -> bool {
+        self.cork.get_or_insert_with(|| Box::pin(sleep(CORK))).as_mut().poll(cx).is_ready()
     }
 
     fn has_gathered(&mut self, cx: &mut Context<'_>) -> bool {

@@ -53,6 +53,8 @@ struct Queue {
     bytes: usize,
     limit: usize,
     is_due: bool,
+    /// It falls due within a moment. See [`Outbox::send_soon`].
+    is_corked: bool,
     is_expecting: bool,
     is_closed: bool,
     connection: Option<Waker>,
@@ -133,6 +135,7 @@ impl Queue {
 /// What a connection finds when it looks at its outbox.
 pub(crate) struct Orders {
     pub is_due: bool,
+    pub is_corked: bool,
     pub is_expecting: bool,
     pub is_closed: bool,
 }
@@ -183,6 +186,13 @@ impl Outbox {
     pub fn hold(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
         let payload = Payload::new(slice::from_ref(payload));
         self.0.queue.lock().append(head, &payload)
+    }
+
+    /// As [`Self::hold`], but for a millisecond or two at most.
+    pub fn send_soon(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
+        self.hold(head, payload)?;
+        self.tell_connection(|queue| queue.is_corked = queue.bytes > 0);
+        Ok(())
     }
 
     pub fn flush(&self) {
@@ -247,15 +257,15 @@ impl Outbox {
         if !queue.connection.as_ref().is_some_and(|known| known.will_wake(connection)) {
             queue.connection = Some(connection.clone());
         }
-        let Queue { is_due, is_expecting, is_closed, .. } = *queue;
-        Orders { is_due, is_expecting, is_closed }
+        let Queue { is_due, is_corked, is_expecting, is_closed, .. } = *queue;
+        Orders { is_due, is_corked, is_expecting, is_closed }
     }
 
     pub(crate) fn take(&self) -> VecDeque<Bytes> {
         let mut queue = self.0.queue.lock();
         let was_full = queue.bytes >= queue.limit || queue.is_closed;
         queue.seal_tail();
-        (queue.bytes, queue.is_due) = (0, false);
+        (queue.bytes, queue.is_due, queue.is_corked) = (0, false, false);
         let chunks = mem::take(&mut queue.chunks);
         drop(queue);
         if was_full {

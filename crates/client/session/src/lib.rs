@@ -18,6 +18,7 @@ mod links;
 mod managers;
 mod opening;
 mod outcome;
+mod pairing;
 mod probe;
 mod proxy;
 mod reporter;

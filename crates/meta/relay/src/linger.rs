@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use shoal_proto::flow::Class;
+use shoal_rpc::Lane;
 
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
@@ -29,7 +30,7 @@ pub enum Linger {
     Batch,
     /// To a client that has plenty else to wait for.
     Company,
-    /// To a client that has more replies of the same burst to come. The last of them takes it along.
+    /// To a client that has more replies of the same burst to come, or a lone request's. The last of them takes it along.
     Gather,
 }
 
@@ -37,10 +38,10 @@ impl Linger {
     pub const ALL: [Self; 4] = [Self::Brief, Self::Batch, Self::Company, Self::Gather];
 
     /// For a request on its way to a leader, and for its reply on the way back to the relay.
-    pub fn of(class: Class, load: usize) -> Option<Self> {
-        match class {
-            Class::Interactive => Self::Brief.under(load),
-            Class::Batch | Class::Bulk => Self::Batch.under(load),
+    pub fn of(class: Class, lane: Lane, load: usize) -> Option<Self> {
+        match (class, lane) {
+            (Class::Interactive, _) | (Class::Bulk, Lane::Forward) => Self::Brief.under(load),
+            (Class::Batch | Class::Bulk, _) => Self::Batch.under(load),
         }
     }
 
@@ -52,9 +53,10 @@ impl Linger {
     /// `lone` is how many of this relay's requests are interactive.
     pub fn span(self, load: usize, lone: usize) -> Duration {
         let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
-        let batch = proportional.max(SHORTEST);
+        let brief = (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST);
+        let batch = proportional.max(brief);
         match self {
-            Self::Brief => (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST),
+            Self::Brief => brief,
             Self::Batch => batch,
             Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,

@@ -400,7 +400,7 @@ impl<W: Wires> Router<W> {
 
     fn send_back(&mut self, now: Time, (session, seq): Key, reply: &Hop, payload: &Bytes) {
         for Origin { relay, lane, class } in self.back.take(session, seq) {
-            let linger = Linger::of(class, self.load());
+            let linger = Linger::of(class, lane, self.load());
             self.pass(now, Wire::Accepted(relay, lane), reply.clone(), payload.clone(), linger);
         }
     }
@@ -411,7 +411,7 @@ impl<W: Wires> Router<W> {
             let wire = Wire::Dialled(server, lane);
             self.wires.send_server(wire, &self.announcement(), &Bytes::new(), None);
         } else {
-            self.forward_all(now, |held| held.place == Place::With(server) && held.lane() == lane);
+            self.forward_all(now, |held| held.place == Place::With(server) && held.lane == lane);
         }
     }
 
@@ -561,12 +561,12 @@ impl<W: Wires> Router<W> {
     fn forward_with(&mut self, now: Time, key @ (session, _): Key, riders: &[Rider]) {
         let load = self.load();
         let Some(held) = self.front.get_mut(key) else { return };
-        let (envelope @ Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane());
+        let (envelope @ Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane);
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
         held.riders.extend(riders.iter().map(|rider| (rider.session, rider.seq)));
         let hop = Hop::Request { session, envelope, riders: riders.into() };
-        let (request, linger) = (held.request.clone(), Linger::of(flow.class, load));
+        let (request, linger) = (held.request.clone(), Linger::of(flow.class, lane, load));
         self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
     }
 

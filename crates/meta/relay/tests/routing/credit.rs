@@ -93,6 +93,37 @@ async fn create_until_data_comes(world: &mut World, mounts: &[Session]) -> Durat
     }
 }
 
+/// Commits a file of 4 KiB, on credit if it needs that.
+fn close_small_file(session: &Session) -> tokio::task::JoinHandle<Outcome> {
+    let (session, source) = (session.clone(), Source::Inline(vec![0; 4096].into()));
+    tokio::spawn(async move {
+        let _credit = session.await_credit(4096).await;
+        commit(&session, DATA_SHARD, vec![Extent { offset: 0, source }]).await
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_create_lets_one_small_file_pass_the_head_start() {
+    let (mut world, sessions, _creates) = checkpoint().await;
+    let _closes = [&sessions[0]; 2].map(close_small_file);
+    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_relay_answers_a_commit_along_with_the_next_create() {
+    let (mut world, sessions, creates) = checkpoint_of(1).await;
+    let close = close_small_file(&sessions[0]);
+    let commits = arrivals(&mut world, 4 * MOMENT).await;
+    world.reply(&commits[0], Ok(Answer::Done));
+    sleep(2 * MOMENT).await;
+    assert!(!close.is_finished());
+
+    let own = creates.iter().find(|it| it.request().0 == sessions[0].id()).unwrap();
+    world.reply(own, Ok(Answer::Done));
+    sleep(2 * MOMENT).await;
+    assert!(close.is_finished());
+}
+
 #[tokio::test(start_paused = true)]
 async fn data_follows_its_jobs_creates_a_window_at_a_time() {
     let (mut world, sessions, creates) = checkpoint().await;
@@ -127,7 +158,7 @@ async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
     let mut closes = Vec::new();
     for _ in 0..21 {
         let mount = mount.clone();
-        closes.push(tokio::spawn(async move { mount.await_credit(4096).await.is_some() }));
+        closes.push(tokio::spawn(async move { mount.await_credit(16 << 10).await.is_some() }));
         sleep(MOMENT / 10).await;
     }
     assert!(mount.sent() - sent <= 5, "{}", mount.sent() - sent);
@@ -240,7 +271,7 @@ async fn a_job_that_makes_files_all_the_time_has_one_head_start() {
         }
         futures_util::future::join_all(creates).await;
         let began = Instant::now();
-        sessions[0].await_credit(4096).await;
+        sessions[0].await_credit(16 << 10).await;
         waits.push(began.elapsed() > Duration::ZERO);
         sleep(pause * MOMENT).await;
     }
