@@ -76,6 +76,8 @@ mod slips;
 mod slow;
 #[cfg(test)]
 mod starving;
+#[cfg(test)]
+mod undelete;
 mod user;
 mod workload;
 mod world;

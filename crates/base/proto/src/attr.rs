@@ -45,6 +45,7 @@ pub struct Attr {
     pub size: u64,
     /// Bytes that are not holes. After a very large truncation or hole it takes a moment to fall.
     pub stored: u64,
+    /// See [`Attr::device_number`].
     pub device: u32,
     /// How many extended attributes it has, which spares `ls -l` a request for each name.
     pub xattrs: u16,
@@ -67,13 +68,22 @@ pub struct Attr {
     pub has_automatic_width: bool,
     #[serde(skip)]
     pub orphan: Orphan,
+    /// See [`Attr::birth_time`].
+    #[serde(skip)]
+    pub born: Option<Timestamp>,
+    /// As `chattr +i` sets it.
+    #[serde(skip)]
+    pub is_immutable: bool,
 }
 
-crate::optional_fields!(Attr { is_mtime_set, has_automatic_width, orphan });
+crate::optional_fields!(Attr { is_mtime_set, has_automatic_width, orphan, born, is_immutable });
 
 impl Attr {
     /// How far an access time may be behind the last read.
     pub const ATIME_LAG: Duration = Duration::from_secs(24 * 60 * 60);
+
+    /// As a regular file's `device`: unless `born` is set, its access time is its birth time. So a create stores no byte for that.
+    const ACCESSED_AT_BIRTH: u32 = 0x7f;
 
     /// Those of an inode that is made at `now`, in the directory `parent`.
     pub fn new(
@@ -102,7 +112,33 @@ impl Attr {
             is_mtime_set: false,
             has_automatic_width: false,
             orphan: Orphan::Doomed,
+            born: None,
+            is_immutable: false,
         }
+    }
+
+    /// From level 4 on, for a new inode.
+    pub fn record_birth(&mut self) {
+        match self.kind {
+            Kind::File => self.device = Self::ACCESSED_AT_BIRTH,
+            _ => self.born = Some(self.accessed),
+        }
+    }
+
+    /// `None` for an inode that was made below level 4, and for the root.
+    pub fn birth_time(&self) -> Option<Timestamp> {
+        let is_implied = self.kind == Kind::File && self.device == Self::ACCESSED_AT_BIRTH;
+        self.born.or(is_implied.then_some(self.accessed))
+    }
+
+    /// What `st_rdev` shows.
+    pub fn device_number(&self) -> u32 {
+        if self.kind == Kind::File { 0 } else { self.device }
+    }
+
+    /// Moves the access time, and keeps the birth time.
+    pub fn set_accessed(&mut self, time: Timestamp) {
+        (self.born, self.accessed) = (self.birth_time(), time);
     }
 
     /// Whether this split directory may get more stripes.
@@ -118,6 +154,9 @@ impl Attr {
     pub fn check_open(&self, caller: &Caller, rights: Rights) -> Result<(), Errno> {
         if self.kind == Kind::Directory && rights.contains(Rights::WRITE) {
             return Err(Errno::IsDirectory);
+        }
+        if self.is_immutable && rights.contains(Rights::WRITE) {
+            return Err(Errno::NotPermitted);
         }
         self.access.check(self.kind, caller, rights)
     }

@@ -381,6 +381,9 @@ pub enum Change {
     Undelete { id: DeletionId, dir: FileId },
     /// From level 4 on. The capability is for [`FileId::NONE`], so it takes the servers' key. Answer: `Done`.
     Order(Capability, Box<Order>),
+    /// From level 4 on, to the home of `dir`. Makes and opens a regular file without a name, as `O_TMPFILE` does.
+    /// Answer: `Node`.
+    CreateUnnamed { dir: FileId, node: NewNode, open: Rights },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -456,9 +459,12 @@ pub struct SetAttr {
     /// From level 4 on, with a `size` of zero.
     #[serde(skip)]
     pub rewrite: Option<Rewrite>,
+    /// From level 4 on, for root, and with no other attribute.
+    #[serde(skip)]
+    pub is_immutable: Option<bool>,
 }
 
-crate::optional_fields!(SetAttr { rewrite });
+crate::optional_fields!(SetAttr { rewrite, is_immutable });
 
 /// What a session that empties a file wants along with that, so that it can go on as the creator of a new file would.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -830,11 +836,12 @@ impl Change {
 
     pub fn needs_level_4(&self) -> bool {
         match self {
-            Self::SetAttr { set, .. } => set.rewrite.is_some(),
+            Self::SetAttr { set, .. } => set.rewrite.is_some() || set.is_immutable.is_some(),
             Self::Commit { commit, .. } => commit.returns.is_some(),
             Self::Order(..) => true,
             Self::Create { node, .. } => node.is_delegated,
             Self::SetLimit(set) => set.retention.is_some(),
+            Self::CreateUnnamed { .. } => true,
             change => matches!(change, Self::Delegate { .. } | Self::Undelegate { .. }),
         }
     }
@@ -899,7 +906,7 @@ impl Body {
             },
             Self::Change(_, change) => match change {
                 Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",
-                Change::Create { .. } => "create",
+                Change::Create { .. } | Change::CreateUnnamed { .. } => "create",
                 Change::Link { .. } => "link",
                 Change::Unlink { .. } | Change::UnlinkAll { .. } => "unlink",
                 Change::RemoveDir { .. } => "rmdir",

@@ -55,4 +55,6 @@ pub enum Orphan {
     Kept,
     /// Only a [`Deletion`] refers to the inode, which counts against no quota.
     Shelved,
+    /// As `Doomed`, but the inode has never had a name, and a link may give it one.
+    Unnamed,
 }

@@ -156,6 +156,7 @@ fn shown((stat, has_acl): StatAndAcl) -> Stat {
         accessed,
         modified,
         changed,
+        born: stat.born,
         has_acl,
     }
 }

@@ -21,7 +21,7 @@ pub const XATTR: &str = "system.shoal.bypass";
 /// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
 pub const SYNC_XATTR: &str = "system.shoal.sync";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 /// An `ioctl` on an open file. It takes an encoded range of bytes to mirror, and gives the [`Terms`].
 pub const LEND: Opcode = opcode::read_write::<[u8; LEND_BYTES]>(b'S', 0xb0);
 pub const LEND_BYTES: usize = 128;
@@ -148,6 +148,7 @@ pub struct Stat {
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,
+    pub born: Option<Timestamp>,
     /// Whether it has an access control list of either kind.
     pub has_acl: bool,
 }

@@ -22,6 +22,10 @@ impl Status {
         for (time, from) in times.into_iter().zip([stat.accessed, stat.modified, stat.changed]) {
             (time.tv_sec, time.tv_nsec) = (from.seconds, from.nanos);
         }
+        if let Some(born) = stat.born {
+            it.stx_mask |= StatxFlags::BTIME.bits();
+            (it.stx_btime.tv_sec, it.stx_btime.tv_nsec) = (born.seconds, born.nanos);
+        }
         Self(it)
     }
 

@@ -112,6 +112,12 @@ pub fn attributes(stat: Stat) -> FileAttr {
     }
 }
 
+pub fn extended_attributes(stat: Stat) -> fuser::StatxAttr {
+    let mut extended = fuser::StatxAttr::from(attributes(stat));
+    extended.btime = stat.born.map(system_time);
+    extended
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -61,6 +61,9 @@ replies! {
         }
     };
     ReplyAttr: |reply, inode: InodeReply| reply.attr(&inode.stat_for, &convert::attributes(inode.stat));
+    fuser::ReplyStatx: |reply, inode: InodeReply| {
+        reply.statx(&inode.stat_for, &convert::extended_attributes(inode.stat))
+    };
     ReplyEntry: |reply, inode: InodeReply| {
         let attr = convert::attributes(inode.stat);
         reply.entry_with_ttls(&inode.stat_for, &inode.name_for, &attr, GENERATION)

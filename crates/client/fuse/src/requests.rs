@@ -39,6 +39,7 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_POSIX_ACL)
+    .union(InitFlags::FUSE_EXPORT_SUPPORT)
     // Or a new size would drop every page.
     .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     // A symlink never changes, and its id is never another's.
@@ -150,6 +151,14 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        // Only a file handle leads to these two.
+        if let dots @ (b"." | b"..") = name.as_bytes() {
+            let is_parent = dots == b"..";
+            return serve!(self.names, request, reply, |vfs, thread| match is_parent {
+                true => vfs.exports.find_parent(thread, Ino(dir.0)).await,
+                false => vfs.exports.find(thread, Ino(dir.0)).await,
+            });
+        }
         let at = dentry(dir, name);
         serve!(self.names, request, reply, |vfs, thread| vfs.names.lookup(thread, at?).await);
     }
@@ -168,6 +177,21 @@ impl Filesystem for Requests {
         serve!(self.names, request, reply, |vfs, thread| match open {
             Some(handle) => Box::pin(vfs.attributes.get_through(thread, Handle(handle.0))).await,
             None => vfs.attributes.get(thread, Ino(inode.0)).await,
+        });
+    }
+
+    /// Comes in place of `getattr` when a program asks for the birth time too.
+    fn statx(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        _: Option<FileHandle>,
+        _flags: u32,
+        _: fuser::StatxMask,
+        reply: fuser::ReplyStatx,
+    ) {
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.attributes.get(thread, Ino(inode.0)).await
         });
     }
 
@@ -316,6 +340,23 @@ impl Filesystem for Requests {
         });
     }
 
+    fn tmpfile(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        mode: u32,
+        umask: u32,
+        flags: i32,
+        _kill_setuid: bool,
+        _: Owner,
+        reply: ReplyCreate,
+    ) {
+        let modes = (permissions(mode), permissions(umask));
+        serve!(self.names, request, reply, |vfs, thread| {
+            vfs.files.create_unnamed(thread, Ino(dir.0), modes, flags).await
+        });
+    }
+
     fn read(
         &self,
         request: &Request,
@@ -431,7 +472,7 @@ impl Filesystem for Requests {
     fn ioctl(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         flags: IoctlFlags,
         command: u32,
@@ -462,6 +503,12 @@ impl Filesystem for Requests {
                 serve!(self.bytes, reply, |vfs| {
                     let terms = vfs.bypass.lend(handle, bytes?).await.ok_or(Errno::WouldBlock)?;
                     Ok(Bytes::from(codec::encode(&terms)))
+                });
+            }
+            _ if shoal_vfs::Flags::IOCTLS.contains(&command) => {
+                let argument = Bytes::copy_from_slice(argument);
+                serve!(self.names, request, reply, |vfs, thread| {
+                    vfs.flags.ioctl(thread, Ino(inode.0), command, argument).await
                 });
             }
             _ => reply.error(fuser::Errno::ENOTTY),

@@ -139,6 +139,16 @@ impl Processes for Procfs {
         Box::pin(async move { self.workers.run(thread.uid, look).await == Some(true) })
     }
 
+    fn has_only_writable_mounts(&self, thread: Thread, is_trusted: bool) -> BoxFuture<'_, bool> {
+        let device = self.device;
+        let look = move || {
+            let confinement = Confinement::of(thread.id, is_trusted, device)?;
+            let mounts = confinement.mounts();
+            Some(!mounts.is_empty() && mounts.into_iter().all(|it| confinement.is_writable(it)))
+        };
+        Box::pin(async move { self.workers.run(thread.uid, look).await == Some(true) })
+    }
+
     fn path_calls(&self, uid: u32, threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {
         // A process's memory cannot be read while it is in `execve`, which may be waiting for the daemon.
         let look = move || Some(threads.into_iter().filter_map(syscall::path_call).collect());

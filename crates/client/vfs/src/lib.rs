@@ -56,7 +56,9 @@ use crate::moves::Moves;
 pub use crate::ops::attributes::{Attributes, Through};
 pub use crate::ops::bypass::{Bypass, StatAndAcl};
 pub use crate::ops::directories::Directories;
+pub use crate::ops::exports::Exports;
 pub use crate::ops::files::Files;
+pub use crate::ops::flags::Flags;
 pub use crate::ops::locks::{LOCK_END, Locks};
 pub use crate::ops::mappings::{Mappings, TwinFile};
 pub use crate::ops::names::Names;
@@ -84,6 +86,8 @@ pub struct Vfs {
     pub names: Names,
     pub attributes: Attributes,
     pub xattrs: Xattrs,
+    pub flags: Flags,
+    pub exports: Exports,
     pub directories: Directories,
     pub files: Arc<Files>,
     pub reads: Reads,
@@ -112,6 +116,8 @@ impl Vfs {
             attributes: Attributes::new(sb.clone(), fence.clone(), moves.clone(), watches.clone()),
             xattrs: Xattrs::new(sb.clone(), fence.clone(), files.clone()),
             directories: Directories::new(sb.clone(), fence.clone(), moves, watches.clone()),
+            flags: Flags::new(sb.clone(), fence.clone()),
+            exports: Exports::new(sb.clone()),
             reads: Reads::new(sb.clone()),
             locks: Locks::new(sb.clone(), fence.clone()),
             mappings: Mappings::new(sb.clone(), fence.clone(), writes.clone()),

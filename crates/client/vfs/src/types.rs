@@ -65,6 +65,7 @@ pub struct Stat {
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,
+    pub born: Option<Timestamp>,
 }
 
 impl Stat {
@@ -72,16 +73,45 @@ impl Stat {
     pub fn bare(ino: Ino, kind: Kind) -> Self {
         let (uid, gid, device, size, blocks, accessed, modified, changed) = Default::default();
         let (mode, links) = (0o755, 1);
-        Self { ino, kind, mode, links, uid, gid, device, size, blocks, accessed, modified, changed }
+        Self {
+            born: None,
+            ino,
+            kind,
+            mode,
+            links,
+            uid,
+            gid,
+            device,
+            size,
+            blocks,
+            accessed,
+            modified,
+            changed,
+        }
     }
 }
 
 impl From<&Attr> for Stat {
     fn from(attr: &Attr) -> Self {
-        let &Attr { kind, links, device, size, accessed, modified, changed, .. } = attr;
+        let (device, born) = (attr.device_number(), attr.birth_time());
+        let &Attr { kind, links, size, accessed, modified, changed, .. } = attr;
         let (ino, blocks) = (attr.file.into(), attr.stored.div_ceil(512));
         let (mode, uid, gid) = (attr.access.mode, attr.access.uid, attr.access.gid);
-        Self { ino, kind, mode, links, uid, gid, device, size, blocks, accessed, modified, changed }
+        Self {
+            born,
+            ino,
+            kind,
+            mode,
+            links,
+            uid,
+            gid,
+            device,
+            size,
+            blocks,
+            accessed,
+            modified,
+            changed,
+        }
     }
 }
 

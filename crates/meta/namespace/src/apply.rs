@@ -110,6 +110,11 @@ impl Namespace {
         self.header.unwrap_or_default().last_serial
     }
 
+    /// Whether this shard has ever kept a deleted file.
+    pub fn has_had_deletions(&self) -> bool {
+        self.header.unwrap_or_default().last_deletion > 0
+    }
+
     pub fn last_ticket(&self) -> Ticket {
         Ticket(self.header.unwrap_or_default().last_ticket)
     }
@@ -420,6 +425,7 @@ impl Writer<'_> {
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
             Step::Watch(_) | Step::Idle { .. } => {}
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
+            Step::Make(inode) if inode.attr.links == 0 => self.make_unnamed(inode),
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => self.add_link(file, None),
             Step::Keep(keep) => self.keep(keep),
@@ -431,8 +437,7 @@ impl Writer<'_> {
                     *counts_unlinked = has_joined && attr.links == 0 && attr.kind == Kind::File;
                 });
                 if attr.links == 0 {
-                    UNLINKED.put(self.store, &file, &file);
-                    self.discards.unlinked.push(file);
+                    self.begin_grace(file);
                 }
             }
             Step::Renamed { file, parent } => {
@@ -519,6 +524,19 @@ impl Writer<'_> {
         INODES.put(self.store, &inode.attr.file, &inode);
     }
 
+    /// The file counts against quotas as an unlinked one does.
+    fn make_unnamed(&mut self, inode: Inode) {
+        self.begin_grace(inode.attr.file);
+        self.discards.recharged.push((inode.attr.file, Charge::of_new(&inode.attr)));
+        self.make(Inode { counts_unlinked: true, ..inode });
+    }
+
+    /// The leader reaps the inode once nobody can have it open.
+    fn begin_grace(&mut self, file: FileId) {
+        UNLINKED.put(self.store, &file, &file);
+        self.discards.unlinked.push(file);
+    }
+
     fn bind(&mut self, dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry>) {
         match to {
             Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
@@ -580,7 +598,8 @@ impl Writer<'_> {
             let attr = &mut inode.attr;
             let time = |set| if let SetTime::To(time) = set { time } else { writer.now };
             (attr.access, attr.layout) = (update.access, update.layout);
-            attr.accessed = update.accessed.map_or(attr.accessed, time);
+            update.accessed.into_iter().for_each(|set| attr.set_accessed(time(set)));
+            attr.is_immutable = update.is_immutable.unwrap_or(attr.is_immutable);
             if let Some(set) = update.modified {
                 (attr.modified, attr.is_mtime_set) = (time(set), update.marks_mtime);
             }
@@ -724,7 +743,8 @@ impl Writer<'_> {
             match inode.attr.orphan {
                 // It has been restored since the leader chose it.
                 _ if inode.attr.links > 0 => {}
-                Orphan::Doomed => self.remove(inode),
+                Orphan::Unnamed if inode.reserved_links > 0 => self.begin_grace(file),
+                Orphan::Doomed | Orphan::Unnamed => self.remove(inode),
                 Orphan::Kept | Orphan::Shelved => self.shelve(inode),
             }
         } else if let Some(charge) = self.view().remains(file).as_ref().map(Charge::of_remains) {
@@ -743,8 +763,7 @@ impl Writer<'_> {
             let charge = Charge::of_remains(&remains);
             self.recharge_remains(dir, charge.ended(), charge);
             REMAINS.put(self.store, &dir, &remains);
-            UNLINKED.put(self.store, &dir, &dir);
-            self.discards.unlinked.push(dir);
+            self.begin_grace(dir);
         }
         self.remove(inode);
     }

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Layout;
 use shoal_proto::meta::DirView;
+use shoal_proto::undelete::Orphan;
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, Stripes, Timestamp};
 
 use crate::View;
@@ -43,13 +44,18 @@ pub enum Fact {
 
 /// All that the rules need to know of an inode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Summary {
     pub kind: Kind,
     pub access: Access,
     pub stripes: Stripes,
     pub layout: Layout,
     pub is_unlinked: bool,
+    #[serde(skip)]
+    pub is_immutable: bool,
 }
+
+shoal_proto::optional_fields!(Summary { is_immutable });
 
 impl From<&Attr> for Summary {
     fn from(attr: &Attr) -> Self {
@@ -59,6 +65,7 @@ impl From<&Attr> for Summary {
             stripes: attr.stripes,
             layout: attr.layout,
             is_unlinked: attr.links == 0,
+            is_immutable: attr.is_immutable,
         }
     }
 }
@@ -83,7 +90,10 @@ impl Probe {
             ),
             Self::Linkable(file) => Fact::Linkable(match view.attr(*file) {
                 None => Err(Errno::Stale),
-                Some(Attr { kind: Kind::Directory, .. }) => Err(Errno::NotPermitted),
+                Some(Attr { kind: Kind::Directory, .. } | Attr { is_immutable: true, .. }) => {
+                    Err(Errno::NotPermitted)
+                }
+                Some(Attr { orphan: Orphan::Unnamed, kind, .. }) => Ok(kind),
                 Some(Attr { links: 0, .. }) => Err(Errno::NotFound),
                 Some(Attr { links: MAX_LINKS.., .. }) => Err(Errno::TooManyLinks),
                 Some(Attr { kind, .. }) => Ok(kind),

@@ -126,7 +126,7 @@ impl Atime {
     /// An access time is logged late, and must not undo one that has been set since.
     pub fn apply(&self, attr: &mut Attr) {
         if attr.changed == self.changed {
-            attr.accessed = self.at;
+            attr.set_accessed(self.at);
         }
     }
 }

@@ -166,9 +166,11 @@ pub struct Update {
     /// What [`Attr::is_mtime_set`] becomes along with `modified`.
     #[serde(skip)]
     pub marks_mtime: bool,
+    #[serde(skip)]
+    pub is_immutable: Option<bool>,
 }
 
-shoal_proto::optional_fields!(Update { marks_mtime });
+shoal_proto::optional_fields!(Update { marks_mtime, is_immutable });
 
 /// Why steps cannot be taken.
 #[derive(Debug, PartialEq)]
@@ -282,12 +284,13 @@ impl Step {
                 holds(view.undoable(*id).is_ok_and(|it| it.entry.file == *file))
             }
             Self::Backup(step) => Ok(Backups::load(view.0).check(*step)?),
+            // A first plan takes the inode for mutable, which saves it a round trip.
+            Self::Unlink(file) | Self::Replaced(file) | Self::Renamed { file, .. } => {
+                holds(view.attr(*file).is_none_or(|attr| !attr.is_immutable))
+            }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
-            | Self::Unlink(_)
-            | Self::Replaced(_)
             | Self::Keep(_)
-            | Self::Renamed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }
             | Self::AllowWidening(_)

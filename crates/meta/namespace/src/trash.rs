@@ -67,6 +67,7 @@ impl View<'_> {
         match inode.attr.links {
             0 if inode.attr.orphan == Orphan::Doomed => Err(Errno::Stale),
             links if links + inode.reserved_links >= MAX_LINKS => Err(Errno::TooManyLinks),
+            _ if inode.attr.is_immutable => Err(Errno::NotPermitted),
             _ => Ok(deletion),
         }
     }

@@ -33,7 +33,7 @@ impl PendingAtimes {
     pub fn note(&mut self, attr: &mut Attr, now: Timestamp) -> bool {
         let is_due = is_due(attr, now);
         if is_due {
-            attr.accessed = now;
+            attr.set_accessed(now);
             self.unlogged
                 .insert(attr.file, Atime { file: attr.file, changed: attr.changed, at: now });
         }

@@ -516,7 +516,7 @@ impl Turn<'_, '_> {
         let (mut attr, target) = (inode.attr.clone(), inode.target.clone());
         let opens_at_once = |rights| {
             attr.kind == Kind::File
-                && attr.access.check(attr.kind, &reader.caller, rights).is_ok()
+                && attr.check_open(&reader.caller, rights).is_ok()
                 && !self.has_other_writers(&inode, session)
         };
         let is_run = || self.namespace.uses().sessions(file, UseMode::Run).next().is_some();

@@ -46,7 +46,10 @@ impl Turn<'_, '_> {
     pub fn expire_deletions(&mut self) {
         let (now, wall, view) = (self.cx.now, self.cx.wall, View(self.cx.store));
         let (trash, log) = (&mut self.leader.trash, &mut self.leader.log);
-        if now < trash.next_look || !log.has_applied(trash.logged_at) {
+        if !self.namespace.has_had_deletions()
+            || now < trash.next_look
+            || !log.has_applied(trash.logged_at)
+        {
             return;
         }
         let is_full =

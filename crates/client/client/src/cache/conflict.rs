@@ -45,6 +45,7 @@ impl Cache {
             | Change::Delegate { .. }
             | Change::Undelegate { .. }
             | Change::Undelete { .. }
+            | Change::CreateUnnamed { .. }
             | Change::Swept(_)
             | Change::Order(..)
             | Change::BarCompactions { .. }

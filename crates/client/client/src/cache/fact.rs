@@ -56,7 +56,7 @@ impl Inode {
     /// The file is opened to read, with an `Opened` that owed the access time.
     pub fn note_access(&mut self, now: Timestamp) {
         self.node.opened.iter_mut().for_each(|it| it.owes_atime = false);
-        self.node.attr.accessed = now;
+        self.node.attr.set_accessed(now);
     }
 
     fn extra_bytes(&self) -> usize {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_proto::level::Level;
 use shoal_proto::lock::Releases;
-use shoal_proto::meta::{NewNode, Node, SetAttr};
+use shoal_proto::meta::{Change, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
 use super::handle::{File, OpenFlags};
 use super::table::{Binding, Creation};
 use crate::Client;
 use crate::lookup::RACES;
+use crate::request::unpack;
 use crate::session_state::SessionState;
 
 /// What was behind a name.
@@ -64,6 +65,31 @@ impl Client {
         flags: OpenFlags,
     ) -> Result<File, Errno> {
         self.open_name(caller, dir, name, flags).await?.not_following()
+    }
+
+    /// Makes a file without a name, which inherits from `dir`. [`Self::link`] can give it one while it is open.
+    pub async fn open_unnamed(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        node: NewNode,
+        flags: OpenFlags,
+    ) -> Result<File, Errno> {
+        self.map().has_level(Level::FOUR).then_some(()).ok_or(Errno::Unsupported)?;
+        let create = Change::CreateUnnamed { dir, node, open: flags.rights };
+        for _ in 0..RACES {
+            let start = self.start_open().await?;
+            let answer = self.change(dir.shard(), caller, create.clone()).await?;
+            let node = unpack!(answer, Node(node) => node)?;
+            // Nobody else knows of a file that is lost to an eviction or a census, so another will do.
+            if !start.session_state.session.is_ended() {
+                match self.bind(start, caller, node, flags, None).await {
+                    Err(Errno::Stale) => {}
+                    file => return file,
+                }
+            }
+        }
+        Err(Errno::Stale)
     }
 
     /// Shards only create exclusively. Plain `O_CREAT` goes back and forth between that and an
@@ -189,7 +215,7 @@ fn note_read(session_state: &SessionState, caller: &Caller, node: &mut Node) {
     let file = node.attr.file;
     session_state.with_cache(|cache, _| cache.habits.note_read(file));
     if node.opened.as_ref().is_some_and(|it| it.owes_atime) && !caller.leaves_atimes {
-        node.attr.accessed = session_state.session.env().wall();
+        node.attr.set_accessed(session_state.session.env().wall());
         session_state.with_cache(|cache, _| cache.note_access(file, node.attr.accessed));
         session_state.session.release(file.shard(), Releases::Accessed(file));
     }

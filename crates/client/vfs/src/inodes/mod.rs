@@ -5,6 +5,8 @@
 //! fails the call with `ESTALE` if it cannot get the locks for that at once. So there it gets another
 //! number, an *alias*, until `moves` has had the first one follow.
 
+pub mod alias;
+
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem;
@@ -12,7 +14,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
 use shoal_proto::{
     Access, AclKind, Attr, Caller, Entry, FileId, HashMap, HashSet, Kind, Name, ShardId, Timestamp,
@@ -243,15 +244,31 @@ impl Inodes {
         let beside = self.numbers(entry.file).filter(|it| {
             it.role != Role::Retired
                 && !it.is_in_transit
-                && it.dentry.as_ref().is_some_and(|it| it.0 == dentry.0)
+                && it.dentry.as_ref().is_none_or(|it| it.0 == dentry.0)
         });
-        let best = beside.max_by_key(|it| (self.dentries.get(&dentry) == Some(&it.ino), it.role));
+        // The kernel is looking for the place of a number that has none, and takes no other for it.
+        let best = beside.max_by_key(|it| {
+            (it.dentry.is_none(), self.dentries.get(&dentry) == Some(&it.ino), it.role)
+        });
         let ino = match best {
             Some(number) => number.ino,
             None if self.records.contains_key(&entry.file) => self.unused(entry.file),
             None => own,
         };
         self.show_as(ino, entry, dentry)
+    }
+
+    /// Counts a reply that shows `file` as `ino`, under no name.
+    pub fn show_unplaced(&mut self, ino: Ino, file: FileId) {
+        if ino.own_file().is_none() {
+            self.aliases.insert(ino, file);
+        }
+        let record = self.records.entry(file).or_default();
+        (record.age, record.only_dentry) = (Duration::ZERO, None);
+        match record.numbers.iter_mut().find(|it| it.ino == ino) {
+            Some(number) => number.lookups = number.lookups.saturating_add(1),
+            None => record.numbers.push(Number::new(ino, 1)),
+        }
     }
 
     /// A number for one reply, which the kernel will take for a file that it has never seen.
@@ -565,7 +582,9 @@ impl Inodes {
 
     fn unused(&mut self, file: FileId) -> Ino {
         self.aliases_made += 1;
-        let ino = Ino(ALIAS | self.aliases_made);
+        let ino =
+            alias::naming(file, self.aliases_made).filter(|it| !self.aliases.contains_key(it));
+        let ino = ino.unwrap_or_else(|| alias::private(self.hasher.hash_one(self.aliases_made)));
         self.aliases.insert(ino, file);
         ino
     }

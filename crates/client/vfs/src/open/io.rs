@@ -98,22 +98,26 @@ impl OpenFile {
         range: Range<u64>,
         mode: i32,
     ) -> Result<(), Errno> {
-        const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         let (Range { start, end }, called) = (range.clone(), Instant::now());
-        match mode {
-            0 => {
-                Box::pin(self.file.check_room(range)).await?;
-                let allocate = async { self.file.allocate_for(call, end).await.and(Ok(end..end)) };
-                self.edit((end..end, end), None, allocate).await
-            }
-            PUNCH => {
-                let punch = async {
-                    self.file.punch_for(call, start, end - start).await.and(Ok(start..end))
-                };
-                self.edit((range, 0), None, punch).await
-            }
-            _ => Err(Errno::Unsupported),
-        }?;
+        // No space is ever reserved, so a range of zeros is a hole.
+        let (needs_room, punches) = match mode & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => (true, false),
+            libc::FALLOC_FL_ZERO_RANGE => (true, true),
+            libc::FALLOC_FL_PUNCH_HOLE => (false, true),
+            _ => return Err(Errno::Unsupported),
+        };
+        if needs_room {
+            Box::pin(self.file.check_room(range.clone())).await?;
+        }
+        if punches {
+            let punch =
+                async { self.file.punch_for(call, start, end - start).await.and(Ok(start..end)) };
+            self.edit((range, 0), None, punch).await?;
+        }
+        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            let allocate = async { self.file.allocate_for(call, end).await.and(Ok(end..end)) };
+            self.edit((end..end, end), None, allocate).await?;
+        }
         if !self.file.is_beside_pages() {
             return Ok(());
         }

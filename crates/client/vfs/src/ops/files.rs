@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_client::{Charge, Create, File, OpenFlags, RunHold, Sought};
+use shoal_proto::meta::NewNode;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
-use shoal_proto::{Caller, Errno, FileId, Rights};
+use shoal_proto::{Caller, Errno, FileId, Kind, Rights};
 use tokio::time::timeout;
 
 use super::locks;
@@ -75,6 +76,26 @@ impl Files {
         let file = self.fence.change(thread.id, self.open_at(&request, &dentry, how)).await?;
         let reply = replies::show(sb, file.attr(), dentry);
         let opened = self.install((thread.id, uid), file, flags, charge, None).await;
+        let opened = opened.inspect_err(|_| sb.inodes().forget(reply.stat.ino, 1))?;
+        Ok((replies::entry(sb, thread.id, reply).await, opened))
+    }
+
+    /// As `open` with `O_TMPFILE`.
+    pub async fn create_unnamed(
+        &self,
+        thread: Thread,
+        dir: Ino,
+        (mode, umask): (u16, u16),
+        flags: i32,
+    ) -> Result<(InodeReply, OpenReply), Errno> {
+        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        let charge = sb.users.get(caller.uid).charge_handle()?;
+        let node = NewNode { umask, ..NewNode::new(Kind::File, mode) };
+        let open = sb.client.open_unnamed(&caller, sb.file(dir), node, open_flags(flags));
+        let file = self.fence.change(thread.id, open).await?;
+        sb.inodes().show_unplaced(file.id().into(), file.id());
+        let reply = InodeReply::uncached(sb.reply(file.attr()).stat);
+        let opened = self.install((thread.id, caller.uid), file, flags, charge, None).await;
         let opened = opened.inspect_err(|_| sb.inodes().forget(reply.stat.ino, 1))?;
         Ok((replies::entry(sb, thread.id, reply).await, opened))
     }

@@ -3,7 +3,9 @@
 pub mod attributes;
 pub mod bypass;
 pub mod directories;
+pub mod exports;
 pub mod files;
+pub mod flags;
 pub mod locks;
 pub mod lookup;
 pub mod mappings;

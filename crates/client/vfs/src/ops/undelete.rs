@@ -30,10 +30,12 @@ pub(super) async fn begin(
     if request.is_confined_root(Capability::Administer) {
         return Err(Errno::NotPermitted);
     }
-    if !request.caller.is_root() {
+    let user = sb.users.get(request.caller.uid);
+    if !request.caller.is_root()
+        && !sb.processes.has_only_writable_mounts(thread, user.is_trusted()).await
+    {
         return Err(Errno::Denied);
     }
-    let user = sb.users.get(request.caller.uid);
     let mut run = Undelete::new(&sb.client, &request.caller, user.listing_memory(), dir, wanted);
     Ok(Feed::spawn(|reader| async move {
         while !reader.is_closed()

@@ -69,6 +69,11 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(false))
     }
 
+    /// Likewise, whether `thread` surely has no read-only mount of any part of this file system.
+    fn has_only_writable_mounts(&self, _: Thread, _is_trusted: bool) -> BoxFuture<'_, bool> {
+        Box::pin(ready(false))
+    }
+
     /// The calls that `threads` are blocked in, as far as can be told soon. User `uid` pays for the look.
     fn path_calls(&self, _uid: u32, _threads: Vec<u32>) -> BoxFuture<'_, Vec<PathCall>> {
         Box::pin(ready(Vec::new()))

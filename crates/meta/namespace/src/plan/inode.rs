@@ -21,6 +21,13 @@ impl Planner<'_> {
     ) -> Planned {
         let node = self.own_node(file)?;
         let is_owner = self.caller.owns(&node.access);
+        match set.is_immutable {
+            None => require(!node.is_immutable, Errno::NotPermitted)?,
+            is_immutable => {
+                require(self.caller.is_root(), Errno::NotPermitted)?;
+                require(*set == SetAttr { is_immutable, ..SetAttr::default() }, Errno::Invalid)?;
+            }
+        }
         if let Some(size) = set.size {
             require(node.kind != Kind::Directory, Errno::IsDirectory)?;
             require(node.kind == Kind::File, Errno::Invalid)?;
@@ -53,6 +60,7 @@ impl Planner<'_> {
             access: self.changed_access(&node, set)?,
             layout: set.layout.unwrap_or(node.layout),
             size: set.size,
+            is_immutable: set.is_immutable,
             accessed: set.accessed,
             modified: set.modified.or(set.size.map(|_| SetTime::Now)),
             marks_mtime: node.kind == Kind::Directory
@@ -133,6 +141,7 @@ impl Planner<'_> {
     ) -> Planned {
         require(name.len() <= Name::MAX_LEN, Errno::Range)?;
         let node = self.own_node(file)?;
+        require(!node.is_immutable, Errno::NotPermitted)?;
         if name.starts_with(b"user.") {
             let is_guarded = match node.kind {
                 Kind::File => false,

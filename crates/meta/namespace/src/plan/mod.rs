@@ -78,6 +78,7 @@ impl Setting<'_> {
                 let is_written = open.is_some_and(|rights| rights.contains(Rights::WRITE));
                 planner.create(*dir, name, node, session, is_written)
             }
+            Change::CreateUnnamed { dir, node, .. } => planner.create_unnamed(*dir, node),
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
             Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
             Change::UnlinkAll { dir, names } => planner.unlink_all(*dir, names),
@@ -272,7 +273,25 @@ impl Planner<'_> {
     }
 
     fn may(&self, node: &Summary, rights: Rights) -> Planned<()> {
+        require(!node.is_immutable || !rights.contains(Rights::WRITE), Errno::NotPermitted)?;
         Ok(node.access.check(node.kind, self.caller, rights)?)
+    }
+
+    /// The step that unlinks or renames `file` checks this too, so only a plan that has failed once looks.
+    fn require_mutable(&mut self, file: FileId) -> Planned<()> {
+        let Setting { shard, attempts, level, view, heard, .. } = *self.setting;
+        if attempts == 0 || level < Level::FOUR {
+            return Ok(());
+        }
+        let asked = (file.shard(), Probe::Node(file));
+        self.gather([asked.clone()])?;
+        // Only a refusal rests on the fact, or unlinks of one file's names would no longer commute.
+        match if asked.0 == shard { asked.1.read(view) } else { heard[&asked].clone() } {
+            Fact::Node(Some(node)) if node.is_immutable => {
+                self.node(file).and(Err(Errno::NotPermitted.into()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn needs_space(&self) -> Planned<()> {

@@ -1,7 +1,9 @@
 //! The rules for making, removing and moving names.
 
+use shoal_proto::level::Level;
 use shoal_proto::lock::Delegation;
 use shoal_proto::meta::{Expiry, MOST_UNLINKS, NewNode, RenameMode};
+use shoal_proto::undelete::Orphan;
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
@@ -43,6 +45,9 @@ impl Planner<'_> {
             Attr::new(entry, self.new_access(&place.summary, node), dir, self.setting.now);
         (attr.size, attr.device) = (node.target.len() as u64, node.device);
         attr.layout = place.summary.layout;
+        if self.setting.level >= Level::FOUR {
+            attr.record_birth();
+        }
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
 
         let mut inode = Inode::new(attr.clone(), node.target.clone());
@@ -54,6 +59,23 @@ impl Planner<'_> {
         }
         self.bind(&place, Some(entry));
         Ok(Outcome::Created { dir: place.summary.into(), attr })
+    }
+
+    pub(super) fn create_unnamed(&mut self, dir: FileId, node: &NewNode) -> Planned {
+        let Setting { shard, serial, now, .. } = *self.setting;
+        require(dir.shard() == shard && node.kind == Kind::File, Errno::Invalid)?;
+        let summary = ask!(self, shard, Node(dir)).ok_or(Errno::NotFound)?;
+        require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
+        self.may(&summary, Rights::WRITE | Rights::EXECUTE)?;
+        self.needs_space()?;
+        require(serial < FileId::SERIALS, Errno::NoSpace)?;
+
+        let entry = Entry { file: FileId::new(shard, serial), kind: Kind::File };
+        let mut attr = Attr::new(entry, self.new_access(&summary, node), dir, now);
+        (attr.links, attr.orphan, attr.layout) = (0, Orphan::Unnamed, summary.layout);
+        attr.record_birth();
+        self.here(Step::Make(Inode::new(attr.clone(), Default::default())))?;
+        Ok(Outcome::Created { dir: summary.into(), attr })
     }
 
     /// Any available shard, evenly. The parent's id is mixed in since every tree has its `src` and `doc`.
@@ -248,6 +270,7 @@ impl Planner<'_> {
     fn may_alter(&mut self, place: &Place<'_>) -> Planned<()> {
         // An ACL may grant each of these to one of the caller's groups, and both to none.
         self.may(&place.summary, Rights::WRITE | Rights::EXECUTE)?;
+        place.entry.iter().try_for_each(|entry| self.require_mutable(entry.file))?;
         let dir = &place.summary.access;
         match place.entry {
             Some(entry) if dir.mode & Access::STICKY != 0 && !self.caller.owns(dir) => {

@@ -130,7 +130,8 @@ impl Planner<'_> {
 
     pub(super) fn remove_stripes(&mut self, dir: FileId) -> Planned<()> {
         self.gather([(dir.shard(), Probe::Node(dir)), (dir.shard(), Probe::Empty(dir))])?;
-        let stripes = self.node(dir)?.stripes;
+        let crate::Summary { stripes, is_immutable, .. } = self.node(dir)?;
+        require(!is_immutable, Errno::NotPermitted)?;
         // One stripe nearly always suffices for a refusal.
         require(ask!(self, dir.shard(), Empty(dir)), Errno::NotEmpty)?;
         self.gather(stripes.shards(dir).map(|shard| (shard, Probe::Empty(dir))))?;

@@ -32,7 +32,7 @@ impl Planner<'_> {
         let place = self.any_place(dir, &deletion.name, stripes)?;
         require(place.entry.is_none(), Errno::Exists)?;
         // An owner could get the right by `chmod`.
-        if !self.caller.owns(&place.summary.access) {
+        if !self.caller.owns(&place.summary.access) || place.summary.is_immutable {
             self.may(&place.summary, Rights::WRITE | Rights::EXECUTE)?;
         }
         self.needs_space()?;

@@ -197,7 +197,10 @@ impl Turn<'_, '_> {
         let is_create = matches!(
             task,
             Task::Request {
-                change: Change::Create { .. } | Change::Undelete { .. } | Change::Order(..),
+                change: Change::Create { .. }
+                    | Change::Undelete { .. }
+                    | Change::CreateUnnamed { .. }
+                    | Change::Order(..),
                 ..
             }
         );

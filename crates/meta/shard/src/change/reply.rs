@@ -5,7 +5,7 @@ use shoal_namespace::{Outcome, TxnId};
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Change, Committed, Found, Node, Opened, Refusal};
-use shoal_proto::{Errno, FileId, Kind, Name, Rights};
+use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights, SessionId};
 use smallvec::{SmallVec, smallvec};
 
 use super::{ChangeOp, Task};
@@ -103,17 +103,16 @@ impl Turn<'_, '_> {
                 let mut locks = self.name_locks(*dir, name);
                 locks.extend((attr.kind != Kind::Directory).then_some(LockKey::Inode(file)));
                 let open = open.filter(|_| attr.kind == Kind::File);
-                let opened = open.map(|rights| Opened {
-                    capability: self.config.capability_key.issue(asker.session, file, rights),
-                    head: Some(Default::default()),
-                    room: self.namespace.ledger().room(&attr.access),
-                    bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
-                    has_writers: false,
-                    is_reusable: false,
-                    owes_atime: false,
-                });
+                let opened = open.map(|rights| self.open_new(asker.session, &attr, rights));
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
                 (Ok(Answer::Found(Found { node, ..Found::new(view, entry) })), locks)
+            }
+            (
+                Outcome::Created { attr, .. },
+                Task::Request { asker, change: Change::CreateUnnamed { open, .. }, .. },
+            ) => {
+                let opened = Some(self.open_new(asker.session, &attr, *open));
+                (Ok(Answer::Node(Node { opened, ..Node::new(attr, Bytes::new()) })), smallvec![])
             }
             // Only a caller who may write the file can have truncated it.
             (Outcome::Updated(attr, scattered), Task::Request { asker, .. })
@@ -150,6 +149,18 @@ impl Turn<'_, '_> {
             (Outcome::Done | Outcome::Created { .. } | Outcome::Committed(_), _) => {
                 (Ok(Answer::Done), smallvec![])
             }
+        }
+    }
+
+    fn open_new(&self, session: SessionId, attr: &Attr, rights: Rights) -> Opened {
+        Opened {
+            capability: self.config.capability_key.issue(session, attr.file, rights),
+            head: Some(Default::default()),
+            room: self.namespace.ledger().room(&attr.access),
+            bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
+            has_writers: false,
+            is_reusable: false,
+            owes_atime: false,
         }
     }
 

@@ -413,6 +413,7 @@ impl World {
             | Change::Lock { file, .. }
             | Change::Delegate { file, .. }
             | Change::Undelegate { file, .. }
+            | Change::CreateUnnamed { dir: file, .. }
             | Change::Split { dir: file, .. } => file.shard(),
             Change::BarCompactions { .. } | Change::Order(..) => ShardId(0),
             Change::Swept(objects) => objects[0].file.shard(),

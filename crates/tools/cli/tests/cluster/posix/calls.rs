@@ -1,5 +1,7 @@
 //! The calls that pjdfstest and fsx leave out, or try on only one client.
 
+mod linux;
+
 use std::fs::{self, File, FileTimes};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, chown};

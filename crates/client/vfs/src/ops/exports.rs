@@ -1,0 +1,45 @@
+//! Finds inodes by number, for `open_by_handle_at` and NFS servers.
+//!
+//! A file handle holds an inode's number, which means the same file to every daemon and is never used twice.
+
+use std::sync::Arc;
+
+use shoal_proto::Errno;
+
+use crate::inodes::alias::file_named_by;
+use crate::replies;
+use crate::request::Request;
+use crate::superblock::Superblock;
+use crate::types::{Ino, InodeReply, Stat, Thread};
+
+pub struct Exports {
+    sb: Arc<Superblock>,
+}
+
+impl Exports {
+    pub(crate) fn new(sb: Arc<Superblock>) -> Self {
+        Self { sb }
+    }
+
+    /// Answers a lookup of `.`. The number is a program's word, and may be anything.
+    pub async fn find(&self, thread: Thread, ino: Ino) -> Result<InodeReply, Errno> {
+        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        let file = file_named_by(ino).or_else(|| Ino::from(sb.file(ino)).own_file());
+        let file = file.filter(|it| usize::from(it.shard().0) < sb.client.map().shards.len());
+        let attr = sb.client.committed(&caller, file.ok_or(Errno::Stale)?).await?;
+        if attr.links == 0 {
+            return Err(Errno::Stale);
+        }
+        sb.inodes().show_unplaced(ino, attr.file);
+        let reply = InodeReply::uncached(Stat { ino, ..sb.reply(&attr).stat });
+        Ok(replies::entry(sb, thread.id, reply).await)
+    }
+
+    /// Answers a lookup of `..`, by which the kernel finds the place of a directory that it has by number.
+    pub async fn find_parent(&self, thread: Thread, dir: Ino) -> Result<InodeReply, Errno> {
+        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        let parent = sb.client.parent(&caller, sb.file(dir)).await?;
+        let ino = sb.inodes().numbers_of(parent).pop().unwrap_or(parent.into());
+        self.find(thread, ino).await
+    }
+}

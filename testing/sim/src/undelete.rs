@@ -1,0 +1,142 @@
+//! Deleted files come back right through failovers, and leave nothing behind when they expire.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_client::{Budget, Client, ListingMemory, OpenFlags};
+use shoal_proto::map::Role;
+use shoal_proto::meta::{Answer, Query, RenameMode, Table};
+use shoal_proto::{Caller, FileId, ShardId};
+use shoal_scan::undelete::{Undelete, Wanted};
+
+use crate::cluster::Cluster;
+use crate::user::{User, tell_of, users};
+
+const FILES: usize = 30;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// Long enough for an unlinked file to be reaped, and for its objects to be swept.
+const COLLECTION_MS: u64 = 70_000;
+
+fn path(number: usize) -> String {
+    format!("/top/{}/{number}", number % 3)
+}
+
+/// Some lie with their inodes, and some in objects.
+fn bytes(number: usize) -> Vec<u8> {
+    vec![number as u8; 1 + number * 700]
+}
+
+async fn make_and_remove(client: &Client) {
+    let root = &Caller::root();
+    let paths = || client.paths(root);
+    client.set_retention(root, 0, DAY).await.unwrap();
+    let dirs = ["/top", "/top/0", "/top/1", "/top/2"];
+    for dir in dirs {
+        paths().mkdir(dir, 0o755).await.unwrap();
+    }
+    client.split(root, paths().directory("/top/0").await.unwrap(), 0).await.unwrap();
+    join_all((0..FILES).map(async |number| {
+        // The rename parts most inodes from their names.
+        let first = format!("/new{number}");
+        let file = paths().open(&first, OpenFlags::READ_WRITE.create(0o644)).await.unwrap();
+        file.write(0, &bytes(number)).await.unwrap();
+        file.close().await.unwrap();
+        paths().rename(first, path(number), RenameMode::Replace).await.unwrap();
+        paths().unlink(path(number)).await.unwrap();
+    }))
+    .await;
+    for dir in dirs.into_iter().rev() {
+        paths().rmdir(dir).await.unwrap();
+    }
+}
+
+/// Returns how many names it has restored. It is slow, so that faults come in its midst.
+async fn undelete_all(client: &Client) -> usize {
+    let (memory, wanted) =
+        (ListingMemory::new(Budget::unlimited()), Wanted { path: vec![], since: 9 * DAY });
+    let mut run = Undelete::new(client, &Caller::root(), &memory, FileId::ROOT, wanted);
+    let mut restored = 0;
+    while let Some(outcomes) = run.next().await.unwrap() {
+        assert!(outcomes.iter().all(|it| it.result.is_ok()), "{outcomes:?}");
+        restored += outcomes.len();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    restored
+}
+
+async fn count_rows(client: &Client, table: Table) -> usize {
+    let mut count = 0;
+    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+        let page = client.query(shard, &Caller::root(), Query::Scan { table, after: None }).await;
+        let Ok(Answer::Rows { rows, next: None }) = page else { panic!("{page:?}") };
+        count += rows.len();
+    }
+    count
+}
+
+fn finish<T>(cluster: &mut Cluster, mut task: tokio::sync::oneshot::Receiver<T>) -> T {
+    assert!(cluster.world.run_until(120_000, || !task.is_empty()));
+    task.try_recv().unwrap()
+}
+
+fn begin(cluster: &mut Cluster) -> [User; 2] {
+    cluster.world.run_for(15_000);
+    let users: [User; 2] = users(cluster);
+    finish(cluster, users[0].begin(make_and_remove));
+    users
+}
+
+#[test]
+fn a_tree_comes_back_amid_failovers_within_its_grace_period_and_after_it() {
+    for pause in [0, COLLECTION_MS] {
+        tell_of(1..4, |cluster| {
+            let [remover, restorer] = begin(cluster);
+            cluster.world.run_for(pause);
+            let restored = restorer.begin(undelete_all);
+            for server in cluster.hosts_of(Some(Role::Meta)) {
+                cluster.kill(server);
+                cluster.world.run_for(3000);
+                cluster.start(server);
+                cluster.world.run_for(3000);
+            }
+            assert_eq!(finish(cluster, restored), FILES + 4);
+            cluster.world.run_for(COLLECTION_MS);
+            let check = remover.begin(async |client: &Client| {
+                for number in 0..FILES {
+                    let root = Caller::root();
+                    let file = client.paths(&root).open(path(number), OpenFlags::READ).await;
+                    assert!(file.unwrap().read(0, 1 << 20).await.unwrap() == bytes(number));
+                }
+            });
+            finish(cluster, check);
+        });
+    }
+}
+
+#[test]
+fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
+    for is_refused in [false, true] {
+        tell_of(1..3, |cluster| {
+            let [user, _] = begin(cluster);
+            cluster.world.run_for(COLLECTION_MS);
+            let drop_all = user.begin(async move |client: &Client| {
+                assert_eq!(count_rows(client, Table::Inodes).await, 1 + FILES);
+                if !is_refused {
+                    client
+                        .set_retention(&Caller::root(), 0, Duration::from_secs(60))
+                        .await
+                        .unwrap();
+                }
+                for _ in 0..30 {
+                    let shards = (0..client.map().shards.len() as u16).map(ShardId);
+                    let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused });
+                    join_all(shards.map(|it| client.query(it, &root, query.clone()))).await;
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                }
+                assert_eq!(undelete_all(client).await, 0);
+                [count_rows(client, Table::Inodes).await, count_rows(client, Table::Objects).await]
+            });
+            assert_eq!(finish(cluster, drop_all), [1, 0]);
+        });
+    }
+}
