@@ -19,7 +19,7 @@ Each page records one design decision: the problem, the options that were tried,
 | Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [the cost of a silent death](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | |
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
 | File data | [Writing and reading](data-path.md), [extents](extents.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | |
-| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [backup and repair](backup.md), [pools and migration](pools.md), [removing and purging](purge.md), [scans](scan.md), [what grew with age](age.md), [listings](listings.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
+| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [backup and repair](backup.md), [pools and migration](pools.md), [removing and purging](purge.md), [scans](scan.md), [undelete and Linux's own calls](undelete.md), [what grew with age](age.md), [listings](listings.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md) | |
 | Testing | [The simulator](simulator.md), [its checkpoint](main-job.md), [its old leases](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | |
 

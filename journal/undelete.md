@@ -1,0 +1,38 @@
+# Undelete, and the calls that programs expect
+
+## The problem
+
+A user who removed the wrong directory could not get it back. `O_TMPFILE`, two modes of `fallocate`, birth times, `chattr +i` and file handles all failed. A cure may not cost a create more than a comparison.
+
+Only the chosen options were built. The others were rejected by reading the code, so they have no numbers.
+
+## Undelete
+
+| question | rejected | chosen |
+|---|---|---|
+| Where a deleted file goes | A trash directory makes each unlink a transaction across shards. | One more step on the inode's shard. |
+| How kept files give way to a quota | Charging them needs an index by account, and a new kind of round. | They count for nothing once nobody has them open. A user can so park bytes beyond a quota, until a disk fills. |
+| How they give way to a full disk | A threshold such as 90% keeps nothing on a disk that others have filled. Dropping all at once loses a week for one burst. | Retention shrinks while a disk is full, and writers wait. |
+| How deletions are found | By time alone, one user's undelete reads the whole project's deletions. | By directory. The price is a listing of each live directory below the path. |
+| Which names are kept | Only a file's last name would lose a tree's hard links. | All. |
+| Who may restore | Anybody who may write in the directory could read what another deleted on purpose. | The owner, the deleter and root. |
+| A directory of the same name | Merging into any hands the files to whoever made it. | Only into one that is as private. |
+
+One run on a busy machine, with a debug build and three metadata servers, restored a directory of 10 files in 0.06 s, and one of 20,000 in 1.06 s. `shoal rm -r` had taken 1.2 s for the larger.
+
+A mistake: the first version scanned for retention times twice a second on every shard. The story that counts a small file's scans found that. A shard now scans only once it has kept a file.
+
+## Birth times
+
+An optional field in every new inode would cost about 14 bytes and an allocation at each encoding. But a new file's access time is its birth time, so the field is set only when the access time first moves.
+Files from before level 4 must then be told apart. The time of the upgrade would have to travel in the map, which mounts of release 0.3 decode, or cost each client a request.
+So a new regular file has a mark in `device`, which it does not otherwise use, and which takes one byte either way. Release 0.3's preload library shows that mark as `st_rdev`.
+
+## The immutable flag
+
+`Access` cannot gain an optional field: it is the first field of structs that have their own, and the two markers could not be told apart. The flag is in `Attr`.
+To ask for it would cost an unlink across shards a round trip. So the step checks the flag, and only a plan that has failed once asks.
+
+## File handles
+
+A handle holds the kernel's number for an inode. A moved directory's second number was a counter, which on another mount would have meant another directory. It now has the directory's id in its low 50 bits.
