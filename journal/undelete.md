@@ -20,6 +20,8 @@ Only the chosen options were built. The others were rejected by reading the code
 
 One run on a busy machine, with a debug build and three metadata servers, restored a directory of 10 files in 0.06 s, and one of 20,000 in 1.06 s. `shoal rm -r` had taken 1.2 s for the larger.
 
+In one trial, kept files filled 66% of eight object disks of 64 MiB. Four new files of 60 MiB were then all written and read back; one of them waited 10.8 s for room.
+
 A mistake: the first version scanned for retention times twice a second on every shard. The story that counts a small file's scans found that. A shard now scans only once it has kept a file.
 
 ## Birth times
