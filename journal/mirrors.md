@@ -14,8 +14,9 @@ All times here are from one busy machine of 32 cores, with the servers' data on 
 | A second cache of file ranges | A file would take its memory twice, and lose its cached bytes at each commit. |
 | Keep the offset in the library | `dup`, `fork` and programs without the library share it. |
 
-Linux cannot move an offset only as far as the end of a file. So a `read` looks with one `lseek` and takes with another, and gives back what lay past the end if somebody came between.
-Readers alone get exact answers. A `write` or `lseek` on the same open file in that moment does not. **That is not cured.**
+Linux cannot move an offset only as far as the end of a file. So in 5c9c3d82 a `read` looked with one `lseek` and took with another, and gave back what lay past the end if somebody came between.
+A `write` or `lseek` on the same open file in that moment went by the wrong offset. Now only `pread` uses a mirror. **The figures below are from before that change, and no longer hold for programs that call `read`.**
+A margin before the end would not do, since another's `lseek` can jump there. Nor can a library know that an open file is unshared: `posix_spawn`, `SCM_RIGHTS` and `pidfd_getfd` all pass it by.
 
 | µs for 4 KiB, means of three runs | tmpfs | preloaded |
 |---|---|---|

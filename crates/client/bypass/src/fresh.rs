@@ -27,8 +27,11 @@ pub fn fstat(descriptor: RawFd) -> Option<Status> {
     Some(Status::new(open, &stat))
 }
 
-/// Whether the file surely has no byte at `offset`.
-pub fn ends_by(descriptor: RawFd, offset: u64) -> bool {
-    FRESH.get() == Some((descriptor, offset))
-        && fstat(descriptor).is_some_and(|it| it.to_statx().stx_size <= offset)
+/// Whether the file surely has no byte at `offset`, which is worked out only for the fresh descriptor.
+pub fn ends_by(descriptor: RawFd, offset: impl FnOnce() -> Option<u64>) -> bool {
+    FRESH.get().is_some_and(|(fresh, size)| {
+        fresh == descriptor
+            && offset() == Some(size)
+            && fstat(descriptor).is_some_and(|it| it.to_statx().stx_size <= size)
+    })
 }

@@ -33,7 +33,7 @@ use link::Link;
 use message::{Removal, Reply, Request, SYNC_XATTR, Stat};
 pub use open::{open, open_at};
 use places::Place;
-pub use read::{ask_for_loan, read};
+pub use read::{ask_for_loan, is_at_end, pread};
 pub use stat::Status;
 
 /// What a system call would have come to.

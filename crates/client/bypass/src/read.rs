@@ -1,13 +1,15 @@
 //! Reads from a mirror of the file, under a loan.
 //!
-//! Each call asks the kernel what its descriptor is, and the offset stays the kernel's. None of that reaches
-//! the daemon. So `dup`, `fork`, and a `close` inside the C library need no care.
+//! Each call asks the kernel what its descriptor is, which does not reach the daemon. So `dup`, `fork`, and a
+//! `close` inside the C library need no care.
+//!
+//! No call here moves an offset. Others may share it, and only the kernel's `read` stops it at the end of the file.
 
 use std::ffi::c_int;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use rustix::fs::{AtFlags, FileType, OFlags, SeekFrom, StatxFlags, fcntl_getfl, seek, statx, tell};
+use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, statx, tell};
 use rustix::ioctl::{Updater, ioctl};
 use rustix::process::{Resource, getrlimit};
 use shoal_mirror::{View, region_around};
@@ -19,35 +21,37 @@ use crate::inside::Inside;
 use crate::loans::{self, Identity, Loan, Loans};
 use crate::message::{LEND, LEND_BYTES, Request, Terms};
 use crate::places::{self, Place};
-use crate::{Outcome, fresh, link};
+use crate::{fresh, link};
 
 /// For a longer read, a crossing costs less than it does to fill a mirror.
 const LONGEST_READ: usize = 32 << 10;
 /// From Linux 6.8 on, an id that no later mount gets.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
-/// As `pread(2)`, or without an `offset` as `read(2)`.
-pub fn read(descriptor: c_int, to: &mut [u8], offset: Option<u64>) -> Option<Outcome<usize>> {
-    let is_in_range = offset < Some(i64::MAX as u64 - LONGEST_READ as u64);
+/// As `pread(2)`.
+pub fn pread(descriptor: c_int, to: &mut [u8], offset: u64) -> Option<usize> {
+    let is_in_range = offset < i64::MAX as u64 - LONGEST_READ as u64;
     (descriptor >= 0 && is_in_range && (1..=LONGEST_READ).contains(&to.len())).then_some(())?;
     // SAFETY: it is the caller's to use, and each call fails if it is not open.
     let open = unsafe { BorrowedFd::borrow_raw(descriptor) };
     loans::with(|loans| {
         let file = identify(loans, open)?;
-        let at = offset.or_else(|| tell(open).ok())?;
-        if fresh::ends_by(descriptor, at) {
-            return Some(Ok(0));
+        if fresh::ends_by(descriptor, || Some(offset)) {
+            return Some(0);
         }
-        let loan = find_or_borrow(loans, open, file, at, to.len())?;
-        let (count, holds) = (loan.count(at, to.len()), loan.holds(now()));
-        let outcome = match offset {
-            _ if !holds => return None,
-            _ if count == 0 => Ok(0),
-            Some(_) => Ok(loan.view.copy(at, &mut to[..count]).then_some(count)?),
-            None => read_and_advance(loan, open, to, count)?,
-        };
-        loans.habit(descriptor).note_hit();
-        Some(outcome)
+        let loan = find_or_borrow(loans, open, file, offset, to.len())?;
+        let count = loan.count(offset, to.len());
+        let is_read = loan.holds(now()) && (count == 0 || loan.view.copy(offset, &mut to[..count]));
+        is_read.then(|| loans.habit(descriptor).note_hit()).and(Some(count))
+    })
+}
+
+/// Whether `read(2)` would surely give nothing.
+pub fn is_at_end(descriptor: c_int) -> bool {
+    fresh::ends_by(descriptor, || {
+        // SAFETY: it is only asked about, which fails if it is not open.
+        let open = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        tell(open).ok().filter(|_| reads_cache(open))
     })
 }
 
@@ -68,9 +72,12 @@ fn identify(loans: &mut Loans, open: BorrowedFd) -> Option<Identity> {
     let wanted = StatxFlags::TYPE | StatxFlags::INO | UNIQUE_MOUNT_ID;
     let it = statx(open, c"", AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH, wanted).ok()?;
     let is_regular = FileType::from_raw_mode(it.stx_mode.into()).is_file();
-    let is_readable = habit.note_file(it.stx_ino, is_regular)
-        && !fcntl_getfl(open).ok()?.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT);
+    let is_readable = habit.note_file(it.stx_ino, is_regular) && reads_cache(open);
     is_readable.then_some((it.stx_mnt_id, it.stx_dev_major, it.stx_dev_minor, it.stx_ino))
+}
+
+fn reads_cache(open: BorrowedFd) -> bool {
+    fcntl_getfl(open).is_ok_and(|it| !it.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT))
 }
 
 /// A loan whose mirror has the bytes of a read of `len` at `offset`.
@@ -117,25 +124,4 @@ fn borrow(loans: &mut Loans, descriptor: c_int, file: Identity, bytes: Range<u64
     };
     loans.add(Loan { file, terms, view, board, asked });
     Some(())
-}
-
-/// Takes `count` bytes from the descriptor's offset in one step, so that others who share it get other bytes.
-fn read_and_advance(
-    loan: &Loan,
-    open: BorrowedFd,
-    to: &mut [u8],
-    count: usize,
-) -> Option<Outcome<usize>> {
-    let taken = seek(open, SeekFrom::Current(count as i64)).ok()? - count as u64;
-    let to = &mut to[..count];
-    if loan.holds(now()) && loan.view.copy(taken, to) {
-        return Some(Ok(count));
-    }
-    // Another has moved the offset or written, or the pages have just been evicted.
-    let give_back = |bytes: usize| _ = seek(open, SeekFrom::Current(-(bytes as i64)));
-    let within = if loan.holds(now()) { loan.count(taken, count) } else { count };
-    give_back(count - within);
-    let read = rustix::io::pread(open, &mut to[..within], taken);
-    give_back(within - read.unwrap_or(0));
-    Some(read)
 }

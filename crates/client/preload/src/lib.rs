@@ -121,20 +121,20 @@ replace! {
 
     [read](descriptor: c_int, to: *mut u8, len: usize) -> isize = {
         pthread_testcancel();
-        try_read(descriptor, to, len, None)
+        try_read(descriptor, to, len)
     };
     [pread, pread64](descriptor: c_int, to: *mut u8, len: usize, at: libc::off_t) -> isize = {
         pthread_testcancel();
-        try_read(descriptor, to, len, Some(at as u64))
+        try_pread(descriptor, to, len, at as u64)
     };
     // What `_FORTIFY_SOURCE` makes of those.
     [__read_chk](descriptor: c_int, to: *mut u8, len: usize, room: usize) -> isize = {
         pthread_testcancel();
-        if len <= room { try_read(descriptor, to, len, None) } else { None }
+        if len <= room { try_read(descriptor, to, len) } else { None }
     };
     [__pread_chk, __pread64_chk](descriptor: c_int, to: *mut u8, len: usize, at: libc::off_t, room: usize) -> isize = {
         pthread_testcancel();
-        if len <= room { try_read(descriptor, to, len, Some(at as u64)) } else { None }
+        if len <= room { try_pread(descriptor, to, len, at as u64) } else { None }
     };
 
     [getxattr, lgetxattr](path: Text, name: Text, to: *mut c_void, room: usize) -> isize =
@@ -229,11 +229,18 @@ unsafe fn try_stat<T>(
     Some(finish(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0))))
 }
 
-unsafe fn try_read(descriptor: c_int, to: *mut u8, len: usize, at: Option<u64>) -> Option<isize> {
-    (is_addressable(to) && isize::try_from(len).is_ok()).then_some(())?;
+fn try_read(descriptor: c_int, to: *mut u8, len: usize) -> Option<isize> {
+    (is_buffer(to, len) && shoal_bypass::is_at_end(descriptor)).then_some(0)
+}
+
+unsafe fn try_pread(descriptor: c_int, to: *mut u8, len: usize, at: u64) -> Option<isize> {
     // SAFETY: passed on from the caller. The bytes are only written.
-    let to = unsafe { std::slice::from_raw_parts_mut(to, len) };
-    Some(finish(shoal_bypass::read(descriptor, to, at)?.map(|count| count as c_int)) as isize)
+    let to = is_buffer(to, len).then(|| unsafe { std::slice::from_raw_parts_mut(to, len) })?;
+    shoal_bypass::pread(descriptor, to, at).map(|count| count as isize)
+}
+
+fn is_buffer(start: *mut u8, len: usize) -> bool {
+    is_addressable(start) && isize::try_from(len).is_ok()
 }
 
 unsafe fn try_unlink(at: c_int, path: Text) -> Option<c_int> {

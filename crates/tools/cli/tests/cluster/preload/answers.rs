@@ -195,8 +195,7 @@ fn a_file_just_opened_has_its_size_and_its_end_known_until_another_mount_changes
     let path = CString::new(here.join("file").as_os_str().as_bytes()).unwrap();
     let known_size =
         |file: &File| shoal_bypass::fstat(file.as_raw_fd()).map(|it| it.to_stat().st_size);
-    let ends_at =
-        |file: &File, at| shoal_bypass::read(file.as_raw_fd(), &mut [0], Some(at)) == Some(Ok(0));
+    let ends_at = |file: &File, at| shoal_bypass::pread(file.as_raw_fd(), &mut [0], at) == Some(0);
     let open_known = |text: &str| {
         let (mut opened, size) = (None, text.len());
         eventually("the thread knows", Duration::from_secs(60), || {

@@ -37,7 +37,7 @@ fn open(dir: &Path) -> File {
 /// `None` if the read was left to the kernel.
 fn mirrored(file: &File, offset: u64) -> Option<u64> {
     let mut number = [0; 8];
-    assert_eq!(shoal_bypass::read(file.as_raw_fd(), &mut number, Some(offset))?, Ok(8));
+    assert_eq!(shoal_bypass::pread(file.as_raw_fd(), &mut number, offset)?, 8);
     Some(u64::from_le_bytes(number))
 }
 

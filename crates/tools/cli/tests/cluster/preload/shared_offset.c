@@ -26,6 +26,11 @@ static void *read_until_cancelled(void *reads) {
     for (int word;; ++*(_Atomic int *)reads) assert(pread(file, &word, sizeof word, 0) == sizeof word);
 }
 
+static void *read_beside_seeks(void *reads) {
+    for (int word; *(_Atomic int *)reads < RECORDS; ++*(_Atomic int *)reads) assert(read(file, &word, sizeof word) >= 0);
+    return 0;
+}
+
 int main(int count, char **arguments) {
     seen = mmap(0, RECORDS * sizeof *seen, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     for (int n = 0; n < RECORDS * WORDS; n++) records[n / WORDS][n % WORDS] = n / WORDS;
@@ -48,7 +53,15 @@ int main(int count, char **arguments) {
 
     pthread_t thread;
     _Atomic int reads = 0;
+    pthread_create(&thread, 0, read_beside_seeks, &reads);
+    for (long turn = 0; reads < RECORDS; turn++) {
+        lseek(file, turn % 2 ? sizeof records : 0, SEEK_SET);
+        assert(lseek(file, 0, SEEK_CUR) <= sizeof records);
+    }
+    assert(!pthread_join(thread, 0));
+
     void *end;
+    reads = 0;
     pthread_create(&thread, 0, read_until_cancelled, &reads);
     while (reads < 1000) usleep(1000);
     assert(!pthread_cancel(thread) && !pthread_join(thread, &end) && end == PTHREAD_CANCELED);
