@@ -120,9 +120,8 @@ fn open_in(
     if place.open_directory().is_some() && name == place.rest {
         return open(place.at);
     }
-    let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
     link.directories
-        .within((place.at, lead), dir, |dir| open(dir.as_fd()))
+        .within((place, lead), dir, |dir| open(dir.as_fd()))
         .unwrap_or(Err(Errno::NOENT))
 }
 

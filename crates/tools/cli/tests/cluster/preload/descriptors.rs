@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use shoal_bypass::{open_at, unlink_at};
 use shoal_testkit::cluster;
 
-use super::answers::await_service;
+use super::answers::{await_service, learn, size_at};
 
 const CREATE: i32 = O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC;
 
@@ -57,6 +57,16 @@ fn they_are_left_to_the_kernel_in_a_read_only_bind_mount() {
         assert_eq!(unlink_at(read_only.as_raw_fd(), c"kept"), None);
         assert_eq!(open_at(read_only.as_raw_fd(), c"new", CREATE, 0o644), None);
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+
+        // After so many opens the thread holds the directory, by way of the writable mount.
+        for _ in 0..40 {
+            let file =
+                open_at(writable.as_raw_fd(), c"./kept", libc::O_CLOEXEC, 0).unwrap().unwrap();
+            nix::unistd::close(file).unwrap();
+        }
+        learn(|| assert_eq!(size_at(read_only.as_raw_fd(), "./kept"), Some(Ok(4))));
+        let cut = libc::O_WRONLY | libc::O_TRUNC | libc::O_CLOEXEC;
+        assert_eq!(open_at(read_only.as_raw_fd(), c"./kept", cut, 0), None);
     });
     confined.join().unwrap();
 }
