@@ -193,7 +193,11 @@ impl OpenInode {
     /// must be due to fail.
     pub fn allow(&self, loan: &Loan) -> bool {
         *self.loans.lock() = Some(loan.withdraw.clone());
-        !self.may_have_stores() && self.opens.newest(|it| it.file.is_lost()).is_none()
+        !self.may_have_stores() && !self.has_lost_handle()
+    }
+
+    pub fn has_lost_handle(&self) -> bool {
+        self.opens.newest(|it| it.file.is_lost()).is_some()
     }
 
     /// Before a mapping gets a page. A mirror would not show what is stored there.

@@ -118,7 +118,11 @@ impl Bypass {
         dir: FileId,
         path: &[Name],
     ) -> Option<(Result<StatAndAcl, Errno>, Proof)> {
+        let is_failing =
+            |file: FileId| self.sb.open_inode(file.into()).is_some_and(|it| it.has_lost_handle());
         match self.sb.client.prove(&peer.caller, dir, path)? {
+            // The proof would also answer a read at the end of the file, which is due to give `EIO`.
+            (Ok(attr), _) if is_failing(attr.file) => None,
             (Ok(attr), proof) => Some((Ok(self.show(attr).await.ok()?), proof)),
             (Err(errno), proof) => Some((Err(errno), proof)),
         }

@@ -1,7 +1,7 @@
 //! What a preloaded thread reads by itself, from a mirror.
 
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+use nix::NixPath;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
-use super::answers::{await_service, waits};
+use super::answers::{await_service, learn, size, waits};
 use super::{compile, preloaded};
 use crate::posix::page_cache::{number_at, punch};
 use crate::posix::with_own_descriptors;
@@ -133,7 +134,12 @@ fn a_paused_or_killed_daemon_leaves_no_old_bytes() {
 #[test]
 fn a_descriptor_that_has_lost_its_lock_gets_nothing_by_anothers_loan() {
     let cluster = with_a_file();
-    let [locked, other] = [0; 2].map(|_| File::open(cluster.mount(0).join("file")).unwrap());
+    let path = cluster.mount(0).join("file");
+    learn(|| assert_eq!(size(&path), Some(Ok(FILE_BYTES as i64))));
+    let opened = path.with_nix_path(|path| shoal_bypass::open(path, libc::O_CLOEXEC, 0)).unwrap();
+    // SAFETY: it is new, and ours alone.
+    let locked = unsafe { File::from_raw_fd(opened.unwrap().unwrap()) };
+    let other = File::open(&path).unwrap();
     locked.lock().unwrap();
     borrow(&locked, 8, 8);
     let mut waiter =
@@ -147,6 +153,7 @@ fn a_descriptor_that_has_lost_its_lock_gets_nothing_by_anothers_loan() {
     assert!(waiter.wait().unwrap().success());
     eventually("the mount has heard", PATIENCE, || locked.read_at(&mut [0], 8).is_err());
     assert!((0..300).all(|_| number(&other, 8) == 8 && mirrored(&locked, 8).is_none()));
+    assert!((0..300).all(|_| size(&path).is_some() && mirrored(&locked, FILE_BYTES).is_none()));
     drop(locked);
     borrow(&other, 8, 8);
 }
