@@ -155,10 +155,11 @@ async fn a_session_whose_other_transfer_is_stuck_gives_back_the_credit_of_its_co
 async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
     let (mut world, sessions, _unanswered) = checkpoint().await;
     let (mount, sent) = (&sessions[0], sessions[0].sent());
+    assert!(mount.await_credit(4096).await.is_none(), "its one create has earned a pass");
     let mut closes = Vec::new();
     for _ in 0..21 {
         let mount = mount.clone();
-        closes.push(tokio::spawn(async move { mount.await_credit(16 << 10).await.is_some() }));
+        closes.push(tokio::spawn(async move { mount.await_credit(4096).await.is_some() }));
         sleep(MOMENT / 10).await;
     }
     assert!(mount.sent() - sent <= 5, "{}", mount.sent() - sent);
@@ -270,8 +271,9 @@ async fn a_job_that_makes_files_all_the_time_has_one_head_start() {
             world.answer_next().await;
         }
         futures_util::future::join_all(creates).await;
+        assert!(sessions[0].await_credit(4096).await.is_none(), "the create has earned a pass");
         let began = Instant::now();
-        sessions[0].await_credit(16 << 10).await;
+        sessions[0].await_credit(4096).await;
         waits.push(began.elapsed() > Duration::ZERO);
         sleep(pause * MOMENT).await;
     }
