@@ -60,3 +60,19 @@ Two rounds of a release build, with the three file systems at work at the same t
 | geometric mean of 52 tasks of a climate scientist's day | 1.24, 1.26 | 1.10, 1.11 |
 
 The targets for that mean, 1.0 and 0.7, are missed. What is left is mostly durable changes in a row. SQLite pays a commit at each unlock. Putting that off until a recall would let an eviction drop writes that an unlock had acknowledged.
+
+## An independent check
+
+It reproduced three wrong answers, and each now has a cure and a test:
+
+- The offset past the end, above, showed within a second.
+- One link serves the open directories of all bind mounts. It held a directory by its path alone, so an `openat` in a read-only bind mount truncated a file through the writable one.
+- A descriptor that had lost its lock read 0 at the end of the file, in place of `EIO`, once the path had a new proof.
+
+These found nothing, in one run each:
+
+- A user other than root made 18.7 million checked `pread` calls of 48 MiB under a cache of 16 MiB, beside 141 writes on two mounts. Four appenders on those mounts logged 35,351 lines, each once and in order. Meanwhile two metadata servers and an object server were killed, and a metadata server and the readers' daemon were paused.
+- That user's `unlinkat` and `openat` gave the kernel's answers for eleven forbidden or odd names.
+- A fresh file's `fstat`, `sendfile` and last `read` were right after nine kinds of change on either mount.
+
+Not tried: reads in signal handlers, `longjmp`, seccomp, io_uring, and a file that a FIFO replaces during its open.
