@@ -128,6 +128,33 @@ Nine more took 0.35 to 0.64 s, each beside the deletion of the last by 100 clien
 
 Each unlink cost about one recall. The new checkpoint renews the leases under which the old files' writers and readers hold their locks. Giving such locks back unasked was not tried.
 
+## Commits that travel with creates
+
+A profile of one burst like mounts, in steps of 0.1 s, showed two phases: 1.4 s of creates with nearly idle disks, and then 0.7 s of data. A rank took 370 µs of CPU: 128 in the generator and its clients, 107 in the network threads, 88 in the shards' and 31 in the log's. No function of ours took over 3 µs by itself.
+
+The trial above without a head start had lost because each commit cost a packet of its own at every hop. So a small file's commit now goes with its mount's next create, and its reply with that create's (0ef7f310).
+
+Release builds of ebdbdef6, and of 0ef7f310 with switches, ran in three turns on 32 idle cores, in the shape above. Each cell has the median and the range of six rounds. The host held back the cores in the first and third turns of the later build.
+
+| like mounts | generator's workers | slowest close, s | slowest create, s | servers' CPU for a rank, µs |
+|---|---|---|---|---|
+| release 0.3 | 12 | 1.76 (1.70 to 1.88) | 1.07 | 332 |
+| commits wait, as before | 12 | 1.94 (1.81 to 1.98) | 1.21 | 337 |
+| **commits travel with creates** | 12 | 1.56 (1.41 to 1.90) | 1.56 | 322 |
+| release 0.3 | 20 | 1.71 (1.56 to 1.81) | 1.02 | 331 |
+| **commits travel with creates** | 20 | **1.43** (1.35 to 1.62) | 1.43 | 283 |
+| that, with two network threads | 20 | 1.39 (1.31 to 1.46) | 1.39 | 266 |
+| that, but four threads that write a reply without waking its connection's task | 20 | 1.45 (1.37 to 1.47) | 1.45 | 284 |
+| both, and an entry every 10 ms, not 5 | 20 | 1.31 (1.23 to 1.39) | 1.31 | 244 |
+| both, and half the linger for lone requests | 20 | 1.35 (1.20 to 2.67) | 1.34 | 257 |
+
+The change takes a fifth off the slowest close by itself. With equal workers that is 0.84 to 0.89 of release 0.3's time, where the aim is 0.5. **The slowest create is now as late as the slowest close,** which we accept because a job resumes at its last close.
+Libraries, which it does not touch, closed in 0.91 s (0.80 to 1.07) against 0.97 (0.90 to 1.11), and their slowest create was 0.48 s against 0.30.
+
+The generator's default is now up to 20 workers. That is no gain of the file system's. Fat link-time optimization showed nothing in four rounds on a busy machine, and took 9 minutes to build.
+
+**A question for separate machines:** does the rule still gain where each server has 31 peers and cores of its own, and what do two threads, longer entries and shorter lingers do there? One machine cannot tell, as the generator takes a third of its cores, and 8 servers' batches are four times as full. It takes 32 servers and 20 machines of clients.
+
 ## Not built, or not settled
 
 - **Two network threads** took 12 to 15% off the servers' CPU on the idle machine. On a server of its own they might cap the packets, which one machine cannot show, so four stay.

@@ -20,7 +20,7 @@ use crate::{Error, JOB_VARIABLE};
 /// How long the parts of a run wait for each other.
 const TIMEOUT: Duration = Duration::from_secs(300);
 /// More would take the cores of servers on the same machine, and add nothing.
-const MOST_WORKERS_FOR_SPEED: usize = 12;
+const MOST_WORKERS_FOR_SPEED: usize = 20;
 /// With fewer, a process costs more than it gains.
 const FEWEST_RANKS_A_WORKER: usize = 1000;
 /// Analysis operations a second that leave a worker idle for most of the time, so that few of them wait for it.
