@@ -65,7 +65,7 @@ The targets for that mean, 1.0 and 0.7, are missed. What is left is mostly durab
 
 It reproduced three wrong answers, and each now has a cure and a test:
 
-- The offset past the end, above, showed within a second.
+- The offset past the end, above, showed within a second. Its cure has a price: `dd bs=4k` of 32 cached MiB takes 0.18 to 0.21 s, and took 0.02 to 0.07 s (three turns, a debug daemon, a busy machine).
 - One link serves the open directories of all bind mounts. It held a directory by its path alone, so an `openat` in a read-only bind mount truncated a file through the writable one.
 - A descriptor that had lost its lock read 0 at the end of the file, in place of `EIO`, once the path had a new proof.
 

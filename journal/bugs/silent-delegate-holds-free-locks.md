@@ -22,3 +22,5 @@ The only cure is a request before the lock, which is what a delegation saves: on
 **Test.** `a_delegate_excludes_others_through_a_failover_and_in_silence_only_from_its_own_family`. `a_return_is_repeated_whichever_server_fails_as_it_is_sent`, which failed with the repeats taken out. The load of locks under faults passed 24 seeds.
 
 **Cost,** by counting. A program that uses both families on a file at once sets its locks at the shard. One that takes an `fcntl` lock on a new file pays a request for the delegation. An open file's idle delegation costs a request, where it cost a message.
+
+**An independent check.** Six processes on two mounts raised counters under `flock` and `fcntl` locks of the same new files, while two metadata servers were killed and one was paused. None of 2,808 steps was lost, in one run. No client was silent.
