@@ -5,38 +5,46 @@
 //!
 //! Invariant: a lookup joins a batch only before that is sent, so the answer is no older than the call.
 
+use std::sync::{Arc, Weak};
+
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, MOST_MISSES, Query, Refusal};
 use shoal_proto::{Caller, Errno, FileId, HashMap, Name, ShardId, Stripes};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::Client;
 
 type Outcome = Result<Answer, Refusal>;
 type Member = (Name, oneshot::Sender<Outcome>);
+/// Its leader owns it. So a member that comes too late is dropped with it, and does not wait.
+type Batch = Mutex<Vec<Member>>;
 type Key = (Caller, FileId, ShardId);
 
 /// The batches that have yet to be sent. Each is sent by the lookup that began it.
 #[derive(Default)]
-pub struct MissBatches(Mutex<HashMap<Key, mpsc::Sender<Member>>>);
+pub struct MissBatches(Mutex<HashMap<Key, Weak<Batch>>>);
 
 enum Role {
-    Leader(mpsc::Receiver<Member>),
+    Leader(Arc<Batch>),
     /// This fails if the batch tells nothing, or its leader is cancelled.
     Member(oneshot::Receiver<Outcome>),
 }
 
 impl MissBatches {
     fn join(&self, key: Key, name: &Name) -> Role {
-        let (mut open, (answer, answered)) = (self.0.lock(), oneshot::channel());
-        if open.get(&key).is_some_and(|batch| batch.try_send((name.clone(), answer)).is_ok()) {
+        let mut open = self.0.lock();
+        if let Some(batch) = open.get(&key).and_then(Weak::upgrade)
+            && batch.lock().len() < MOST_MISSES - 1
+        {
+            let (answer, answered) = oneshot::channel();
+            batch.lock().push((name.clone(), answer));
             return Role::Member(answered);
         }
-        let (batch, members) = mpsc::channel(MOST_MISSES - 1);
-        open.retain(|_, batch| !batch.is_closed());
-        open.insert(key, batch);
-        Role::Leader(members)
+        let batch = Arc::default();
+        open.retain(|_, batch| batch.strong_count() > 0);
+        open.insert(key, Arc::downgrade(&batch));
+        Role::Leader(batch)
     }
 }
 
@@ -70,11 +78,10 @@ impl Client {
         let (mut names, answers): (Vec<_>, Vec<_>) =
             match self.0.miss_batches.join((caller.clone(), dir, shard), name) {
                 Role::Member(answered) => return answered.await.ok(),
-                Role::Leader(mut members) => {
+                Role::Leader(batch) => {
                     // Callers that were woken along with us get to join.
                     tokio::task::yield_now().await;
-                    members.close();
-                    std::iter::from_fn(|| members.try_recv().ok()).unzip()
+                    std::mem::take(&mut *batch.lock()).into_iter().unzip()
                 }
             };
         if names.is_empty() {
@@ -91,4 +98,18 @@ impl Client {
         }
         Some(outcome)
     }
+}
+
+#[test]
+fn no_member_waits_for_a_batch_whose_leader_has_gone() {
+    let (batches, name) = (MissBatches::default(), Name::new("absent").unwrap());
+    let join = || batches.join((Caller::root(), FileId::ROOT, ShardId(0)), &name);
+    let (Role::Leader(batch), Role::Member(early)) = (join(), join()) else { panic!() };
+    assert_eq!(std::mem::take(&mut *batch.lock()).len(), 1);
+    let Role::Member(late) = join() else { panic!() };
+    drop(batch);
+    for mut member in [early, late] {
+        assert_eq!(member.try_recv().err(), Some(oneshot::error::TryRecvError::Closed));
+    }
+    assert!(matches!(join(), Role::Leader(_)));
 }
