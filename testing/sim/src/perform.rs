@@ -10,7 +10,7 @@ use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name};
 use tokio::time::sleep;
 
-use crate::history::{Fill, Making, Op, Outcome, Seen};
+use crate::history::{Fill, Making, Moment, Op, Outcome, Seen};
 use crate::job;
 use crate::model::NEW_MODE;
 use crate::world::Millis;
@@ -24,7 +24,7 @@ pub struct Performer<'a> {
     pub block_bytes: usize,
     /// How it opens a file that it has not in hand, to read it.
     pub reading: OpenFlags,
-    pub stopwatch: &'a dyn Fn() -> Millis,
+    pub stopwatch: &'a dyn Fn() -> Moment,
     /// What the last call fetched for the next.
     pub in_hand: Option<InHand>,
     /// The entries that calls have come across.

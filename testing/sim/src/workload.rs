@@ -14,7 +14,7 @@ use shoal_session::Session;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::history::{History, Making, Op, Place};
+use crate::history::{History, Making, Moment, Op, Place};
 use crate::perform::{InHand, Performer};
 use crate::world::{Host, Millis};
 
@@ -34,7 +34,7 @@ pub struct Workload {
     pub full_until: Rc<Cell<Option<Millis>>>,
     known: Rc<RefCell<Known>>,
     pace: Rc<Cell<Pace>>,
-    stopwatch: Rc<dyn Fn() -> Millis>,
+    stopwatch: Rc<dyn Fn() -> Moment>,
     /// Kinds of call, each as many times as it should be likely. Every run has its own mix.
     mix: Rc<[usize]>,
     names: u8,
@@ -76,7 +76,7 @@ impl Known {
 
 impl Workload {
     pub fn new(rng: &mut Rng, stopwatch: impl Fn() -> Millis + 'static) -> Self {
-        let mut mix = vec![0, 1];
+        let (mut mix, readings) = (vec![0, 1], Cell::new(0));
         (0..KINDS_OF_OP).for_each(|kind| mix.extend([kind].repeat([0, 1, 1, 4][rng.usize(..4)])));
         Self {
             history: Rc::default(),
@@ -84,7 +84,7 @@ impl Workload {
             full_until: Rc::default(),
             known: Rc::default(),
             pace: Rc::new(Pace::Busy.into()),
-            stopwatch: Rc::new(stopwatch),
+            stopwatch: Rc::new(move || (stopwatch(), readings.replace(readings.get() + 1))),
             mix: mix.into(),
             block_bytes: if rng.u8(..8) == 0 { LARGE_BLOCK_BYTES } else { SMALL_BLOCK_BYTES },
             names: rng.u8(2..=5),
@@ -219,7 +219,7 @@ impl Workload {
     }
 
     pub fn now(&self) -> Millis {
-        (self.stopwatch)()
+        (self.stopwatch)().0
     }
 
     fn draw_cached(&self, rng: &mut Rng) -> Op {
