@@ -391,6 +391,21 @@ fn only_the_first_nodes_of_a_jobs_second_checkpoint_are_redirected() {
         });
         let redirected = job.total(&["create"]) - first - ranks;
         assert!(redirected < MANY_NODES / 4, "{redirected}");
+
+        // Seven nodes are answered before the split. If they make nothing, no create is redirected.
+        job.prepare(async |paths| _ = paths.mkdir("/step3", 0o755).await.unwrap());
+        job.run(async |paths, rank| {
+            if (1..8).contains(&(rank / RANKS_A_NODE)) {
+                paths.directory("/step3").await.unwrap();
+            }
+        });
+        let earlier = job.total(&["create"]);
+        job.run(async |paths, rank| {
+            if rank / RANKS_A_NODE >= 8 {
+                paths.open(format!("/step3/{rank}"), NEW_FILE).await.unwrap();
+            }
+        });
+        assert_eq!(job.total(&["create"]) - earlier, ranks - 8 * RANKS_A_NODE);
     });
 }
 

@@ -106,9 +106,11 @@ fn the_directory_after_a_checkpoints_splits_when_a_crowd_finds_it_and_no_other()
     let mut make_and_fill = |text, files, sessions| {
         let dir = world.mkdir(ROOT, text);
         world.pass(timeouts::RESEND_PERIOD);
-        assert_eq!(visit(&mut world, text, 3), 0);
+        assert_eq!(visit(&mut world, text, 7), 0);
         assert!(!stripes(&world, dir).is_split(), "its owner may yet choose a count");
-        let has_split_early = visit(&mut world, text, 100) > 60;
+        let told = visit(&mut world, text, 100);
+        let has_split_early = stripes(&world, dir).is_split();
+        assert_eq!(told, if has_split_early { 100 - 7 } else { 0 });
         fill(&mut world, dir, 0..files, sessions);
         has_split_early
     };
@@ -137,7 +139,7 @@ fn a_checkpoints_directory_is_made_and_found_though_a_shard_is_silent() {
         world.deaf = Some(ShardId(silent));
         world.mkdir(ROOT, "step2");
         let began = world.now;
-        visit(&mut world, "step2", 100);
+        assert_eq!(visit(&mut world, "step2", 100), 0);
         assert!(world.now - began < timeouts::LEASE);
         world.deaf = None;
         world.pass(4 * timeouts::VOTE_TIMEOUT);
