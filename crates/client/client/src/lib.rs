@@ -118,7 +118,7 @@ struct Shared {
     miss_batches: misses::MissBatches,
     silent: SilentWriters,
     /// Started by the first [`Client::migrate`].
-    migrator: tokio::sync::OnceCell<Client>,
+    migrator: tokio::sync::OnceCell<Box<pools::Migrator>>,
 }
 
 impl Client {
@@ -179,7 +179,7 @@ impl Client {
 
     /// Ends the session for good. Writes that were not flushed are dropped.
     pub async fn close(&self) {
-        for client in [self].into_iter().chain(self.0.migrator.get()) {
+        for client in [self].into_iter().chain(self.0.migrator.get().map(|it| &it.client)) {
             *client.0.is_closed.lock().await = true;
             client.session().close().await;
         }

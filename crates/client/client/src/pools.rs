@@ -7,11 +7,23 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::{Intent, Query};
 use shoal_proto::pool::{BytesByPool, PoolName, Pools};
 use shoal_proto::{Caller, Errno, FileId, Rights};
+use tokio::sync::Mutex;
 
 use crate::Client;
 use crate::file::Permit;
 use crate::request::{errno, unpack};
 use crate::session_state::SessionState;
+
+/// Each holds a segment in memory. A prime, so that files with evenly spaced ids get different turns.
+const MIGRATIONS_AT_ONCE: usize = 11;
+
+/// A second session, since each commit of the first one's writes to a file would give up the copies that
+/// are under way.
+pub struct Migrator {
+    pub client: Client,
+    /// A file always takes the same one. Two migrations of it would give up each other's copies too.
+    turns: [Mutex<()>; MIGRATIONS_AT_ONCE],
+}
 
 /// What one call of [`Client::migrate`] has done.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,9 +68,6 @@ impl Client {
     }
 
     /// Moves the first segment from `first` on that has bytes into `pool`. Only the file's owner may.
-    ///
-    /// A second session does the work, since each commit of this one's writes to the file would give up
-    /// the copies that are under way.
     pub async fn migrate(
         &self,
         caller: &Caller,
@@ -70,10 +79,14 @@ impl Client {
             return Err(Errno::Unsupported);
         }
         self.check_pool(pool)?;
-        let start = || Self::start(self.0.endpoint.clone(), self.0.options.clone());
+        let start = async || {
+            let started = Self::start(self.0.endpoint.clone(), self.0.options.clone()).await;
+            started.map(|client| Box::new(Migrator { client, turns: Default::default() }))
+        };
         let migrator = self.0.migrator.get_or_try_init(start).await.map_err(|_| Errno::TimedOut)?;
+        let _turn = migrator.turns[file.0 as usize % MIGRATIONS_AT_ONCE].lock().await;
         loop {
-            let state = migrator.session_state().await?;
+            let state = migrator.client.session_state().await?;
             state.session.refresh_map(self.map().epoch).await;
             match migrate_in(&state, caller, file, first, pool).await {
                 Err(_) if state.session.is_ended() => {}

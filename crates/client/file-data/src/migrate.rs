@@ -8,12 +8,12 @@ use shoal_proto::pool::PoolName;
 use crate::place::Target;
 use crate::{Data, Link};
 
-/// How often a segment is tried while audits or other migrations spoil the copy.
+/// How often a segment is tried while audits or writers spoil the copy.
 const MOST_ATTEMPTS: usize = 8;
 
 impl Data {
     /// Moves what a segment has in other pools into `pool`, and returns how many bytes that was.
-    /// The session must have no other writes to the file.
+    /// The session must have no other writes to the file. `ESTALE` means that the file is gone.
     pub async fn migrate(
         &self,
         link: &impl Link,
@@ -30,11 +30,12 @@ impl Data {
             if moved != Err(Errno::Stale) {
                 break;
             }
+            link.segments(segment, 0).await?;
             objects.gets_map_after(map.epoch).await;
         }
         if self.next_serial() > first_serial {
             self.abandon(link, self.next_serial()).await;
         }
-        moved
+        moved.map_err(|errno| if errno == Errno::Stale { Errno::WouldBlock } else { errno })
     }
 }

@@ -1,9 +1,9 @@
 //! Pools, as an operator adds one and as users choose and change them.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, run};
@@ -75,4 +75,25 @@ fn bytes_go_to_the_chosen_pools_and_their_owner_moves_them_under_a_running_progr
     let size = fs::metadata("/bin/sh").unwrap().len();
     assert_eq!(pools_of(&cluster, "run/sh"), json!({"disk": size}));
     assert!(program.wait().unwrap().success());
+}
+
+#[test]
+fn migrations_of_one_file_on_one_mount_copy_it_once() {
+    let cluster = cluster!(object: 3, mounts: 2);
+    run(cluster.tool("local up --object 6 --pools flash=3 --dir").arg(cluster.local().dir()));
+    eventually("the mount knows the new pool", super::TIMEOUT, || {
+        cluster.tool("migrate -p flash").arg(cluster.mount(0)).output().unwrap().status.success()
+    });
+    let path = cluster.mount(0).join("file");
+    fs::write(&path, vec![1; 32 * MIB]).unwrap();
+    let count = |what: &str| cluster.json("fsck")[what].as_u64().unwrap();
+    let (objects, name) = (count("objects"), shoal_vfs::migrate_xattr("flash".parse().unwrap(), 0));
+    thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| rustix::fs::getxattr(&path, &name, &mut [0; 32]).unwrap());
+        }
+    });
+    assert_eq!(pools_of(&cluster, "file"), json!({"flash": 32 * MIB}));
+    // The old objects, and some that went round a slow server.
+    assert!(count("orphan_objects") <= 3 * objects);
 }
