@@ -37,3 +37,19 @@ The speed of a migration, and the cost of the larger `Layout` to a create, were 
 - Credit, the client's window and the lenders of hot fragments are shared by all pools.
 - A pool cannot be removed, since its groups have no heirs outside it.
 - A migration forms packs only when it has to wait for credit.
+
+## An independent check
+
+Seven writers overwrote, truncated, rewrote and mapped their files for 150 s, on four mounts, one of them of release 0.3. Three loops migrated the files back and forth, while servers were killed or paused 22 times. Each read had exactly one right answer. All 18,213 reads gave it, beside 165 runs of `shoal migrate`. After the fix below, so did all 15,888, beside 154 runs. Descriptors and private mappings that had been idle since a migration 150 s earlier read the right bytes.
+
+Also tried without a fault: another user, a root without `CAP_FOWNER`, a setuid file, an owner over quota, bad segment numbers, six writers spilling at once, and a mount killed during a migration. The objects that those migrations left behind were collected.
+
+| Found | Outcome |
+|---|---|
+| Nothing bounded a mount's migrations. 16 threads on one segment took the mount to 756 MB, and left 256 objects to collect. | They now take turns: 211 MB, and the 16 old objects. |
+| A migration that ran out of attempts gave `ESTALE`, which the command takes for a removed file. This was found by reading, and not reproduced. | It gives `EAGAIN`. |
+| A manager of release 0.3 cannot decode the report of a server that names a pool, and counts it as down. | Open |
+| An owner can migrate through a read-only bind mount, since the kernel takes `getxattr` for a read. | Open |
+| A mount of release 0.3 put bytes meant for a pool of eight servers into a pool of two. | Open |
+
+Not tried: evicting the second session, the preload library, and a pool whose servers are all drained or lost.

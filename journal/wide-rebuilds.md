@@ -46,3 +46,11 @@ The order has a unit test, and was not measured.
 
 A source reads 8/11 of a position for each group that it shares with a lost server, and a position is 1/24 of a disk. We assume that the busiest source shares three groups with a lost disk, and so reads 9% of a disk. We assume five groups for a lost host, and so 15%.
 That is 8 and 13 minutes for 15 TB at 3 GB/s, which the manual rounds up. It is 6 and 11 hours for 20 TB at 80 MB/s, with a seek for each fragment. Seating groups so that two servers share at most one would shorten a disk's rebuild threefold.
+
+## An independent check
+
+A cluster of release 0.3 with eight object servers was upgraded, beside a writing mount of each release. Two object servers were emptied at once, three times: twice at level 3 among servers of both releases, and once at level 4. Each rebuild ended with no degraded object, and no call failed. With two further servers dead, both mounts read all 268 files whole.
+
+At level 4, a second server was paused in one rebuild and killed in another, beside a steady small writer. Neither held the rebuild up, and the files were whole.
+
+Not tried: a spinning disk, a loss of power in a long batch, slow links, and a crowd of 128 writers.
