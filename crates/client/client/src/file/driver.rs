@@ -356,8 +356,7 @@ impl OpenInode {
     ) -> Result<Answer, Errno> {
         let generation = {
             let mut state = self.state.lock();
-            // HDF5 has just closed a trial open, which the kernel may have yet to release.
-            (1..=2).contains(&state.writers()).then(|| {
+            state.has_lone_writer().then(|| {
                 state.write_lock.expect_registration();
                 state.write_lock.generation()
             })

@@ -24,6 +24,8 @@ pub struct FileState {
     pub append_turn: AppendTurn,
     /// How many handles are open to write.
     writers: usize,
+    /// How many of those have had no descriptor closed. The kernel releases a closed handle only some time later.
+    unclosed_writers: usize,
     /// That of any of them, or of the author of an unflushed write that clears more.
     permit: Option<Permit>,
     /// How many writes have begun.
@@ -82,6 +84,7 @@ impl FileState {
             long_writes: LongWrites::default(),
             append_turn: AppendTurn::default(),
             writers: 0,
+            unclosed_writers: 0,
             permit: None,
             writes: 0,
             dirty_since: None,
@@ -111,6 +114,16 @@ impl FileState {
         self.writers
     }
 
+    /// Whether the handles that are open to write are few enough to be one program's.
+    pub fn has_lone_writer(&self) -> bool {
+        self.writers > 0 && self.unclosed_writers <= 2
+    }
+
+    /// Once for each handle that is open to write, and before [`Self::close_writer`].
+    pub fn on_first_close(&mut self) {
+        self.unclosed_writers -= 1;
+    }
+
     /// That in whose name the unflushed writes are committed, if any handle is open to write.
     pub fn permit(&self) -> Option<&Permit> {
         self.permit.as_ref()
@@ -121,6 +134,7 @@ impl FileState {
             self.allowance.tell(left, self.allowance.settled());
         }
         self.writers += 1;
+        self.unclosed_writers += 1;
         self.permit.get_or_insert_with(|| permit.clone());
         if is_creator {
             self.write_lock.expect_registration();

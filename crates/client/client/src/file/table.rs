@@ -1,7 +1,7 @@
 //! Which files a session has open, and what it has to do for them by the clock.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -70,6 +70,7 @@ pub struct Binding {
     pub inode: Arc<OpenInode>,
     pub permit: Permit,
     pub handle: HandleId,
+    first_close: Once,
 }
 
 impl OpenFiles {
@@ -295,7 +296,14 @@ impl Binding {
             // Unflushed writes change its attributes, and end no lock.
             common.connection.with_cache(|cache, _| cache.withdraw(LockKey::Inode(file)));
         }
-        Self { files, inode, permit, handle }
+        Self { files, inode, permit, handle, first_close: Once::new() }
+    }
+
+    /// One of the handle's descriptors is being closed, and likely the last.
+    pub fn note_close(&self) {
+        if self.permit.may_write() {
+            self.first_close.call_once(|| self.inode.state.lock().on_first_close());
+        }
     }
 
     pub fn link(&self) -> ShardLink<'_> {
@@ -309,6 +317,7 @@ impl Binding {
 
 impl Drop for Binding {
     fn drop(&mut self) {
+        self.note_close();
         let (mut table, file) = (self.files.table.lock(), self.inode.file);
         if self.permit.may_write() {
             if let Some(ended) = self.inode.close_writer() {

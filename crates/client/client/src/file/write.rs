@@ -216,6 +216,7 @@ impl File {
         if !self.is_writable() {
             return Ok(());
         }
+        self.bound().note_close();
         if let Some(inode) = self.present() {
             if inode.state.lock().writers() > 1 {
                 Box::pin(inode.gather_writes()).await;

@@ -7,6 +7,7 @@ use std::os::unix::fs::{chown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
+use std::thread;
 use std::time::Instant;
 
 use shoal_bench::door::{Door, Mount};
@@ -17,10 +18,12 @@ use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, open};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::{caused_since, like_mount};
 use crate::library::{Counts, root};
+use crate::posix::with_own_descriptors;
 
 /// Runs the command `build` among the sources, with the program's path as `$0`.
 async fn compile(cluster: &TestCluster, build: &str) -> PathBuf {
@@ -57,7 +60,12 @@ impl Rank {
             }
             Self::Imitated(door, program) => {
                 let create = Op::Create { path: path.into(), size: 4096, seed: 1 };
-                assert_eq!(door.perform_as(*program, &create).await.error, None);
+                match door {
+                    Door::Mount(mount) => with_own_descriptors(|| {
+                        assert_eq!(Mount::block(create.perform_as(*program, &**mount)).error, None);
+                    }),
+                    _ => assert_eq!(door.perform_as(*program, &create).await.error, None),
+                }
             }
         }
     }
@@ -130,9 +138,32 @@ async fn netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one()
     costs_what_the_real_program_does(Program::Netcdf4).await;
 }
 
-/// The kernel tells of the close of HDF5's trial open some time later. Until then it counts as open, as this handle does.
+/// While the result lives, `path` has one open handle, and so many more that are `closed` but not released.
+async fn hold_handles(path: PathBuf, closed: usize) -> oneshot::Sender<()> {
+    let ((hold, held), (release, released)) = (oneshot::channel(), oneshot::channel());
+    let holder = move || {
+        let _open = open(&path);
+        let _copies = Vec::from_iter((0..closed).map(|_| open(&path).try_clone().unwrap()));
+        hold.send(()).unwrap();
+        let _dropped = released.blocking_recv();
+    };
+    thread::spawn(|| with_own_descriptors(holder));
+    held.await.unwrap();
+    release
+}
+
+/// The kernel tells of the close of HDF5's trial open some time later.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_netcdf4_overwrite_asks_for_no_lock_though_its_trial_open_is_released_late() {
+    a_netcdf4_overwrite_asks_for_no_lock(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_netcdf4_overwrite_asks_for_no_lock_however_many_closed_handles_await_their_release() {
+    a_netcdf4_overwrite_asks_for_no_lock(3).await;
+}
+
+async fn a_netcdf4_overwrite_asks_for_no_lock(closed_handles: usize) {
     let cluster = cluster!(mounts: 1);
     let (observer, mut rank) =
         (cluster.client().await, Rank::real(&cluster, Program::Netcdf4).await);
@@ -140,7 +171,7 @@ async fn a_netcdf4_overwrite_asks_for_no_lock_though_its_trial_open_is_released_
         rank.write("/file").await;
         sleep(LEASE * 2).await;
         let (before, began) = (Counts::take(&observer).await, Instant::now());
-        let _trial = open(cluster.mount(0).join("file"));
+        let _trials = hold_handles(cluster.mount(0).join("file"), closed_handles).await;
         rank.write("/file").await;
         if began.elapsed() < LEASE / 2 {
             break caused_since(&observer, &before).await;
