@@ -128,7 +128,7 @@ impl Mount {
         let (source, vfs, bypass) =
             (options.config.canonicalize()?, Slot::default(), Arc::<OnceLock<_>>::default());
         let (Runtimes { names, bytes }, config) = (runtimes, options.for_fuser(&source));
-        let affinity = Arc::default();
+        let affinity = Arc::new(Affinity::new(options.threads));
         let on = |runtime| Dispatcher::new(&vfs, runtime, &affinity);
         let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), options.is_cached());
         let (block, session) = if needs_block_device {

@@ -6,6 +6,9 @@
 //!
 //! Invariant: a visit whose reader is held up ends within two [`TICK`]s of the next request, since a thread that
 //! takes no part in the visit watches it. Its end frees every thread.
+//!
+//! Invariant: some reader is always free of the look at a caller's core. That look waits for an `execve`, which on
+//! some kernels waits in turn for the answers to its closes.
 
 mod scheduler;
 mod streak;
@@ -35,6 +38,7 @@ thread_local! {
 
 #[derive(Default)]
 pub struct Affinity {
+    readers: usize,
     state: Mutex<State>,
     /// The number of the present or next visit. It rises before a visit's threads are released. So a thread that
     /// changes its own scheduling, and then finds the same number, will be released.
@@ -47,6 +51,8 @@ pub struct Affinity {
 struct State {
     streak: Streak,
     visit: Option<Visit>,
+    /// A reader is looking up a caller's core, perhaps for a visit that has ended. No visit begins meanwhile.
+    is_locating: bool,
     is_watched: bool,
     is_closed: bool,
 }
@@ -62,6 +68,10 @@ struct Visit {
 }
 
 impl Affinity {
+    pub fn new(readers: usize) -> Self {
+        Self { readers, ..Self::default() }
+    }
+
     /// A reader of the main mount has answered a request, or passed it on. Returns when that reader is to take the
     /// next. Some requests name no `caller`.
     pub fn after_request(&self, caller: Option<u32>) {
@@ -69,7 +79,7 @@ impl Affinity {
         let callers = caller.map_or(Callers::Undecided, |it| state.streak.note_request(it));
         match callers {
             Callers::Several => self.end_visit(&mut state),
-            Callers::One if state.visit.is_none() && state.is_watched => {
+            Callers::One if state.visit.is_none() && state.is_watched && !state.is_locating => {
                 let (located, core, moved, requests, idle_ticks) = Default::default();
                 state.visit = Some(Visit {
                     reader: this_thread(),
@@ -89,7 +99,9 @@ impl Affinity {
             return self.changed.wait_while(&mut state, |_| self.is_under_way(number));
         }
         if callers == Callers::One && std::mem::replace(&mut visit.located, caller) != caller {
+            state.is_locating = true;
             let core = MutexGuard::unlocked(&mut state, || Core::of(caller?));
+            state.is_locating = false;
             state.visit.iter_mut().for_each(|visit| visit.core = core.or(visit.core));
             self.join(state);
         }
@@ -123,7 +135,7 @@ impl Affinity {
             poll(&mut [PollFd::new(&requests, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
         };
         let mut state = self.state.lock();
-        state.is_watched = scheduler::is_adjustable();
+        state.is_watched = self.readers > 1 && scheduler::is_adjustable();
         while !state.is_closed {
             match &mut state.visit {
                 None => self.changed.wait(&mut state),

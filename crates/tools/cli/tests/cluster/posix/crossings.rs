@@ -11,14 +11,17 @@ use procfs::process::Process;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
-use super::on_both;
+use super::{on_both, remount};
 use crate::library::Counts;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// The cores of each of the daemon's threads that is not scheduled as its first one is.
 fn confined_threads(cluster: &TestCluster) -> Vec<CpuSet> {
-    let daemon = cluster.local().pid(cluster.node("mount0")).unwrap() as i32;
+    confined_threads_of(cluster.local().pid(cluster.node("mount0")).unwrap() as i32)
+}
+
+/// The cores of each of the daemon's threads that is not scheduled as its first one is.
+fn confined_threads_of(daemon: i32) -> Vec<CpuSet> {
     let cores = |thread| sched_getaffinity(Pid::from_raw(thread)).ok();
     let threads = Process::new(daemon).unwrap().tasks().unwrap().flatten();
     let threads = threads.filter_map(|it| Some((cores(it.tid)?, it.stat().ok()?.policy?)));
@@ -55,6 +58,17 @@ fn a_lone_caller_may_exec_with_files_open_and_leaves_no_thread_on_its_core() {
     run(python.args(["60", "python3", "-Sc", script, "xxxxxxxx"]).current_dir(cluster.mount(0)));
     assert_eq!(fs::read(cluster.mount(0).join("19")).unwrap(), b"text");
     eventually("it has left", PATIENCE, || confined_threads(&cluster).is_empty());
+}
+
+/// If it waited for that lock, nobody would answer the closes.
+#[test]
+fn a_mounts_only_reader_follows_no_caller() {
+    let cluster = cluster!(mounts: 1);
+    let daemon = remount(&cluster, "threads=1");
+    for _ in 0..100 {
+        assert!((0..100).all(|_| cluster.mount(0).is_dir()));
+        assert_eq!(confined_threads_of(daemon.0.id() as i32), []);
+    }
 }
 
 /// In the midst of an `open`, an overlay asks for all attributes of what it copies up.
