@@ -69,6 +69,27 @@ Its ranks take turns, so none is followed. A trace shows about 2 ms for each cre
 
 An idle mount used 0.4 ms of CPU a second before these changes, which add no timer to an idle mount.
 
+## An independent check
+
+On real mounts, at a load of about 95 on 32 cores. Each row is one run.
+
+| tried | seen |
+|---|---|
+| A second caller's slowest `stat` of about 120, beside a caller that spins for 100 ms after each burst | 6 to 11 ms, and 6 ms with no bursts. 58 ms if the first is unbound and spins as `SCHED_FIFO` |
+| `taskset -a` on the daemon during a visit | Every thread ends on the new cores |
+| 216 times, another mount takes a user's right away by `chmod` or `chown`: for a step, `..`, `opendir`, a file, a FIFO and `access` | Each next call is refused |
+| 68 rounds of appends, `mkdir` and moves by another mount in a hot directory | No stale size, count of links or `..` |
+| 600 short processes | 255 files of `/proc` stay open |
+
+**A reader could wait for itself.** By reading, where a kernel's `execve` flushes under the lock of `/proc/TID/stat`, a mount's only reader could wait there for a flush that it alone can answer.
+Such a mount now follows nobody, and no visit begins while a reader still looks. Neither Linux 7.3 nor Debian's 6.1.0-61 holds that lock during the flush, so the hang was never seen.
+
+**Left open, by reading.** A real-time thread that takes the visited core just as the reader holds the visit's mutex stops the mount until it yields.
+Not tried: cgroup cpusets, a forced reuse of a thread id, a daemon at its limit of descriptors, and failing servers.
+
+**Two tests of `like_mount::programs` failed now and then.** One cause was [a late release](real-programs.md). The other was other tests' children, whose `exec` flushed the descriptors that they had inherited.
+Beside six threads that only start programs, both tests failed with extra commits. With descriptors of their own, both pass there.
+
 ## Not done
 
 - Replies to `opendir`, `readdir` and unknown extended attributes do not keep an unbound caller on its core.

@@ -78,7 +78,7 @@ Only the options in bold were built.
 
 - **Every create for reading and writing got a delegation at first.** Seed 4500019 then refused a shared lock on a file that nobody had ever locked, because its creator fell silent within a second. Now a create asks only while the client's new files do get locked. Until it knows, it asks for `O_RDWR | O_TRUNC`, which is how HDF5 makes a file. The first file of any other program that locks pays one request.
 - **The leader at first turned a request for a contended file's delegation into a plain lock as it came.** A repeat of a request that had been granted would then have been answered as a lock that the shard did not have. This was found by reading. The leader now alters the plan, and answers from the table.
-- **A truncation at first took the write lock only if one handle had the file open to write.** Under load a netCDF-4 overwrite once cost four requests more. By reading, the kernel had yet to release HDF5's trial open, so a second handle is now allowed. An independent check held two more handles open, one more than is allowed now, and counted the very same four. A test holds one, and counts none.
+- **A truncation at first took the write lock only if one handle had the file open to write.** Under load a netCDF-4 overwrite once cost four requests more. By reading, the kernel had yet to release HDF5's trial open, so a second handle is now allowed. An independent check held two more handles open, one more than is allowed now, and counted the very same four. A test that holds one later failed beside a late release, so a handle now counts only until its first close. A second test adds three closed handles, and counted the same four before that change.
 
 ### What it costs
 

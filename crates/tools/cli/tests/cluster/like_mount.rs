@@ -12,7 +12,8 @@ use futures_util::future::join_all;
 use rustix::fs::inotify;
 use serde_json::json;
 use shoal_bench::door::{Door, Library, LikeMount, Mount};
-use shoal_bench::op::Op;
+use shoal_bench::op::{Op, Seen};
+use shoal_bench::program::Program;
 use shoal_client::Client;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::timeouts::LEASE;
@@ -20,6 +21,7 @@ use shoal_testkit::{TestCluster, cluster};
 use tokio::task::unconstrained;
 
 use crate::library::{Counts, ROOT, root, write_new};
+use crate::posix::with_own_descriptors;
 
 async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
@@ -31,6 +33,14 @@ async fn caused_since(observer: &Client, before: &Counts) -> BTreeMap<String, u6
     // These are sent when a timer says so, or to other clients.
     counts.retain(|verb, _| !["recall", "release", "renew"].contains(&verb.as_str()));
     counts
+}
+
+/// As [`Door::perform_as`], but no other test's child can flush the file, which would cost requests.
+async fn perform(door: &Door, program: Program, op: &Op) -> Seen {
+    let Door::Mount(mount) = door else { return door.perform_as(program, op).await };
+    let mut seen = None;
+    with_own_descriptors(|| seen = Some(Mount::block(op.perform_as(program, &**mount))));
+    seen.unwrap()
 }
 
 /// Short runs of calls that begin with every lease lapsed. `mine` begins the names of one client,
@@ -66,7 +76,7 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
     let cost = async |door: &Door, ops: &[Op]| {
         let (before, began, mut results) = (Counts::take(&observer).await, Instant::now(), vec![]);
         for op in ops {
-            results.push(door.perform(op).await.result());
+            results.push(perform(door, Program::Exclusive, op).await.result());
         }
         let is_in_time = began.elapsed() < LEASE / 2;
         let counts = caused_since(&observer, &before).await;

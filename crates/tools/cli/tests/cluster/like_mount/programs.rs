@@ -21,7 +21,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::{caused_since, like_mount};
+use super::{caused_since, like_mount, perform};
 use crate::library::{Counts, root};
 use crate::posix::with_own_descriptors;
 
@@ -60,12 +60,7 @@ impl Rank {
             }
             Self::Imitated(door, program) => {
                 let create = Op::Create { path: path.into(), size: 4096, seed: 1 };
-                match door {
-                    Door::Mount(mount) => with_own_descriptors(|| {
-                        assert_eq!(Mount::block(create.perform_as(*program, &**mount)).error, None);
-                    }),
-                    _ => assert_eq!(door.perform_as(*program, &create).await.error, None),
-                }
+                assert_eq!(perform(door, *program, &create).await.error, None);
             }
         }
     }
