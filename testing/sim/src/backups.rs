@@ -44,7 +44,8 @@ impl Routine {
                 list.borrow_mut().extend(backup.inspect_err(|error| tracing::info!(%error)));
                 if number % 2 == 1 {
                     let mut done = Repairs::default();
-                    _ = shoal_fsck::repair(client, operator, Depth::Index, &drop, &mut done).await;
+                    _ = shoal_fsck::repair(client, operator, Depth::Index, &[], &drop, &mut done)
+                        .await;
                     assert_eq!(done, Repairs::default(), "a sound file system was repaired");
                 }
                 sleep(Duration::from_millis(500)).await;
@@ -95,7 +96,7 @@ fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
         let mut repairs = Repairs::default();
         sleep(Duration::from_secs(10)).await;
         let findings =
-            shoal_fsck::repair(client, operator, Depth::Bytes, &drop, &mut repairs).await;
+            shoal_fsck::repair(client, operator, Depth::Bytes, &[], &drop, &mut repairs).await;
         match findings {
             Ok(findings) if findings.is_sound() => {
                 let health = audit::eventually(SETTLING, || audit::problems(client)).await;

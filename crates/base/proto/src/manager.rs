@@ -65,6 +65,8 @@ pub enum Request {
     Backup,
     /// From an operator, after a restore. Answer: `Done`.
     ResumeCollection,
+    /// From level 4 on. Answer: `Forgotten`.
+    Forgotten,
 }
 
 /// An entry that each shard has committed. The managers keep the latest as a witness, for the case
@@ -136,6 +138,8 @@ pub enum Answer {
     Replicas(ReplicaCount),
     Recovery(Recovery),
     Backup(Box<ManagersBackup>),
+    /// The servers that an operator has struck from the map.
+    Forgotten(Vec<NodeId>),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.

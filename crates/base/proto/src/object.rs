@@ -90,6 +90,8 @@ pub enum Request {
     Decode { part: Part, inputs: u16 },
     /// As `Put`, from a writer that wants to know of a crowd. Level 4. Answer: `Done` or `Crowded`.
     Write { capability: Option<Capability>, epoch: u64, part: Part, sums: Vec<u64> },
+    /// For `fsck`: to whom has this disk ever handed fragments over? Level 4. Answer: `Heirs`.
+    Heirs,
 }
 
 /// How sure a server must be that it has a fragment.
@@ -151,6 +153,8 @@ pub enum Answer {
     },
     /// As `Done`, from a server with so many writers that its disk fills evenly without more.
     Crowded,
+    /// With their names.
+    Heirs(Vec<(NodeId, String)>),
 }
 
 /// Why an object server has not done as asked.

@@ -25,7 +25,7 @@ pub struct Cluster {
     /// Those of `map`, then those that are not born yet.
     pub shards: Vec<Seats>,
     pub vouched: BTreeSet<NodeId>,
-    forgotten: BTreeSet<NodeId>,
+    pub forgotten: BTreeSet<NodeId>,
     #[serde(skip)]
     pub replicas: ReplicaCount,
     #[serde(skip)]

@@ -326,6 +326,9 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::Reasons, _) => Ok(Answer::Reasons(state.reasons.0.clone())),
             (Request::Replicas, _) => Ok(Answer::Replicas(cluster.replicas)),
+            (Request::Forgotten, _) => {
+                Ok(Answer::Forgotten(Vec::from_iter(cluster.forgotten.clone())))
+            }
             (Request::Recovery, _) => {
                 let metas = self.watch.heartbeats(now).filter(|it| it.profile.role == Role::Meta);
                 let backup = Survey::from_iter(metas).retention();

@@ -495,6 +495,9 @@ impl Writer<'_> {
                     ControlFlow::Continue(())
                 });
             })),
+            Repair::Salvage(file) => drop(self.edit(file, |_, Inode { attr, .. }| {
+                attr.salvages = attr.salvages.saturating_add(1)
+            })),
             Repair::Widen(dir, stripes) => self.restripe(dir, stripes, Vec::new()),
             Repair::DropName(dir, name) => NAMES.delete(self.store, &(dir, name)),
             Repair::Usage(drift) => drift.into_iter().for_each(|(accounts, amount)| {

@@ -152,6 +152,8 @@ pub enum Repair {
     Usage(Drift),
     /// Gives a stripe the map that others have, and drops the names that then belong to those.
     Widen(FileId, Stripes),
+    /// Raises [`Attr::salvages`].
+    Salvage(FileId),
 }
 
 /// Attributes to set, already judged.

@@ -189,6 +189,14 @@ impl Server<'_> {
         }
     }
 
+    /// The servers to which this one has handed fragments over, and their names.
+    pub async fn heirs(self) -> Result<Vec<(NodeId, String)>, Failure> {
+        match self.call(&Request::Heirs, Bytes::new()).await? {
+            (Answer::Heirs(heirs), _) => Ok(heirs),
+            _ => Err(Failure::Confused),
+        }
+    }
+
     async fn call(self, request: &Request, payload: Bytes) -> Result<(Answer, Bytes), Failure> {
         let (peer, asked) = (self.peer()?, Instant::now());
         let mut call = pin!(peer.remote.call(request, payload));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use shoal_erasure::Failure;
 use shoal_proto::data::PlacementGroupId;
+use shoal_proto::level::Level;
 use shoal_proto::object::{Cursor, Refusal, Request};
 use tokio::time::sleep;
 
@@ -33,8 +34,8 @@ async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Resul
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
     let is_other = |&owner: &_| owner != server.me && map.is_up(owner);
-    let Some(owner) = group.owner(position).filter(is_other) else { return Ok(()) };
-    let owner = server.peers.at(&map, owner);
+    let Some(heir) = group.owner(position).filter(is_other) else { return Ok(()) };
+    let owner = server.peers.at(&map, heir);
 
     let mut after = None;
     loop {
@@ -49,6 +50,9 @@ async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Resul
                 safe.remove(&Cursor::from(part));
                 server.duties.lock().doubt([part.into()]);
             }
+        }
+        if map.has_level(Level::FOUR) {
+            server.heirs.note(heir, &map.nodes[&heir].name).await.or(Err(Refusal::Io))?;
         }
         // The position may have come back here, and the other be about to drop its copies.
         let is_still_stray = || {

@@ -10,6 +10,7 @@ mod disk;
 mod duties;
 mod exposure;
 mod handover;
+mod heirs;
 mod hot;
 mod pace;
 mod packs;
@@ -121,7 +122,7 @@ pub async fn serve(
     let listener = endpoint.listen(config.listen)?;
     let unreadable = |cause| Error::Disk { path: config.data_dir.clone(), cause };
     let age = Age::open(disk.clone()).await.map_err(unreadable)?;
-    let medium = disk.medium();
+    let (medium, heirs) = (disk.medium(), heirs::Heirs::new(disk.clone()));
     metrics::gauge!("shoal_disk_spins").set(u8::from(medium == Medium::Spinning));
     let (store, writer) = Store::open(disk, config.capacity_bytes).await.map_err(unreadable)?;
     tracing::info!(fragments = store.index().fragments(), ?medium, "serving");
@@ -139,6 +140,7 @@ pub async fn serve(
         key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),
         store,
         age,
+        heirs,
         duties: duties.clone(),
         pace: pace::Pace::default(),
         decoding: tokio::sync::Semaphore::new(repair::DECODES_AT_ONCE),

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::age::Age;
 use crate::duties::Duties;
+use crate::heirs::Heirs;
 use crate::hot::Hot;
 use crate::pace::{Chore, Pace};
 use crate::repair;
@@ -39,6 +40,7 @@ pub struct Server {
     pub key: CapabilityKey,
     pub store: Store,
     pub age: Age,
+    pub heirs: Heirs,
     /// Lock order: the store's index, then this.
     pub duties: Arc<Mutex<Duties>>,
     pub pace: Pace,
@@ -155,6 +157,7 @@ impl Server {
                 Box::pin(repair::decode_for_owner(self, part, inputs)).await.map(send)
             }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
+            (_, Request::Heirs) => self.heirs.list().await.map(Answer::Heirs).or(Err(Refusal::Io)),
             (_, Request::Ping) => Ok(Answer::Done),
             (_, Request::Testify { age }) => {
                 self.duties.lock().note_testimony(self.age.get() >= age);
@@ -208,7 +211,7 @@ impl Server {
             }
             // These tell no more than the shards tell any client machine's root.
             Request::Inspect { parts, .. } => (&parts[..], true),
-            Request::Ping | Request::Inventory { .. } => (&[][..], true),
+            Request::Ping | Request::Inventory { .. } | Request::Heirs => (&[][..], true),
         };
         is_allowed.then_some(()).ok_or(Refusal::Denied)?;
         parts.iter().all(Part::is_well_formed).then_some(()).ok_or(Refusal::Invalid)

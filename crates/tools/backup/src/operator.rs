@@ -8,7 +8,7 @@ use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query};
 use shoal_proto::recovery::Order;
-use shoal_proto::{Caller, Capability, CapabilityKey, FileId, Rights, ShardId, manager};
+use shoal_proto::{Caller, Capability, CapabilityKey, FileId, NodeId, Rights, ShardId, manager};
 use shoal_rpc::Endpoint;
 use shoal_session::{ManagerError, Managers, Outcome, Session};
 use tokio::time::timeout;
@@ -57,6 +57,13 @@ impl Operator {
     pub async fn map(&self) -> Result<Arc<ClusterMap>, Error> {
         match self.ask_managers(&manager::Request::Map { known: 0 }).await? {
             manager::Answer::Map(map) => Ok(map),
+            _ => Err(ManagerError::Unexpected.into()),
+        }
+    }
+
+    pub async fn forgotten_servers(&self) -> Result<Vec<NodeId>, Error> {
+        match self.ask_managers(&manager::Request::Forgotten).await? {
+            manager::Answer::Forgotten(servers) => Ok(servers),
             _ => Err(ManagerError::Unexpected.into()),
         }
     }

@@ -47,6 +47,11 @@ pub enum Error {
          see `shoal status`"
     )]
     OutOfReach(String),
+    #[error(
+        "what seems lost may be on object servers that the managers have not heard from, so nothing \
+         was repaired; start {0}, or give up their disks with `--without {0}`"
+    )]
+    Unstarted(String),
     #[error("/lost+found is not a directory that only root may enter; rename it, and repair again")]
     Exposed,
     #[error(transparent)]

@@ -9,9 +9,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use shoal_backup::{Operator, Snapshot};
 use shoal_client::Client;
+use shoal_erasure::Servers;
 use shoal_proto::data::{Extent, ObjectId, SEGMENT_BYTES, Segment};
 use shoal_proto::lock::FencingToken;
-use shoal_proto::map::{Node, Role};
+use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::meta::{Answer, Change, Commit, CommitMode, PAGE_ITEMS, Query, Refusal};
 use shoal_proto::object::Depth;
 use shoal_proto::quota::{Amount, QUOTA_MASTER};
@@ -42,17 +43,23 @@ pub struct Repairs {
 }
 
 /// Returns what is found afterwards. `repairs` has all that was done, even after an error.
+/// `given_up` names object servers that the managers do not know, and that will not come back.
 pub async fn repair(
     client: &Client,
     operator: &Operator,
     depth: Depth,
+    given_up: &[String],
     progress: Progress<'_>,
     repairs: &mut Repairs,
 ) -> Result<Findings, Error> {
     let (session, mender) = (client.session(), Mender { client, operator, lost: OnceCell::new() });
     mender.require_shards().await?;
+    let map = operator.map().await?;
     let findings = crate::check(&session, depth, progress).await?;
     mender.require_object_servers(&findings.objects).await?;
+    if findings.objects.missing_objects > 0 {
+        mender.require_heirs(&map, given_up).await?;
+    }
 
     let mut tree = findings.tree.clone();
     for _ in 0..MOST_PASSES {
@@ -82,6 +89,7 @@ struct Damage {
     /// Each makes holes of one segment's lost bytes.
     commits: Vec<Commit>,
     has_bytes_left: bool,
+    links: u32,
 }
 
 impl Damage {
@@ -116,6 +124,24 @@ impl Mender<'_> {
         let map = self.operator.map().await?;
         let missed = map.nodes.values().chain(&objects.unasked_servers).find(is_missed);
         missed.map_or(Ok(()), |node| Err(Error::OutOfReach(node.name.clone())))
+    }
+
+    /// Fragments may have moved to servers that were added after the backup, which a restored map lacks until
+    /// they start. `map` is from before the check, so its servers were searched.
+    async fn require_heirs(&self, map: &ClusterMap, given_up: &[String]) -> Result<(), Error> {
+        let servers = Servers::new(self.client.session().endpoint());
+        let asked = map.nodes.iter().filter(|(_, node)| node.role == Role::Object && node.up);
+        let heirs = try_join_all(asked.map(async |(&id, node)| {
+            servers.at(map, id).heirs().await.map_err(|_| Error::OutOfReach(node.name.clone()))
+        }));
+        let (heirs, forgotten) = (heirs.await?, self.operator.forgotten_servers().await?);
+        let missed = heirs.into_iter().flatten().filter(|(id, name)| {
+            !map.groups.servers.contains_key(id)
+                && !forgotten.contains(id)
+                && !given_up.contains(name)
+        });
+        let missed = Vec::from_iter(BTreeSet::from_iter(missed.map(|(_, name)| name)));
+        if missed.is_empty() { Ok(()) } else { Err(Error::Unstarted(missed.join(","))) }
     }
 
     /// Returns whether it has mended any.
@@ -212,6 +238,10 @@ impl Mender<'_> {
                 repairs.borrow_mut().removed.insert(path, file);
                 repairs.borrow_mut().lost_and_found.extend(lost.and(Some(file)));
             }
+            // The scan for paths misses a name that is made or moved meanwhile.
+            if self.damage(file, &objects.missing).await?.links != u32::from(lost.is_some()) {
+                return Ok(());
+            }
             let (capability, token) = (self.operator.capability(file), FencingToken::default());
             for commit in damage.commits {
                 let punch = Change::Commit { capability, commit, token, is_last: false };
@@ -232,6 +262,7 @@ impl Mender<'_> {
                 return Ok(Damage::default());
             };
             damage.changed.get_or_insert(attr.changed);
+            damage.links = attr.links;
             segments.into_iter().for_each(|segment| damage.note(segment, missing));
             if next >= attr.size.div_ceil(SEGMENT_BYTES) {
                 return Ok(damage);

@@ -68,7 +68,7 @@ impl File {
                 .read_snapshot(&binding.link(), self.flags.caching, snapshot, len)
                 .await;
             if bytes.is_ok() || !binding.has_ended() {
-                return self.check().map_err(|_| Errno::Io).and(bytes);
+                return self.check_read(&binding).and(bytes);
             }
         }
     }
@@ -92,6 +92,12 @@ impl File {
             Ok(_) | Err(Errno::Stale) => Ok(()),
             Err(errno) => Err(errno),
         }
+    }
+
+    /// The last step of a read. If `fsck` has salvaged the file since the open, its holes may be lost bytes.
+    pub(super) fn check_read(&self, binding: &Binding) -> Result<(), Errno> {
+        let is_salvaged = binding.inode.data.salvages() > self.attr.salvages;
+        if is_salvaged || self.is_lost() { Err(Errno::Io) } else { Ok(()) }
     }
 
     fn due(&self) -> Due {
@@ -153,7 +159,7 @@ impl File {
             };
             // A session that has ended may not have heard of its last commit.
             if !binding.has_ended() {
-                return self.check().map_err(|_| Errno::Io).and(found);
+                return self.check_read(&binding).and(found);
             }
         }
     }

@@ -90,6 +90,8 @@ impl Planner<'_> {
     fn set_aside(&mut self, link @ &Link { file, .. }: &Link, lost: Option<FileId>) -> Planned {
         let (from, name) = (self.place_of(link)?, Name::new(file.to_string())?);
         require(from.entry.is_some_and(|entry| entry.kind == Kind::File), Errno::Invalid)?;
+        self.own_node(file)?;
+        self.here(Step::Repair(Repair::Salvage(file)))?;
         match lost.map(|lost| self.place_in_lost_and_found(lost, &name)).transpose()? {
             Some(to) if (to.dir, to.name) == (from.dir, from.name) => return Ok(Outcome::Done),
             Some(to) if to.entry.is_none() => {

@@ -27,6 +27,9 @@ pub struct Args {
     /// /lost+found. The paths of damaged files are removed, and listed. This takes the servers' key.
     #[arg(long)]
     repair: bool,
+    /// Repair without these object servers, which were added after the restored backup and are lost for good.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "repair")]
+    without: Vec<String>,
     #[command(flatten)]
     output: Output,
 }
@@ -66,7 +69,9 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
     let findings = match &mut repairs {
         Some(repairs) => {
             let operator = args.reach.operator(client)?;
-            let outcome = shoal_fsck::repair(client, &operator, depth, &progress, repairs).await;
+            let outcome =
+                shoal_fsck::repair(client, &operator, depth, &args.without, &progress, repairs)
+                    .await;
             // No later run could tell of the paths that are gone.
             outcome.inspect_err(|_| losses(repairs).for_each(|loss| eprintln!("{loss}")))?
         }
@@ -103,8 +108,11 @@ struct Report {
     damaged_files: BTreeMap<PathBuf, FileId>,
 }
 
+/// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
 fn as_paths<S: Serializer>(files: &BTreeMap<PathBuf, FileId>, out: S) -> Result<S::Ok, S::Error> {
-    out.collect_seq(files.keys().map(|path| path.to_string_lossy()))
+    out.collect_seq(
+        files.keys().map(|path| path.to_str().map_or_else(|| escaped(path), Into::into)),
+    )
 }
 
 impl fmt::Display for Report {

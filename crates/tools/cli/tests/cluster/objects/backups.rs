@@ -1,5 +1,7 @@
 //! Backups of the metadata, and restores as `docs/admin/recovery.md` has them.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -192,4 +194,57 @@ fn a_repair_waits_for_every_server_and_lets_only_root_into_lost_and_found() {
     assert!(!file.exists() && fs::read(&rest).unwrap()[end as usize..] == *b"rest");
     assert_refused(Command::new("cat").arg(rest).uid(1000).gid(1000), "Permission denied");
     eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+}
+
+#[test]
+fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
+    let cluster = cluster!(object: 3);
+    let backup = cluster.scratch("backup");
+    let local = |verb| run(cluster.tool(&format!("local {verb} --dir")).arg(cluster.local().dir()));
+    write_files(&cluster, 0..3);
+    run(cluster.shoal("backup").arg(&backup));
+    local("up --object 6");
+    for server in cluster.names(Role::Object) {
+        run(cluster.shoal("server drain").arg(server));
+    }
+    eventually("all has moved", TIMEOUT, || all_used_bytes(&cluster) < MIB && is_healthy(&cluster));
+
+    local("down");
+    destroy_metadata(&cluster);
+    cluster.local().restore(&backup).unwrap();
+    cluster.local().nodes().iter().for_each(|node| cluster.restart(&node.name));
+    eventually("the repair names the later servers", TIMEOUT, || {
+        let output = cluster.shoal("fsck --repair --without object4").output().unwrap();
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("start object3,object5, or")
+    });
+    local("up");
+    assert_whole_once_healthy(&cluster);
+    assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!([]));
+    check_files(&cluster, 0..3);
+}
+
+#[test]
+fn a_descriptor_from_before_a_repair_never_reads_zeros_for_lost_bytes() {
+    let cluster = cluster!(mounts: 1);
+    let paths = [b"\xfe", b"\xff"].map(|name| cluster.mount(0).join(OsStr::from_bytes(name)));
+    write_files(&cluster, 0..2);
+    for (number, path) in paths.iter().enumerate() {
+        fs::rename(cluster.mount(0).join(number.to_string()), path).unwrap();
+    }
+    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
+    let writer = fs::File::options().read(true).write(true).open(&paths[0]).unwrap();
+    writer.write_all_at(b"rest", size_of_file(0)).and_then(|()| writer.sync_all()).unwrap();
+    let [partly_lost, all_lost] = paths.map(|path| fs::File::open(path).unwrap());
+
+    let listed = json!([r#""/\xFE""#, r#""/\xFF""#]);
+    assert_eq!(cluster.json("fsck --repair")["damaged_files"], listed);
+    let rest = cluster.mount(0).join(format!("lost+found/{}", writer.metadata().unwrap().ino()));
+    for _before_and_after_root_has_read_it in 0..2 {
+        for file in [&writer, &partly_lost, &all_lost] {
+            let read = file.read_at(&mut [0; 100], 0).map_err(|error| error.raw_os_error());
+            assert_eq!(read, Err(Some(libc::EIO)));
+        }
+        assert!(fs::read(&rest).unwrap().ends_with(b"\0rest"));
+    }
 }
