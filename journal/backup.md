@@ -64,3 +64,18 @@ At first an object server judged nothing while collection was off. Seeds 2,950,0
 
 `fsck` overlooked a restored inode without links only if its change time was before the restore. Those times come from two servers' clocks, and in seed 2,950,056 they were in the wrong order.
 So `fsck` failed on a file that no repair may touch. Now the times play no part while collection is off.
+
+## An independent check
+
+| fault | cure | options that were not built |
+|---|---|---|
+| A repair declared files lost whose fragments were on a stopped server that had been added after the backup. | Object servers note their heirs, and the repair asks for them. | The backup cannot know such a server, and the managers' disks are gone. |
+| Descriptors that were open on a damaged file read zeros after its repair, also if the whole file was lost. | The inode counts its salvages, and older handles get `EIO`. | A copy into a new inode needs room and quota, and leaves objects missing until the last close. Mounts of release 0.3 could not decode a new kind of extent. |
+| A hard link that was made during the scan for paths kept its name, and got the holes. This was found by reading, and has no test. | The repair counts the links again before it makes holes. | |
+| An immutable damaged file ended the whole repair with an error. This was found by reading. | The repair passes over the file, and lists it. | |
+| JSON gave the same path for two names that are not UTF-8. | Such paths are escaped. | |
+
+On a local cluster, a user without the keys could not back up, repair, resume collection or read a backup. A backup with a swapped or a missing file was refused. Backup and repair worked under `squash_root`.
+Reports escaped newlines and terminal codes in names. A kept file with lost objects still fails every `fsck`, which is a [known issue](../docs/known-issues.md#waits).
+
+Not tried: a crash during a restore, five replicas, full disks, and quota limits across a restore. Retention was only read.

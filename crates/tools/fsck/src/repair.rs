@@ -317,13 +317,13 @@ impl Mender<'_> {
     }
 }
 
-/// `None` if the shard has refused because things have changed since the check.
+/// `None` if the shard has refused because things have changed since the check, or the inode is immutable.
 fn unless_outdated<T>(outcome: Result<T, shoal_backup::Error>) -> Result<Option<T>, Error> {
-    use Errno::{Exists, NotFound, Stale, WouldBlock};
+    use Errno::{Exists, NotFound, NotPermitted, Stale, WouldBlock};
     match outcome {
         Err(shoal_backup::Error::Refused(
             _,
-            Refusal::Errno(Stale | NotFound | Exists | WouldBlock),
+            Refusal::Errno(Stale | NotFound | Exists | WouldBlock | NotPermitted),
         )) => Ok(None),
         outcome => Ok(Some(outcome?)),
     }

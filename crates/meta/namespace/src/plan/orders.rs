@@ -1,4 +1,4 @@
-//! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode or flag stands in their way.
+//! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
 
 use shoal_proto::meta::NewNode;
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
@@ -67,6 +67,7 @@ impl Planner<'_> {
     }
 
     fn drop_second_name(&mut self, link: &Link, dir: FileId, name: &Name) -> Planned {
+        self.require_mutable(link.file)?;
         let second = self.place_of(link)?;
         let kept = self.any_place(dir, name, Stripes::ONE)?;
         let entry = Some(Entry { file: link.file, kind: Kind::Directory });
@@ -77,6 +78,7 @@ impl Planner<'_> {
     }
 
     fn adopt(&mut self, file: FileId, changed: Timestamp, lost: FileId) -> Planned {
+        self.require_mutable(file)?;
         let (attr, name) = (self.unchanged(file, changed)?, Name::new(file.to_string())?);
         let place = self.place_in_lost_and_found(lost, &name)?;
         require(place.entry.is_none() && file != lost, Errno::Stale)?;
@@ -90,6 +92,7 @@ impl Planner<'_> {
     fn set_aside(&mut self, link @ &Link { file, .. }: &Link, lost: Option<FileId>) -> Planned {
         let (from, name) = (self.place_of(link)?, Name::new(file.to_string())?);
         require(from.entry.is_some_and(|entry| entry.kind == Kind::File), Errno::Invalid)?;
+        self.require_mutable(file)?;
         self.own_node(file)?;
         self.here(Step::Repair(Repair::Salvage(file)))?;
         match lost.map(|lost| self.place_in_lost_and_found(lost, &name)).transpose()? {

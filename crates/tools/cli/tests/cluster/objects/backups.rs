@@ -248,3 +248,17 @@ fn a_descriptor_from_before_a_repair_never_reads_zeros_for_lost_bytes() {
         assert!(fs::read(&rest).unwrap().ends_with(b"\0rest"));
     }
 }
+
+#[test]
+fn a_repair_passes_over_an_immutable_file() {
+    let cluster = cluster!();
+    write_files(&cluster, 0..2);
+    let User { client, caller, runtime } = &User::of(&cluster);
+    let stat = |path| runtime.block_on(client.paths(caller).stat(path));
+    let freeze = shoal_proto::meta::SetAttr { is_immutable: Some(true), ..Default::default() };
+    runtime.block_on(client.set_attr(caller, stat("/0").unwrap().file, freeze)).unwrap();
+    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
+    let (found, is_sound) = outcome(&cluster, "fsck --repair");
+    assert!(!is_sound && found["damaged_files"] == json!(["/0", "/1"]), "{found}");
+    assert_eq!([stat("/0").err(), stat("/1").err()], [None, Some(Errno::NotFound)]);
+}
