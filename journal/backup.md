@@ -75,7 +75,7 @@ So `fsck` failed on a file that no repair may touch. Now the times play no part 
 | An immutable damaged file ended the whole repair with an error. This was found by reading. | The repair passes over the file, and lists it. | |
 | JSON gave the same path for two names that are not UTF-8. | Such paths are escaped. | |
 
-On a local cluster, a user without the keys could not back up, repair, resume collection or read a backup. A backup with a swapped or a missing file was refused. Backup and repair worked under `squash_root`.
+On a local cluster, a user without the keys could not back up, repair, resume collection or read a backup. A backup with a swapped or a missing file was refused. Backup and repair worked under `squash_root`, and the repair spared a user's kept file and open `O_TMPFILE` file.
 Reports escaped newlines and terminal codes in names. A kept file with lost objects still fails every `fsck`, which is a [known issue](../docs/known-issues.md#waits).
 
 Not tried: a crash during a restore, five replicas, full disks, and quota limits across a restore. Retention was only read.

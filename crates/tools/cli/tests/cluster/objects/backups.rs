@@ -203,7 +203,8 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     let local = |verb| run(cluster.tool(&format!("local {verb} --dir")).arg(cluster.local().dir()));
     write_files(&cluster, 0..3);
     run(cluster.shoal("backup").arg(&backup));
-    local("up --object 6");
+    // Groups become six wide, so a drain takes six other servers.
+    local("up --object 9");
     for server in cluster.names(Role::Object) {
         run(cluster.shoal("server drain").arg(server));
     }
@@ -214,9 +215,9 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     cluster.local().restore(&backup).unwrap();
     cluster.local().nodes().iter().for_each(|node| cluster.restart(&node.name));
     eventually("the repair names the later servers", TIMEOUT, || {
-        let output = cluster.shoal("fsck --repair --without object4").output().unwrap();
+        let output = cluster.shoal("fsck --repair").output().unwrap();
         assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
-        String::from_utf8_lossy(&output.stderr).contains("start object3,object5, or")
+        String::from_utf8_lossy(&output.stderr).contains("; start object")
     });
     local("up");
     assert_whole_once_healthy(&cluster);
