@@ -201,14 +201,15 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     let cluster = cluster!(object: 3);
     let backup = cluster.scratch("backup");
     let local = |verb| run(cluster.tool(&format!("local {verb} --dir")).arg(cluster.local().dir()));
-    write_files(&cluster, 0..3);
+    let (files, bytes) = (0..30, SIZES[1]);
+    let user = User::of(&cluster);
+    files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
+    drop(user);
     run(cluster.shoal("backup").arg(&backup));
-    // Groups become six wide, so a drain takes six other servers.
+    // The files cannot all be read from under two thirds of their fragments.
+    let too_few = all_used_bytes(&cluster) * 3 / 5;
     local("up --object 9");
-    for server in cluster.names(Role::Object) {
-        run(cluster.shoal("server drain").arg(server));
-    }
-    eventually("all has moved", TIMEOUT, || all_used_bytes(&cluster) < MIB && is_healthy(&cluster));
+    eventually("fragments have moved", TIMEOUT, || all_used_bytes(&cluster) < too_few);
 
     local("down");
     destroy_metadata(&cluster);
@@ -222,7 +223,8 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     local("up");
     assert_whole_once_healthy(&cluster);
     assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!([]));
-    check_files(&cluster, 0..3);
+    let user = User::of(&cluster);
+    files.for_each(|it| user.check(it, it, bytes).unwrap());
 }
 
 #[test]
