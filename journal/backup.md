@@ -78,4 +78,6 @@ So `fsck` failed on a file that no repair may touch. Now the times play no part 
 On a local cluster, a user without the keys could not back up, repair, resume collection or read a backup. A backup with a swapped or a missing file was refused. Backup and repair worked under `squash_root`, and the repair spared a user's kept file and open `O_TMPFILE` file.
 Reports escaped newlines and terminal codes in names. A kept file with lost objects still fails every `fsck`, which is a [known issue](../docs/known-issues.md#waits).
 
+The test of later servers first drained the three old servers. That never ended beside three or six new ones, because `status` kept asking for more servers. The test now only adds servers.
+
 Not tried: a crash during a restore, five replicas, full disks, and quota limits across a restore. Retention was only read.
