@@ -85,6 +85,10 @@ impl Processes for Procfs {
         Box::pin(self.callers.identify(&self.workers, thread))
     }
 
+    fn is_in_our_user_namespace(&self, thread: u32) -> bool {
+        credentials::is_in_our_user_namespace(thread)
+    }
+
     fn is_capable_root(&self, thread: u32, wanted: Capability) -> bool {
         Status::of(thread).is_ok_and(|status| status.is_capable_root(wanted))
     }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use shoal_proto::Errno;
+use shoal_proto::{Errno, FileId};
 
 use crate::inodes::alias::file_named_by;
 use crate::replies;
@@ -30,9 +30,19 @@ impl Exports {
         if attr.links == 0 {
             return Err(Errno::Stale);
         }
-        sb.inodes().show_unplaced(ino, attr.file);
+        let may_renumber = sb.processes.is_in_our_user_namespace(thread.id);
+        self.show(ino, attr.file, may_renumber)?;
         let reply = InodeReply::uncached(Stat { ino, ..sb.reply(&attr).stat });
         Ok(replies::entry(sb, thread.id, reply).await)
+    }
+
+    /// A directory's second number takes the place of its first. The kernel then detaches the mounts below it, and
+    /// fails `getcwd` there. Anybody may open handles in a user namespace, so such a caller may not renumber.
+    fn show(&self, ino: Ino, file: FileId, may_renumber: bool) -> Result<(), Errno> {
+        let mut inodes = self.sb.inodes();
+        let numbers = inodes.numbers_of(file);
+        let is_usual = if numbers.is_empty() { ino == file.into() } else { numbers.contains(&ino) };
+        (is_usual || may_renumber).then(|| inodes.show_unplaced(ino, file)).ok_or(Errno::Stale)
     }
 
     /// Answers a lookup of `..`, by which the kernel finds the place of a directory that it has by number.

@@ -58,6 +58,11 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(false))
     }
 
+    /// Whether `thread` is surely in the daemon's own user namespace.
+    fn is_in_our_user_namespace(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// Whether SELinux surely refuses `thread` nothing.
     fn is_unconfined(&self, _thread: u32) -> bool {
         false

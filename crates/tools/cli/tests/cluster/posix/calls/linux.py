@@ -83,13 +83,14 @@ def immutable(here: Path, there: Path) -> None:
         (there / "new").touch()
 
 
-def handles(here: Path, there: Path) -> None:
-    def handle_of(path: Path) -> bytes:
-        handle = ctypes.create_string_buffer(struct.pack("I", 128), 136)
-        mount = ctypes.byref(ctypes.c_int())
-        assert libc.name_to_handle_at(AT_FDCWD, bytes(path), handle, mount, 0) == 0
-        return handle.raw
+def handle_of(path: Path) -> bytes:
+    handle = ctypes.create_string_buffer(struct.pack("I", 128), 136)
+    mount = ctypes.byref(ctypes.c_int())
+    assert libc.name_to_handle_at(AT_FDCWD, bytes(path), handle, mount, 0) == 0
+    return handle.raw
 
+
+def handles(here: Path, there: Path) -> None:
     def open_there(handle: bytes) -> int:
         return libc.open_by_handle_at(os.open(there.parent, os.O_RDONLY), handle, os.O_RDONLY)
 
@@ -111,7 +112,21 @@ def handles(here: Path, there: Path) -> None:
     assert (open_there(handle), ctypes.get_errno()) == (-1, errno.ESTALE)
 
 
-for check in unnamed, ranges, birth, immutable, handles:
+def forged_handle(here: Path, _there: Path) -> None:
+    """A user's own handle, with another number for a directory, must not take that from those who work in it."""
+    (here / "job").mkdir()
+    os.chdir(here / "job")
+    length, kind, high, low, generation = struct.unpack_from("5I", handle_of(here / "job"))
+    forged = struct.pack("5I", length, kind, high | 3 << 30, low, generation)
+    attempt = f"import ctypes, os; ctypes.CDLL(None).open_by_handle_at(os.open('{here}', 0), {forged!r}, os.O_DIRECTORY)"
+    script = 'mount --bind "$0" "$0" && python3 -c "$1"'
+    # Where users get no namespaces, they cannot open handles at all.
+    if subprocess.run(["unshare", "-Urm", "true"], user=USER, check=False).returncode == 0:
+        subprocess.run(["unshare", "-Urm", "sh", "-c", script, here, attempt], user=USER, check=True)
+    assert Path.cwd() == here / "job"
+
+
+for check in unnamed, ranges, birth, immutable, handles, forged_handle:
     first, second = (Path(mount) / check.__name__ for mount in sys.argv[1:])
     first.mkdir(0o755)
     os.setxattr(first, "shoal.stripes", b"0")
