@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_namespace::{Dated, Record, Step, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
-use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
+use shoal_proto::timeouts::{READER_GRACE, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{FindDeletions, Orphan};
 use shoal_proto::{Errno, FileId, HashMap, Time};
 
@@ -68,14 +68,17 @@ impl Turn<'_, '_> {
             let oldest =
                 view.oldest_deletions(project, first.copied(), end, PAGE_ITEMS - due.len());
             trash.cursors.extend(oldest.last().map(|last| (project, *last)));
-            due.extend(oldest.into_iter().map(|(id, _)| id));
+            due.extend(oldest);
         }
         if due.len() < PAGE_ITEMS {
             trash.next_look = now + TRASH_PERIOD;
         }
-        if !due.is_empty() {
-            log.note(Record::ExpireDeletions(due));
-            (trash.logged_at, trash.sweeping_until) = (log.end(), now + SWEEP_TIME);
+        if let Some(latest) = due.iter().map(|(_, deleted_at)| *deleted_at).max() {
+            // A file that expires within its grace period keeps its room until that is over.
+            let grace = if wall < latest + READER_GRACE { READER_GRACE } else { Duration::ZERO };
+            trash.sweeping_until = trash.sweeping_until.max(now + grace + SWEEP_TIME);
+            log.note(Record::ExpireDeletions(due.into_iter().map(|(id, _)| id).collect()));
+            trash.logged_at = log.end();
         }
     }
 

@@ -10,6 +10,7 @@ mod purge;
 mod quotas;
 mod splits;
 mod times;
+mod trash;
 mod unfenced;
 mod uses;
 mod watchers;
