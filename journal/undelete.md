@@ -38,3 +38,23 @@ To ask for it would cost an unlink across shards a round trip. So the step check
 ## File handles
 
 A handle holds the kernel's number for an inode. A moved directory's second number was a counter, which on another mount would have meant another directory. It now has the directory's id in its low 50 bits.
+
+## An independent check
+
+Somebody who had not written the code tried it as root and as three users, on a debug build and a busy machine.
+
+| found | cure |
+|---|---|
+| In a user namespace, anybody could open a directory by a made-up second number. The open failed, but the kernel had by then detached root's mounts below the directory, and `getcwd` failed for all who worked in it. | Such a caller gets only the number that the kernel has already, or would get anyway. A privileged caller can still have that effect. |
+| Kept files refused writes: 4 of 24 files of 32 MiB, each deleted after it was written, got `ENOSPC` on three disks of 128 MiB. A file that expires within its grace period keeps its room for up to 45 s, and the shard had writers wait for 15 s. | The wait includes the grace period. |
+| A user could delete root's setuid program from a shared directory and bring it back later, or their own setgid program after leaving its group. | Only one who could set the bits restores such a file. |
+| Root could undelete through a read-only mount. | The command refuses. |
+
+These held:
+
+- Seventeen ways to change an immutable file or directory, through the kernel, the preload library and a mount of release 0.3; also `shoal rm -r`, `shoal purge` and a split.
+- Quotas of bytes and inodes, against a large undelete and against `O_TMPFILE`.
+- Kept files in packs, and an unnamed file, after 100 s.
+- Seven servers killed in 50 s, amid 24 trees that two mounts restored at once, 659 unnamed files, and 2,007 writes and calls of `fallocate` that were compared with a model. Every byte was right, and `fsck` was clean.
+
+Not tried: an NFS gateway, a full metadata disk, a backup with kept files, and servers of release 0.3.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use shoal_proto::meta::XattrMode;
 use shoal_proto::undelete::{Deletion, DeletionId};
-use shoal_proto::{Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
 
 use super::{Place, Planned, Planner, require};
 use crate::tables::KEPT_DIRECTORIES;
@@ -28,6 +28,7 @@ impl Planner<'_> {
         let view = self.setting.view;
         let deletion = view.undoable(id)?;
         require(deletion.may_be_undone_by(self.caller), Errno::NotPermitted)?;
+        self.may_restore_set_ids(deletion.entry)?;
         let stripes = view.attr(dir).map_or(Stripes::ONE, |it| it.stripes);
         let place = self.any_place(dir, &deletion.name, stripes)?;
         require(place.entry.is_none(), Errno::Exists)?;
@@ -47,6 +48,18 @@ impl Planner<'_> {
         self.here(Step::Restore { id, file, project })?;
         self.bind(&place, Some(entry));
         Ok(outcome)
+    }
+
+    /// Only a caller who could set a program's bits again may. Else one could hide it from an audit or an update.
+    fn may_restore_set_ids(&mut self, Entry { file, kind }: Entry) -> Planned<()> {
+        if kind != Kind::File {
+            return Ok(());
+        }
+        let access = self.node(file)?.access;
+        let has = |bits| access.mode & bits != 0;
+        let could_set =
+            self.caller.owns(&access) && (!has(Access::SETGID) || self.may_lend(access.gid));
+        require(could_set || !has(Access::SETUID | Access::SETGID), Errno::NotPermitted)
     }
 
     /// A directory may have moved to another project since. Its files follow, as `shoal project -r` has missed them.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nix::libc;
+use nix::sys::statvfs::{FsFlags, statvfs};
 use serde::Serialize;
 use shoal_proto::{Errno, Name};
 use shoal_scan::ioctl::Frames;
@@ -107,6 +108,7 @@ fn starting_point(path: &Path) -> anyhow::Result<(PathBuf, File, Vec<Name>)> {
         "`..` follows a deleted name"
     );
     reach::locate(existing)?;
+    ensure!(!statvfs(existing)?.flags().contains(FsFlags::ST_RDONLY), "the mount is read-only");
 
     let (existing, device) = (existing.canonicalize()?, existing.metadata()?.dev());
     let is_on_mount = |it: &&Path| it.metadata().is_ok_and(|it| it.dev() == device);

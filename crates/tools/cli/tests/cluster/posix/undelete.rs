@@ -1,7 +1,7 @@
 //! Getting deleted files back, as their owners, as strangers and as root.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{chown, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -114,5 +114,34 @@ fn undelete_overwrites_nothing_and_keeps_to_rights_and_quotas() {
         let outside = cluster.mount(0).join("outside");
         fs::write(&outside, "text").and_then(|()| fs::remove_file(&outside)).unwrap();
         assert_eq!(undelete(&cluster, 0, &outside), (false, [0, 0, 0]));
+    });
+}
+
+#[test]
+fn a_set_id_program_comes_back_only_for_one_who_could_set_its_bits() {
+    let cluster = cluster!(mounts: 2);
+    with_own_descriptors(|| {
+        let [here, there] = keeping_project(&cluster);
+        for (name, uid, gid, mode) in [
+            ("root's", 0, OWNER, 0o4755),
+            ("of a former group", OWNER, STRANGER, 0o2755),
+            ("own", OWNER, OWNER, 0o6755),
+        ] {
+            let program = here.join(name);
+            fs::write(&program, "text").unwrap();
+            chown(&program, Some(uid), Some(gid)).unwrap();
+            chmod(&program, mode);
+            as_user(OWNER, || fs::remove_file(&program)).unwrap();
+        }
+        assert_eq!(undelete(&cluster, OWNER, &there), (false, [1, 0, 2]));
+        assert!(here.join("own").exists());
+
+        let script = r#"mount --bind -o ro "$1" "$1" && ! "$0" undelete --since 1h "$1""#;
+        let mut on_read_only_mount = Command::new("unshare");
+        run(on_read_only_mount
+            .args(["-m", "sh", "-c", script])
+            .arg(cluster.scratch("shoal"))
+            .arg(&there));
+        assert_eq!(undelete(&cluster, 0, &there), (true, [2, 0, 0]));
     });
 }
