@@ -155,6 +155,22 @@ The generator's default is now up to 20 workers. That is no gain of the file sys
 
 **A question for separate machines:** does the rule still gain where each server has 31 peers and cores of its own, and what do two threads, longer entries and shorter lingers do there? One machine cannot tell, as the generator takes a third of its cores, and 8 servers' batches are four times as full. It takes 32 servers and 20 machines of clients.
 
+### At full scale
+
+The same build ran on 32 metadata servers with three replicas and 20 machines of clients, all of 4 cores: 19,200 modelled mounts and no real one, 403,200 Fortran ranks of 4 KiB, and no analysis or deletion. Every file was read back, with no error. The echo took 0.38 to 0.44 s. Such machines differ in speed by up to a factor of two, and their traffic goes through tunnels.
+
+| | slowest close of each round, s | slowest create |
+|---|---|---|
+| commits travel with creates | 2.39, 2.64, 2.68 | within 0.03 s of the close |
+| commits wait (later rounds of that file system) | 2.65, 2.55, 2.88 | 2.54, 2.48, 2.53 |
+| commits travel, two network threads | 2.39, 2.63, 2.20 | |
+| that, and an entry every 15 ms | 2.76, 2.34, 2.24 | |
+| libraries, exclusive creates | 1.68, 1.66 | 1.06, 0.85 |
+
+**The rule's gain is within the noise here,** since the head start did not hold in the first place. Creates ran at a flat 250,000 a second, which is a round trip of 77 ms. The two servers that we sampled were idle for a third of that time, and Shoal's own threads took 1.1 of their 4 cores.
+
+**The next question:** is the round trip made of our own lingers? Then shorter ones raise the rate, and otherwise the machines' packets are the limit.
+
 ## Not built, or not settled
 
 - **Two network threads** took 12 to 15% off the servers' CPU on the idle machine. On a server of its own they might cap the packets, which one machine cannot show, so four stay.
