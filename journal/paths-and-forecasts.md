@@ -61,3 +61,14 @@ Release 0.3 allows `mkdir d; shoal setdirstripe -c N d`, so we timed what breaki
 The directory is now made whole, on its parent's shard. That splits it once a few sessions have looked it up, holds their lookups for up to 250 ms, and tells them the stripes. The price is that the burst waits for the split again.
 
 It first waited for 32 sessions, as for any crowd. In the simulator 55 and 253 of 500 nodes' creates were then redirected, probably because each node that is answered before the split sends its other 20 to the home. It now waits for 8, and both seeds have fewer than 125.
+
+An independent check counted 8 and 4, so that limit says little. The story now also asks for no redirect at all if the seven first nodes make nothing. The shard's story asks that exactly the eighth session splits the directory.
+
+## An independent check of shared misses
+
+**A lookup could hang.** It could enter its batch's channel just after the leader had drained and dropped that. The table of batches kept the channel alive, so the lookup waited until its node began another batch, which a job at a barrier never does.
+We found it by reading. A copy of that code on two threads left 15 of 1.1 million members waiting. The leader now owns the batch, so a latecomer is dropped with it and asks by itself. One name in doubt still holds up the others of its batch.
+
+**The simulator's judge of locks** ordered two holds that began in one millisecond by their calls, and so could see two holders where one had held the lock for no time. Ordering them by their ends would have hidden a true overlap, so each grant and unlock now has a serial number.
+It also excused a refused lock on a new file without any fault. It now asks for a fault that can have silenced the creator within a second, and for a `flock` on that node's last new file. Any partition still counts as such a fault.
+Both seeds were run again on the code on which they had failed. In 5,000,036 the first holder had indeed let go before the second was granted. Seed 6,000,022 meets the narrower excuse.

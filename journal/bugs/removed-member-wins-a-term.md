@@ -30,3 +30,7 @@ So during an upgrade the fault takes a removed member on 0.3, and either voters 
 No test runs a real 0.3 server through this fault.
 
 **Cost.** One more round trip, with no sync, in an election among four or more voters. If a voter dies within that round trip, the election is held again. Three voters pay nothing.
+
+**An independent check.** Reading found no fault in the tally, in links that open on demand, in resting leaders or in the resend to a new leader. All 144 tests of Raft groups passed.
+Eight real servers with five replicas then lost two at a time, six times in 70 s, by kills and pauses, in a debug build at a load of about 100. On two mounts 24 ranks made 7,481 files and called `stat` 92,537 times.
+No answer was wrong, no file was lost, and the slowest `stat` took 1.1 s. Only servers that had been struck were stood down. Not tried: a server of 0.3 in an election of four, and lossy links.
