@@ -54,3 +54,9 @@ Such small commits go inline and never come here.
 - **Searching a damaged segment for labels would let a user plant one** in a file's bytes. Labels'
   checksums are therefore seeded with a random salt. The salt, the format and the owner are kept in
   file *names*: a flipped byte in a header file would have cost the whole disk.
+- **The index has a scrub of its own.** The test that damages the index's first page under a running
+  server timed out in one of five runs. The first guess, a regression in the new read path or in
+  pools, was wrong. In the failing run the page listed only group 0, in which that server held the
+  parity, so no reader asked for it. Such damage waited for the scrub of fragments (a week on a full
+  disk), or restarted the server just when another was down. The server now lists 4,096 entries
+  every 5 s, which is about 30 pages. By arithmetic, 20 million fragments take seven hours.

@@ -20,8 +20,29 @@ const VETTING: Duration = Duration::from_secs(10);
 /// Once vetting is over. A full disk of 20 TB takes a week.
 const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const PAGE_PARTS: usize = 256;
+/// So many entries of the index are read after each pause. Twenty million take seven hours.
+const INDEX_STEP_PARTS: usize = 4096;
+const INDEX_PAUSE: Duration = Duration::from_secs(5);
 
 pub async fn run(server: &Server, pause: Duration) {
+    tokio::join!(biased; scrub_fragments(server, pause), scrub_index(&server.store));
+}
+
+/// Lists the store over and over, so that it finds a damaged index and rebuilds that.
+///
+/// A page that lists only parity has no readers until another server is down, which is the worst time
+/// for this one to start again. The scrub of fragments may need a week to get there.
+pub async fn scrub_index(store: &Store) {
+    let mut from = Bound::Unbounded;
+    loop {
+        sleep(INDEX_PAUSE).await;
+        if let Ok(page) = store.list((from, Bound::Unbounded), INDEX_STEP_PARTS).await {
+            from = page.next.map_or(Bound::Unbounded, Bound::Excluded);
+        }
+    }
+}
+
+async fn scrub_fragments(server: &Server, pause: Duration) {
     let vet = async |part| _ = server.read_for(Chore::Repair, part).await;
     let once_round = async {
         let start = server.store.bookmark();

@@ -419,6 +419,27 @@ async fn a_flipped_bit_anywhere_in_the_index_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_scrub_finds_damage_in_a_page_of_the_index_that_nobody_asks_for() {
+    let whole = indexed_disk(10_000).await;
+    let pages = whole.open("index").unwrap().size().unwrap() / 4096;
+    let minute = Duration::from_secs(60);
+    for page in [1, pages / 2, pages * 9 / 10] {
+        let disk = whole.snapshot();
+        let (store, _writer) = Store::open(Arc::new(disk.clone()), None).await.unwrap();
+        let damage_later = async {
+            sleep(minute).await;
+            disk.open("index").unwrap().write(page * 4096, &[vec![0xff; 4096].into()]).unwrap();
+            sleep(minute).await;
+        };
+        select_biased! {
+            () = crate::scrub::scrub_index(&store).fuse() => unreachable!(),
+            () = damage_later.fuse() => {}
+        }
+        assert!(disk.open("index").is_err(), "page {page} was not noticed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_with_no_room_for_the_journal_still_deletes() {
     let disk = indexed_disk(5000).await;
     run(&disk, async |_| sleep(2 * INDEX_PERIOD).await).await;
