@@ -171,9 +171,20 @@ The same build ran on 32 metadata servers with three replicas and 20 machines of
 
 **The next question:** is the round trip made of our own lingers? Then shorter ones raise the rate, and otherwise the machines' packets are the limit.
 
+**A second set of machines did not answer it.** They were slower and sped up as we measured: the echo took 1.41, 0.79 and 0.61 s in the first three rounds, and we failed to repeat it in the later rows. All rows have two network threads, and ran in this order:
+
+| | slowest close of each round, s |
+|---|---|
+| as above | 6.12, 4.72, 4.35 |
+| three eighths of the linger | 4.40, 3.73, 3.16 |
+| replies written at once, and an entry every 10 ms | 3.01, 3.58, 3.74 |
+| that, with files of 100 bytes | 3.24, 2.76 |
+
+So no constant was changed. A sync took 1 ms on average, and files of 100 bytes were only a little quicker, so the limit is neither the disk nor the bytes. It lies in the 21 round trips of six hops each.
+
 ## Not built, or not settled
 
-- **Two network threads** took 12 to 15% off the servers' CPU on the idle machine. On a server of its own they might cap the packets, which one machine cannot show, so four stay.
+- **Two network threads** took 12 to 15% off the servers' CPU on the idle machine. On servers of their own they showed neither gain nor loss. They might cap a quicker network or TLS, so four stay.
 - **A nap of 250 µs before a busy network thread sleeps,** to take packets in batches: 249 to 358 µs a rank against 290 to 307, on the busy machine.
 - **Small files on the object servers** were [tried before](packs.md#4-kib-stays-inline), and saved the metadata servers 15%.
 - **Bytes kept out of RocksDB** would save most of the 58 µs and half of the disk's writes, but all after the burst. It needs a new format on disk, with its own reclaiming, scrub and snapshots.
