@@ -157,6 +157,29 @@ The search that lies in wait for moves gave a group 60 s to settle, and five see
 requires service within those 60 s, and allows more only for the sending ([journal](rejoin.md)).
 The test of full disks counted on no server ever being slow, and now judges what the disks hold ([journal](data-path.md#bugs-and-wrong-guesses)).
 
+## A search that gave up
+
+At 0ef7f310, later than the other runs here, `random_overlapping_faults_cost_only_time` failed on a loaded machine: Porcupine did not
+decide one arena of 673 calls in its 60 s. A wrong answer could look the same, so the saved history was judged again. **It is linearizable.**
+
+A mount was killed during an `rmdir`, and its client's next nine changes each failed at once. All ten have an unknown outcome, so each may take effect
+at any later time, and each can double the search. Leaving such a call out is the same as putting it last, which the model always allows.
+
+| judge | calls of unknown outcome in the arena | verdict | search, on a busy machine |
+|---|---|---|---|
+| 0ef7f310 | all ten | gave up | 60 s |
+| 0ef7f310 | none | no order explains a listing | 0.48 s |
+| 0ef7f310 | the `rmdir` alone | linearizable | 0.10 s |
+| new | all ten | linearizable | 0.67 s |
+
+The new judge searches without such calls first, and adds one after each refusal, the longest first. Its last search is the old one.
+The model, the workload and the 60 s, which all searches share, are unchanged. It finds no promise broken in the run's whole history.
+We did not take a call that fails at once to have done nothing, since the record cannot prove that.
+
+Both judges were given 60 altered copies of the arena, each with four unknown outcomes, and 45 of them with an answer changed or delayed.
+They accepted the same 29 and refused the same 31. The added searches have a cost: the accepted copies took 27 s in all instead of 13
+(at worst 2.2 s instead of 0.19), and the refused ones 229 s instead of 155. A wrong history with ten unknown outcomes can still fail as "the search gave up".
+
 ## By hand
 
 At 3e18e83, beside its other runs. Nothing was lost or wrong.

@@ -16,7 +16,7 @@ mod model;
 
 use std::time::{Duration, Instant};
 
-use porcupine_rs::{CheckResult, check_operations_info_timeout, check_operations_timeout};
+use porcupine_rs::{CheckResult, check_operations_info_timeout};
 use rand::RngExt;
 use shoal_bench::op::Op;
 use shoal_bench::pattern;
@@ -125,7 +125,7 @@ pub fn judge(arena: &Subject, verdict: &mut Verdict) {
     let steps = model::steps(&arena.records);
     verdict.count("arenas searched by Porcupine", 1);
     let began = Instant::now();
-    let result = check_operations_timeout(&steps, SEARCH_LIMIT);
+    let result = model::search(&steps, began + SEARCH_LIMIT);
     verdict.time("longest search of an arena", began.elapsed().as_secs_f64());
     match result {
         CheckResult::Ok => {}

@@ -118,6 +118,33 @@ fn an_unanswered_rename_may_land_late_but_not_be_undone() {
 }
 
 #[test]
+fn any_of_several_unanswered_calls_may_have_landed_but_only_once() {
+    for landed in 0o700..0o704 {
+        let mut story = Story::in_an_arena();
+        for mode in 0o700..0o704 {
+            story.op(Op::Chmod { path: at("a/f0"), mode }, "unknown");
+        }
+        story.stat("a/f0", 7, landed);
+        assert_eq!(story.broken(), []);
+        story.op(Op::Chmod { path: at("a/f0"), mode: 0o600 }, "ok");
+        story.stat("a/f0", 7, landed);
+        assert_eq!(story.broken(), [Promise::Linearizable]);
+    }
+}
+
+#[test]
+fn the_calls_to_a_dead_mount_do_not_exhaust_the_search() {
+    let mut story = Story::in_an_arena();
+    story.rename("a/f0", "b/f0", "unknown");
+    for mode in 0o700..0o740 {
+        let failed_at_once = story.op(Op::Chmod { path: at("b/f0"), mode }, "unknown");
+        failed_at_once.end = failed_at_once.start + 1;
+    }
+    story.stat("b/f0", 7, 0o644);
+    assert_eq!(story.broken(), []);
+}
+
+#[test]
 fn a_create_that_is_retried_into_its_own_name_is_caught() {
     let mut story = Story::in_an_arena();
     story.op(Op::Create { path: at("b/f0"), size: 0, seed: 0 }, "EEXIST");

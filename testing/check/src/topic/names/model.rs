@@ -7,12 +7,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
-use porcupine_rs::{LinearizationInfo, Model, Operation};
+use porcupine_rs::{CheckResult, LinearizationInfo, Model, Operation, check_operations_timeout};
 use shoal_bench::op::{Kind, Op, Seen};
 
 use super::REFUSALS;
 use crate::action::Action;
+use crate::clock::Nanos;
 use crate::history::{NEVER, Record};
 
 /// An inode is known by the call that made it.
@@ -43,6 +45,7 @@ struct Call {
     /// `None` if it is not known whether the call took effect.
     result: Option<String>,
     seen: Seen,
+    lasted: Nanos,
     /// The names that each step looks up. The last step then acts.
     legs: Vec<Vec<Arc<str>>>,
 }
@@ -89,7 +92,13 @@ impl Call {
             legs.last_mut()?.push(name);
             legs.extend(can_move.then(Vec::new));
         }
-        Some(Self { index, op: op.clone(), result, seen: outcome.seen.clone(), legs })
+        let lasted = record.end.saturating_sub(record.start);
+        Some(Self { index, op: op.clone(), result, seen: outcome.seen.clone(), lasted, legs })
+    }
+
+    /// Whether the call fits at the end of any order, where nobody sees what it does.
+    fn may_come_last(&self) -> bool {
+        self.result.is_none() && !matches!(self.op, Op::Write { .. } | Op::Truncate { .. })
     }
 
     fn got(&self, answer: Answer) -> bool {
@@ -110,6 +119,25 @@ pub fn steps(records: &[&Record]) -> Vec<Operation<Tree>> {
         }));
     }
     steps
+}
+
+/// Looks for an order, at first without the calls whose outcome is unknown.
+///
+/// Each such call can double the search, though few took effect: a dead mount fails one after
+/// another at once. An order without them is also an order with them at its end. So they join one
+/// by one, the longest first, and only the search with all of them can refuse a history.
+pub fn search(steps: &[Operation<Tree>], deadline: Instant) -> CheckResult {
+    let (mut left_out, mut searched): (Vec<_>, Vec<_>) =
+        steps.iter().cloned().partition(|step| step.op.call.may_come_last());
+    left_out.sort_by_key(|step| step.op.call.lasted);
+    let mut calls = left_out.chunk_by(|a, b| a.op.call.index == b.op.call.index).rev();
+    loop {
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        match (check_operations_timeout(&searched, time_left), calls.next()) {
+            (CheckResult::Illegal, Some(call)) => searched.extend_from_slice(call),
+            (result, _) => return result,
+        }
+    }
 }
 
 /// The index of the first record to end that the longest order found leaves out.
