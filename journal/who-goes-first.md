@@ -134,7 +134,7 @@ A profile of one burst like mounts, in steps of 0.1 s, showed two phases: 1.4 s 
 
 The trial above without a head start had lost because each commit cost a packet of its own at every hop. So a small file's commit now goes with its mount's next create, and its reply with that create's (0ef7f310).
 
-Release builds of ebdbdef6, and of 0ef7f310 with switches, ran in three turns on 32 idle cores, in the shape above. Each cell has the median and the range of six rounds. The host held back the cores in the first and third turns of the later build.
+Release builds of ebdbdef6, and of 0ef7f310 with the switches of 31581795, ran in three turns on 32 idle cores, in the shape above. Each cell has the median and the range of six rounds. The host held back the cores in the first and third turns of the later build.
 
 | like mounts | generator's workers | slowest close, s | slowest create, s | servers' CPU for a rank, µs |
 |---|---|---|---|---|

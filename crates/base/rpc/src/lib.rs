@@ -7,7 +7,6 @@
 //! A frame is a small encoded *head* and a *payload* of raw bytes, which is copied only if it is
 //! small. Whatever is queued when a connection gets its turn leaves in one system call.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
 mod call;
 mod connection;
 mod endpoint;

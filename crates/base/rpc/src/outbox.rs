@@ -204,7 +204,7 @@ impl Outbox {
     /// For a thread outside the runtime, such as a replica's, waking the connection's task costs
     /// about as much as a small write, and delays it by more.
     fn write_at_once(&self) -> bool {
-        if knob!("AO", 0) == 0 && Handle::try_current().is_ok() {
+        if Handle::try_current().is_ok() {
             return false;
         }
         let queue = self.0.queue.lock();

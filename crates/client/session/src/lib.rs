@@ -7,7 +7,6 @@
 //! Servers have the managers' other callers here too: the [`Reporter`], with the [`Prober`] whose
 //! findings it sends, and the [`ManagerProxy`].
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
 mod calls;
 mod credit;
 mod driver;

@@ -202,7 +202,7 @@ impl<W: Wires> Retrier<W> {
         if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
             return self.refused(now, reply.seq);
         }
-        if knob!("RIDE", 1) == 1 && call.is_create && call.flow.class == Class::Interactive && open <= LONE_AMONG {
+        if call.is_create && call.flow.class == Class::Interactive && open <= LONE_AMONG {
             self.account.earn_pass();
             self.pairing.note_lone_create(now, call.first_sent);
         }

@@ -69,7 +69,7 @@ impl HeadStarts {
     }
 
     pub fn holds_back(&self, now: Time, job: JobId) -> bool {
-        knob!("NOHEAD", 0) == 0 && self.0.get(&job).is_some_and(|wave| now < wave.ends.min(wave.held_until))
+        self.0.get(&job).is_some_and(|wave| now < wave.ends.min(wave.held_until))
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -9,7 +9,6 @@
 //!
 //! Only which requests share is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
 mod back;
 mod credit;
 mod driver;

@@ -53,7 +53,7 @@ impl Linger {
     /// `lone` is how many of this relay's requests are interactive.
     pub fn span(self, load: usize, lone: usize) -> Duration {
         let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
-        let brief = (LINGER_PER_LONE_REQUEST / 16 * knob!("LONE", 16) * lone as u32).clamp(SHORTEST, LONGEST);
+        let brief = (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST);
         let batch = proportional.max(brief);
         match self {
             Self::Brief => brief,

@@ -6,7 +6,6 @@
 //!                             └───── ManagerAgent ─────┘── heartbeats ──▶ managers
 //! ```
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
 mod blame;
 mod host;
 mod manager_agent;
@@ -36,7 +35,7 @@ const NETWORK_THREADS: usize = 4;
 /// Runs a metadata server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
-    shoal_node::run(knob!("NT", NETWORK_THREADS as u32) as usize, async {
+    shoal_node::run(NETWORK_THREADS, async {
         serve(endpoint, config, Arc::new(disk), Directory::new(config.data_dir.clone())).await
     })
 }

@@ -21,7 +21,6 @@
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `forecast`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
 mod alerts;
 mod atimes;
 mod backup;

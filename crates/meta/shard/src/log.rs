@@ -92,7 +92,7 @@ impl Log {
         let under_way = self.unapplied.len() - self.unproposed.len();
         if has_room && due >= now + LEADER_TURN {
             mark!("a commit lingered for others to share its entry");
-        } else if has_room && under_way >= BUSY_RECORDS && now < self.last_proposal + BUSY_PERIOD / 5 * knob!("BP", 5) {
+        } else if has_room && under_way >= BUSY_RECORDS && now < self.last_proposal + BUSY_PERIOD {
             mark!("records gathered behind a busy log");
         } else {
             self.propose_all(now, wall, proposals);
