@@ -1,6 +1,6 @@
 # The independent checks of release 0.4
 
-The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns. [A third run](#what-the-second-check-left-out) covered what that left out.
+The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns. [A third run](#what-the-second-check-left-out) covered what that left out. [The last check](#the-last-check-with-pools-backups-and-undelete) followed the new features.
 
 A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.
 The recorder and the scripts are those of [the check of release 0.3](reliability.md), and share no code with `shoal-check`. Every run is listed, and no limit, load or judge was changed.
@@ -210,3 +210,66 @@ The model that ran these also wrote the cures of [the sandboxed open](../bugs/gu
 By reading, delegations have halved the quiet file's cost: its unlock is local, so it takes one synced request where the crowded file takes two. The cost does not grow with the crowd: one run gave 2.0 times with 20,000 holders, and 1.9 with 72,000. This is open.
 
 **`real-ranks-cost-more`** took 3.05 requests for a new netCDF-4 file, against a limit of 3.03. The cause is that of the second check.
+
+## The last check, with pools, backups and undelete
+
+After ce697046 came pools, backups, undelete and the library's small reads. Votes, delegations, lookups and rebuilds changed too. A model that wrote none of the code then repeated the check, at b7d94c7e and, after the reviews' fixes, at 3458a3a3.
+
+**No run broke a promise that it judged, and no script failed.** Every run is listed, and no limit, load or judge was changed. Both builds are development builds, with three replicas. The load average was about 20 to 130.
+
+### The recorder's runs
+
+Each has all loads for 120 s.
+
+| commit | seed | library | kinds of fault | calls | faults | longest call | broken |
+|---|---|---|---|---|---|---|---|
+| b7d94c7e | 6101 | no | all | 265,541 | 15 | 21 s | none |
+| b7d94c7e | 6102 | preloaded | all | 340,126 | 18 | 13 s | none |
+| b7d94c7e | 6103 | no | all | 414,582 | 16 | 49 s | none |
+| b7d94c7e | 6104 | preloaded | all | 344,418 | 20 | 46 s | none |
+| b7d94c7e | 6105 | no | all | 524,888 | 22 | 11 s | none |
+| b7d94c7e | 6106 | preloaded | all | 351,622 | 18 | 43 s | none |
+| 3458a3a3 | 6107 | no | all | 288,950 | 25 | 11 s | none |
+| 3458a3a3 | 6108 | preloaded | all | 262,734 | 18 | **61 s** | none |
+| 3458a3a3 | 6109 | no | all | 359,808 | 15 | 39 s | none |
+| 3458a3a3 | 6110 | preloaded | all | 358,285 | 20 | 34 s | none |
+| 3458a3a3 | 6111 | no | one silent mount at a time | 373,799 | 5 | 42 s | none |
+| 3458a3a3 | 6112 | preloaded | the same, or one killed role | 363,763 | 6 | 37 s | none |
+
+In seed 6108 an `open` took 61.4 s, and succeeded. The judge counts P7's 60 s only while no fault is on, so it passed. A passing run's record is not kept, and the wait was not traced.
+
+The first ten runs judged neither P16 nor P48, which need a silent mount with no other fault. The last two judged them on 503 and 3 calls, against the tripled limit of 6 s. They also waited 150 s, and found no orphan.
+
+### The scripts at 3458a3a3
+
+All 14 on wrong answers, both on missing features and both on real programs hold, in one run each. In `real-ranks-cost-more` a new netCDF-4 file took 2.2 requests, and the benchmark's 2.0.
+
+### The new features' promises
+
+The recorder uses no pool, backup or undelete. So the checker wrote a small program that uses them all at once for 120 s, on two pools of six servers and two mounts. Every few seconds it killed or paused two servers of different roles, for 1 to 5 s.
+It ran as root, and hurt no mount, link or disk. It ran once on each build, with seeds 6151 and 6152, and is not in the repository. The counts are the sums, with 64 faults.
+
+| promise | checked | broken |
+|---|---|---|
+| A migration changes no byte, time or mode, while programs read and write | 136 migrations, beside 3,619 reads of unchanged files and 691 overwrites | none |
+| A preloaded `pread` sees what any mount had closed before it, and nothing torn | 434,674 reads of those overwrites. How many stayed in the process was not counted. | none |
+| An undelete brings a tree back, with its files' bytes, inode numbers and modes | 894 files, from the other mount. Their bytes were read again after 75 s or more. | none |
+| A backup runs beside jobs and failovers | 43 backups all succeeded. | none |
+| The latest backup finds the objects of unchanged files | 2 restores, each after 50 s of further migrations and 75 s for collection. `fsck` found no flaw, and 24 files were compared. | none |
+| A repair harms nothing beside jobs, and refuses while a server is out of reach | 51 repairs found nothing to mend, and 12 refused. | none |
+
+### Where the documents promise less than the numbered promises
+
+These come from reading.
+
+- **P48** lets a lock count as held if the silent client let it go in its last second. [The semantics](../../docs/use/semantics.md) add a new file that it never locked, and up to 30 s after a failover.
+- **P13 and P11:** [the known issues](../../docs/known-issues.md) say that `fsck --repair` can give up data that a stopped server has, and that a repaired file can read as zeros in place of `EIO`.
+
+### What the last check left out
+
+- The recorder judged 58 of the 79 promises. It judged no call for P9, P14, P17, P26, P36, P47, P52 to P54, P63, P65, P67, P69, P71 to P74, or P76 to P79. The scripts try P78 and P79 with no fault.
+- New promises on pools and data: spilling, layouts by extent, moving a server, the order and pace of rebuilds, spinning disks, and the scrub of the index.
+- On backups: the bound on retained objects, a repair of real damage, heirs, and `resume-collection`.
+- On undelete: rights, quotas, expiry and full disks.
+- Confirmed votes, which need five replicas. `O_TMPFILE`, birth times, `chattr +i` and file handles ran only in one script, with no fault.
+- The scripts of cured bugs, of age and of failures. So this check says nothing new of `many-flocks` or `power-cut-waits-for-one-server`, which failed above.
