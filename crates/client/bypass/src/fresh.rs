@@ -32,6 +32,6 @@ pub fn ends_by(descriptor: RawFd, offset: impl FnOnce() -> Option<u64>) -> bool 
     FRESH.get().is_some_and(|(fresh, size)| {
         fresh == descriptor
             && offset() == Some(size)
-            && fstat(descriptor).is_some_and(|it| it.to_statx().stx_size <= size)
+            && fstat(descriptor).is_some_and(|it| it.to_statx(libc::STATX_SIZE).stx_size <= size)
     })
 }

@@ -29,9 +29,15 @@ impl Status {
         Self(it)
     }
 
-    pub fn to_statx(&self) -> libc::statx {
+    /// As the kernel does, it gives the birth time only if that is `wanted`.
+    pub fn to_statx(&self, wanted: u32) -> libc::statx {
+        let mut it = self.0;
+        if wanted & libc::STATX_BTIME == 0 {
+            it.stx_mask &= !libc::STATX_BTIME;
+            (it.stx_btime.tv_sec, it.stx_btime.tv_nsec) = (0, 0);
+        }
         // SAFETY: both are the kernel's `struct statx`.
-        unsafe { std::mem::transmute::<Statx, libc::statx>(self.0) }
+        unsafe { std::mem::transmute::<Statx, libc::statx>(it) }
     }
 
     pub fn to_stat(&self) -> libc::stat {

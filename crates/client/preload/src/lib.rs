@@ -115,7 +115,7 @@ replace! {
         try_stat(at, path, flags, to, Status::to_stat);
     [statx](at: c_int, path: Text, flags: c_int, wanted: c_uint, to: *mut libc::statx) -> c_int =
         match wanted & !(STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID) {
-            0 => try_stat(at, path, flags, to, Status::to_statx),
+            0 => try_stat(at, path, flags, to, |it| it.to_statx(wanted)),
             _ => None,
         };
 
@@ -213,7 +213,7 @@ unsafe fn try_stat<T>(
     path: Text,
     flags: c_int,
     to: *mut T,
-    form: fn(&Status) -> T,
+    form: impl FnOnce(&Status) -> T,
 ) -> Option<c_int> {
     if flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH) != 0 || !is_addressable(to)
     {
