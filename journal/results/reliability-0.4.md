@@ -213,9 +213,9 @@ By reading, delegations have halved the quiet file's cost: its unlock is local, 
 
 ## The last check, with pools, backups and undelete
 
-After ce697046 came pools, backups, undelete and the library's small reads. Votes, delegations, lookups and rebuilds changed too. A model that wrote none of the code then repeated the check, at b7d94c7e and, after the reviews' fixes, at 3458a3a3.
+After ce697046 came pools, backups, undelete and the library's small reads. Votes, delegations, lookups and rebuilds changed too. A model that wrote none of the code then repeated the check, at b7d94c7e, after the reviews' fixes at 3458a3a3, and after a last fix of the library's `statx` at d3526e7a.
 
-**No run broke a promise that it judged, and no script failed.** Every run is listed, and no limit, load or judge was changed. Both builds are development builds, with three replicas. The load average was about 20 to 130.
+**No run broke a promise that it judged, and no script failed.** Every run is listed, and no limit, load or judge was changed. All builds are development builds, with three replicas. The load average was about 20 to 130.
 
 ### The recorder's runs
 
@@ -235,10 +235,12 @@ Each has all loads for 120 s.
 | 3458a3a3 | 6110 | preloaded | all | 358,285 | 20 | 34 s | none |
 | 3458a3a3 | 6111 | no | one silent mount at a time | 373,799 | 5 | 42 s | none |
 | 3458a3a3 | 6112 | preloaded | the same, or one killed role | 363,763 | 6 | 37 s | none |
+| d3526e7a | 6113 | no | all | 391,238 | 10 | 31 s | none |
+| d3526e7a | 6114 | preloaded | all | 402,179 | 10 | 7 s | none |
 
 In seed 6108 an `open` took 61.4 s, and succeeded. The judge counts P7's 60 s only while no fault is on, so it passed. A passing run's record is not kept, and the wait was not traced.
 
-The first ten runs judged neither P16 nor P48, which need a silent mount with no other fault. The last two judged them on 503 and 3 calls, against the tripled limit of 6 s. They also waited 150 s, and found no orphan.
+The first ten runs judged neither P16 nor P48, which need a silent mount with no other fault. Seeds 6111 and 6112 judged them on 503 and 3 calls, against the tripled limit of 6 s. They also waited 150 s, and found no orphan.
 
 ### The scripts at 3458a3a3
 
@@ -247,7 +249,7 @@ All 14 on wrong answers, both on missing features and both on real programs hold
 ### The new features' promises
 
 The recorder uses no pool, backup or undelete. So the checker wrote a small program that uses them all at once for 120 s, on two pools of six servers and two mounts. Every few seconds it killed or paused two servers of different roles, for 1 to 5 s.
-It ran as root, and hurt no mount, link or disk. It ran once on each build, with seeds 6151 and 6152, and is not in the repository. The counts are the sums, with 64 faults.
+It ran as root, and hurt no mount, link or disk. It ran once each at b7d94c7e and 3458a3a3, with seeds 6151 and 6152, and is not in the repository. The counts are the sums, with 64 faults.
 
 | promise | checked | broken |
 |---|---|---|
