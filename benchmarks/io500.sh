@@ -1,9 +1,11 @@
 #!/bin/bash
-# A short IO500 run of 8 ranks on 4 mounts of one machine. It is not a valid submission: a phase stops
-# after 10 s where the rules ask for 300. IO500 is the program from https://github.com/IO500/io500.
-#   benchmarks/io500.sh SHOAL NEW_DIR IO500 [PRELOAD_LIBRARY]
+# An IO500 run of 8 ranks on 4 mounts of one machine. IO500 is the program from https://github.com/IO500/io500.
+#   [STONEWALL_S=10] [IOR_GIB=2] benchmarks/io500.sh SHOAL NEW_DIR IO500 [PRELOAD_LIBRARY]
+#
+# A writing phase stops after STONEWALL_S, and each of ior's two after IOR_GIB. The disk needs room for
+# four times IOR_GIB. A valid submission writes for 300 s in every such phase.
 . "$(dirname "$0")/common.sh"
-io500=$3 preload=${4:-}
+io500=$3 preload=${4:-} rank_mib=$((${IOR_GIB:-2} * 1024 / 8))
 
 mkdir "$dir"
 trap '"$shoal" local down --dir "$dir" >/dev/null && rm -rf "$dir"' EXIT
@@ -14,11 +16,11 @@ cat >"$dir/io500.ini" <<END
 datadir = $dir/view/data
 resultdir = $dir/results
 [debug]
-stonewall-time = 10
+stonewall-time = ${STONEWALL_S:-10}
 [ior-easy]
-blockSize = 256m
+blockSize = ${rank_mib}m
 [ior-hard]
-segmentCount = 2000
+segmentCount = $(((rank_mib << 20) / 47008))
 END
 
 # All ranks must use one path, so each has its mount bound there in a namespace of its own. IO500 takes

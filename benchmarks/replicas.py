@@ -3,9 +3,8 @@
 
     replicas.py SHOAL NEW_DIR cost    Checkpoints, and the disk that they take. SHOAL_REPLICAS sets the count.
     replicas.py SHOAL NEW_DIR away    Checkpoints before, while and after one metadata server is away.
-    replicas.py SHOAL NEW_DIR refill  One metadata server is emptied, beside many names.
 
-SERVERS, CLIENTS, RANKS, ROUNDS and NAMES set the sizes, and SETTLE the seconds before `cost` measures.
+SERVERS, CLIENTS, RANKS and ROUNDS set the sizes, and SETTLE the seconds before `cost` measures.
 """
 
 import json
@@ -15,30 +14,8 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
-from typing import Any
 
-SHOAL, DIR = sys.argv[1], Path(sys.argv[2])
-Json = dict[str, Any]
-
-
-def setting(name: str, default: int) -> int:
-    return int(os.environ.get(name, default))
-
-
-def shoal(*words: object) -> Json:
-    place = ("--dir", DIR) if words[0] == "local" else ("--config", DIR / "client.toml")
-    output: Json = json.loads(subprocess.check_output([SHOAL, *map(str, words + place), "--json"]))
-    return output
-
-
-def metas() -> list[Json]:
-    return [node for node in shoal("local", "status")["nodes"] if node["role"] == "meta"]
-
-
-def cpu_s(nodes: list[Json]) -> float:
-    fields = (Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split() for node in nodes)
-    return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+from local_cluster import DIR, Json, cpu_s, metas, setting, shoal
 
 
 def disk_mib(part: str) -> int:
@@ -82,24 +59,12 @@ def away() -> Json:
     return closes | {"healthy_s": seconds_until_healthy(began), "snapshots": snapshots_sent(), "logs_mib": logs_mib}
 
 
-def refill() -> Json:
-    names, node = setting("NAMES", 10_000_000), metas()[-1]
-    shoal("bench", "ops", "--clients", 20, "--ranks", 10_000, "--count", names, "--creates-only")
-    time.sleep(22)  # Or the logs would still reach back to the start.
-    os.kill(node["pid"], signal.SIGKILL)
-    time.sleep(1)
-    shutil.rmtree(node["data_dir"])
-    began = time.monotonic()
-    shoal("local", "start", node["name"])
-    return {"names": names, "healthy_s": seconds_until_healthy(began), "its_cpu_s": cpu_s(metas()[-1:])}
-
-
 def main() -> None:
-    measure = {"cost": cost, "away": away, "refill": refill}[sys.argv[3]]
+    measure = {"cost": cost, "away": away}[sys.argv[3]]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     DIR.mkdir()
     try:
-        shoal("local", "up", "--meta", setting("SERVERS", 3 if measure is refill else 8), "--mounts", 0)
+        shoal("local", "up", "--meta", setting("SERVERS", 8), "--mounts", 0)
         print(json.dumps(measure(), separators=(",", ":")))
     finally:
         shoal("local", "down")

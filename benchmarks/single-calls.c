@@ -26,9 +26,9 @@
 #define CHECK(holds) ((holds) ? (void)0 : err(1, "%s", #holds))
 
 enum { BLOCK = 4096, BLOCKS = 2048, NAMES = 420, CHECKPOINTS = 15, MOST_CALLERS = 256, PATH = 4200 };
-enum call { READ, WRITE, WRITE_RDWR, FSTAT, STAT, OPEN_CLOSE, CREATE, UNLINK, CHECKPOINT, CALLS };
+enum call { READ, WRITE, WRITE_RDWR, FSTAT, STAT, OPEN_CLOSE, CREATE, CREATE_WRITE, UNLINK, CHECKPOINT, CALLS };
 static const char *const call_names[] = {"read", "write", "write_rdwr", "fstat", "stat",
-                                         "open_close", "create", "unlink", "checkpoint"};
+                                         "open_close", "create", "create_write", "unlink", "checkpoint"};
 static const double LONGEST_MICROS = 300000;
 
 static char directory[4096], bytes[BLOCK * BLOCKS];
@@ -79,6 +79,7 @@ static void make_call(enum call call, const char *name, int file) {
     case STAT: CHECK(!stat(name, &found)); break;
     case OPEN_CLOSE: CHECK(!close(open(name, O_RDONLY))); break;
     case CREATE: CHECK(!close(open(name, O_WRONLY | O_CREAT | O_TRUNC, 0644))); break;
+    case CREATE_WRITE: CHECK((file = creat(name, 0644)) >= 0 && write(file, bytes, BLOCK) == BLOCK && !close(file)); break;
     case UNLINK: CHECK(!unlink(name)); break;
     default:
         CHECK(stat(name, &found) && (file = open(name, O_RDWR | O_CREAT, 0644)) >= 0);

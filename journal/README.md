@@ -9,17 +9,19 @@ Each page records one design decision: the problem, the options that were tried,
 | subject | in force | replaced |
 |---|---|---|
 | Starting points | [Prior art](prior-art.md), [the baseline](baseline.md), [four settings](sizing.md), [corner cases](corner-cases.md) | |
-| A checkpoint's creates | [Splitting a directory](splitting.md), [widening](widening.md), [paths and forecasts](paths-and-forecasts.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md) | |
+| A checkpoint's creates | [Widening a directory](widening.md), [paths and forecasts](paths-and-forecasts.md), [hot spots](hot-spots.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md), [where a mount's round trip goes](round-trip.md) | **In part:** [splitting a directory](splitting.md), whose single split gave way to widening; [relays](relays.md), in their pacing of data, by credit; [the store in a burst](bursts.md), in its time limits, by [limits of size](put-off-work.md) |
 | A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
 | Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
 | Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
 | Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
 | The mount | [Decisions over two ports](vfs.md), [cheaper crossings](crossings.md), [the preload library](preload.md), [its reads from shared memory](mirrors.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [departures in names](departures.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |
 | Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
-| Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [the cost of a silent death](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | |
+| Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | **In part:** [the cost of a silent death](failover.md), by a failover in a second |
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
-| File data | [Writing and reading](data-path.md), [extents](extents.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | |
-| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [backup and repair](backup.md), [pools and migration](pools.md), [removing and purging](purge.md), [scans](scan.md), [undelete and Linux's own calls](undelete.md), [what grew with age](age.md), [listings](listings.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
+| File data | [Extents](extents.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | **In part:** [writing and reading](data-path.md), in its read-ahead, by the cache of objects |
+| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [backup and repair](backup.md), [jobs, networks, kernels and NFS](site.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
+| Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md), [removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
+| An old, large file system | [What grew with age](age.md), [scans](scan.md), [listings](listings.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md) | |
 | Testing | [The simulator](simulator.md), [its checkpoint](main-job.md), [its old leases](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | |
 
@@ -34,8 +36,8 @@ Each page names its commit. [docs/results](../docs/results/README.md) has the la
 
 | | speed | reliability |
 |---|---|---|
-| Release 0.4 | | [The independent checks](results/reliability-0.4.md) |
-| Release 0.3 | [What its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |
+| Release 0.4 | [Full scale](results/full-scale-0.4.md), [one machine](results/one-machine-0.4.md), [everyday programs](results/programs-0.4.md) | [The independent checks](results/reliability-0.4.md), [long runs at a1be90ae](results/long-runs-at-a1be90ae.md), [the last runs](results/last-runs-0.4.md) |
+| Release 0.3 | [Full scale](results/full-scale-0.3.md), [what its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |
 | Release 0.2 | [The checkpoint at full scale](results/checkpoint.md), [hard cases](results/hard-cases.md), [one machine](results/one-machine.md), [a short IO500](results/io500.md) | [At 6a5fffc](reliability-at-6a5fffc.md) |
 | Earlier commits | [Performance runs](performance-runs.md), [full scale before write locks](full-scale-first.md), [the cost of write locks and credit](full-scale-again.md), [full scale before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md) | [Fault runs](fault-runs.md), [xfstests](xfstests.md), [other projects' suites](outside-suites.md) |
 
@@ -47,6 +49,7 @@ Each page names its commit. [docs/results](../docs/results/README.md) has the la
 |---|---|
 | census, reader | open-file report, registered session |
 | challenge | validation of a session's file locks |
+| crossing | a request from the kernel to the daemon, and its reply |
 | deputy | manager proxy |
 | pulse, upkeep | heartbeat thread, renewal of leases |
 | rider | coalesced request |

@@ -33,6 +33,8 @@ The managers wrote a line for each evicted client. They now write one for each r
 It hashed 1 MiB every 2 s, so a pass over a shard of small files took 35 hours. To size the slice by the table needs a size that the store's interface does not give, and a large fixed slice would hash a small table over and over.
 So a slice is 1/256 of what its pass has hashed so far, from 1 to 16 MiB. By arithmetic a pass takes 20 minutes for 1 GiB, where it took 34, and 2.7 hours for 64 GiB. The price is up to 8 MiB a second of background reads for each replica of a large table. That was not measured beside a checkpoint.
 
+Names and inodes cost by the row, and 16 MiB of them are about a quarter of a million. So a slice no longer grows beyond 16,384 rows (3c82201e). By arithmetic a pass over a shard of 16 million names then takes about an hour. The gain was not measured: slices grow only after nine minutes, and no run lasted that long without a restart.
+
 ## Idle servers
 
 **The aim of 3% of a core is missed.** Every pair of servers kept three lanes for Raft, three for relays and one for probes, in each direction, and each connection had its own timer and pings.
@@ -59,3 +61,29 @@ What is left grows with the count of servers, and not with that of shards:
 - Each relay announces itself to all others every second, and each announcement draws a sign of life and five ticks. That is probably most of the 5% between the two rows. Shards read a missing announcement as a lost relay, so they would first have to ask on demand.
 - A server keeps 8 sockets for each peer. Opening a relay's lanes on first use would put handshakes at the start of a checkpoint.
 - The 4% of a small cluster is largely Raft's ten heartbeats a second, each through three threads, and the monitor's two timers of 20 ms. Heartbeats could be joined for each pair of servers, and answered by the heartbeat thread.
+
+**A ping with each announcement** (cf96ca6e) has the receiver answer while it is awake, and spares it two ticks. We expected two thirds of each peer's cost to go, and got a sixth.
+One run of each by `benchmarks/age.py idle`, on 32 cores on which another cluster was refilling a server:
+
+| metadata servers | CPU before | after | the network threads' wake-ups a second, before | after |
+|---|---|---|---|---|
+| 8 | 4.1% | 4.3% | 185 | 163 |
+| 128 | 11.3% | 10.2% | 679 | 537 |
+
+The heartbeat thread wakes 280 to 400 times a second, and the groups' threads 250. So even eight servers miss 3%, and only Raft groups that rest while they are idle would meet it. That changes failovers and leases, and was not built.
+Nor were announcements on demand, timers on a common grid, or a monitor that ticks slowly while it is never late. We put the last two at half a percent each.
+
+A directory of 2,000 names has 16 stripes on both clusters. It still took two to four times as long to list and to `stat` on 128 servers, probably because those kept 13 cores busy.
+
+## Sixty million names
+
+`benchmarks/age.py` makes a tree of projects, with directories of 25, 500 and 100,000 names. [The results](../docs/results/README.md#an-old-file-system) have the figures. Each server's table took 10 GiB, of which 2 were not file data.
+
+- **The fill was stopped after nine minutes,** at about 110,000 names a second. 64 of 94 projects had been begun. Over a million draws from the first 55 all found their file. We had expected 400,000 a second, and did not find out what limits it. No leader changed.
+- **The 100 checkpoints of 21,000 ranks ran beside the fill, and had not ended after eight minutes.** Their number is not known. At least one took over 10 s there, as one job among 320.
+- **Cold reads cost the checkpoint.** The servers' CPU in a round was about twice that of nearly empty ones, and the analysis's median went from 1.4 to 72 ms. It draws evenly, and had no page cache at all, which is harsher than a cap. The run does not tell age from cold, as the small tree stayed cached.
+- **Starting the whole cluster seems slow.** By subtraction, `shoal local up` and `down` together took 35 to 55 s, and the first `up` after the fill had not ended in 90 s. `up` waits for health. No logs were kept. With 9 million names it takes 12 s, and every shard has a leader after 2 s. The cause is open.
+- An emptied server copies one shard at a time, and on the smaller tree most of its CPU was that shard's thread filling RocksDB's memtable.
+- A purge's scan was not timed.
+
+The same fill on a machine with a load average of 300 made 18,000 names a second. Beside its 200 jobs, `du` of a million names did not end in 200 s: all scans together count as one job, at the highest price.

@@ -76,8 +76,40 @@ So `fsck` failed on a file that no repair may touch. Now the times play no part 
 | JSON gave the same path for two names that are not UTF-8. | Such paths are escaped. | |
 
 On a local cluster, a user without the keys could not back up, repair, resume collection or read a backup. A backup with a swapped or a missing file was refused. Backup and repair worked under `squash_root`, and the repair spared a user's kept file and open `O_TMPFILE` file.
-Reports escaped newlines and terminal codes in names. A kept file with lost objects still fails every `fsck`, which is a [known issue](../docs/known-issues.md#waits).
+Reports escaped newlines and terminal codes in names. A kept file with lost objects still failed every `fsck`.
 
 The test of later servers first drained the three old servers. That never ended beside three or six new ones, because `status` kept asking for more servers. The test now only adds servers.
 
 Not tried: a crash during a restore, five replicas, full disks, and quota limits across a restore. Retention was only read.
+
+## A repair that takes nothing
+
+The first repair removed a damaged file's names, made holes of its lost bytes, and put the rest into `/lost+found`. Four of the five faults above came from that, and their cures each left a gap:
+[a stopped server's data could be given up](bugs/repair-gives-up-data.md), and [lost bytes could read as zeros](bugs/repaired-file-reads-zeros.md).
+
+| option | why not |
+|---|---|
+| More notes of where fragments went | Every note is on a disk that can be lost too. |
+| Make the operator name every object server that ever was | One slip loses data. |
+| An extent that says "lost", with a placement that old mounts refuse | It fails reads at once, but also fails them after the server has returned, until the next repair. |
+| Keep the extents, and move the file to `/lost+found` | The path is given up, the owner cannot reach the rest, and a killed repair forgets the path. |
+| **Keep the file as it is, and mark the object's row** | Chosen. Kept, nameless and immutable files need no rule of their own, and clients need no code. |
+
+The price is that a damaged file stays visible until its owner removes it, as on ZFS. The notes of heirs stay, since they keep a repair from listing files that are sound.
+
+## An independent check of write-offs
+
+| found | cure |
+|---|---|
+| A rotten fragment whose position had moved was dropped with its good blocks. With a few bad blocks in each fragment of 12 files, 854 of 888 small reads succeeded. After a growth from three servers to five 754 did, and the cluster was healthy. | The holder hands over the good blocks, and drops the fragment once it has read them back. The same run then gave 852 before and after. |
+| A repair could not reinstate an object of which an owner lacked a fragment, and called that owner out of reach. It sent the order to rebuild as a client with no capability. | It sends the order with the servers' key. |
+| [Narrowing](narrowing.md#an-independent-check) dropped positions that written-off objects used. | The drain waits. |
+| The test of `/lost+found` had come to check only the mode. | Another user tries to enter again. |
+| A pack whose manifest has rotted in every fragment keeps the cluster unhealthy after a repair. | Open |
+
+Lost bytes gave `EIO` to `sendfile`, `copy_file_range`, `cp`, `tar` and a descriptor from `open_by_handle_at`, and `SIGBUS` to shared and private mappings.
+
+Three older limits were only read. Servers rebuild from whole fragments, so an object with scattered rot is written off though small reads could make it whole. A server that starts takes a rotten fragment in its last batches for a torn write, and drops it.
+And the last fragments of a pack are dropped if they are too few to decode it and their manifests have rotted.
+
+Not tried: the preload library on lost bytes, and a loss of power while good blocks are handed over.

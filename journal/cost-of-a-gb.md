@@ -39,3 +39,21 @@ The kernel's `rotational` flag is 1 for this machine's virtual flash, and 0 for 
 - **This small rebuild became slower,** from 2.3 to 2.9 s to 3.3 to 4.0 s. It begins just after reads, which [the link's pace](wide-rebuilds.md#yielding-the-link) remembers for some seconds.
 
 We expected the second sum to matter. By `perf`, the frames' CRC is 3 to 5% at each end, so it stays, and a flipped bit on the wire is still only a retry. More goes to clearing fresh pages (23% of a writing server, 11% of the mount), to the mount's own copies (18%), and to switching and waking threads (10 to 22%). None of those is cured.
+
+### The mount's reads, cured
+
+The cause was [the arena](object-cache.md#the-caches-own-memory). By `perf` its copy took a tenth of the mount's time. And a third of all bytes went into fresh pages of 4 KiB, since the cache evicts when a fetch begins, and the arena had given those pages back before the bytes came.
+
+Six `dd` read 256 MiB each from 12 servers on tmpfs, three times in a row, in release builds at a load of about 250. The mixed run is the one that judged the arena. The setting is 320 MiB, and an idle mount has about 70.
+
+| | passes | CPU-s for a GB: median, range | peak memory, MiB | growth of the peak in the mixed run |
+|---|---|---|---|---|
+| Release 0.3 | 9 | 0.79, 0.59 to 1.02 | 360 to 380 | |
+| Every piece in the arena | 9 | 1.10, 1.00 to 1.54 | 499 to 507 | 325 |
+| The same, and it keeps its freed pages | 3 | 1.02, 0.97 to 1.10 | 491 | 512 |
+| **Pieces over 512 KiB stay in the heap** | 9 | 0.83, 0.61 to 1.10 | 400 | 437 |
+| The same, and the heap frees pages after 100 ms, not 1 s | 6 | 0.87, 0.68 to 1.07 | 390 | 348 |
+| The same after 25 ms | 6 | 0.99, 0.81 to 1.32 | 386 | 327 |
+
+**The price** is a passing peak when small reads replace a stream: the heap keeps the evicted pages for a second, while the arena grows. After each step of the mixed run the growth was 277 to 333 MiB.
+The arena alone had as high a peak under several streams, whose replies it held beside its own pages. A quicker heap was no clear gain, and would bear on writes too, which were not measured with it.

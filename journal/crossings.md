@@ -90,9 +90,41 @@ Not tried: cgroup cpusets, a forced reuse of a thread id, a daemon at its limit 
 **Two tests of `like_mount::programs` failed now and then.** One cause was [a late release](real-programs.md). The other was other tests' children, whose `exec` flushed the descriptors that they had inherited.
 Beside six threads that only start programs, both tests failed with extra commits. With descriptors of their own, both pass there.
 
+## Fewer wake-ups
+
+By `perf`, a rank five names deep makes 29 requests, where it made 27 in release 0.3. The two more are the twin's open and release, and that open is a fourth crossing under the directory's lock.
+That is our guess at why 21 ranks are slower. It was not isolated.
+
+| change | counted | before | after |
+|---|---|---|---|
+| A reader sends a lone message itself, and a request joins the runtime only once it is woken (ca2d15db) | Readers' wake-ups of the client's thread, for each file of `tar x` | 4.8 | under 0.3 |
+| A write's call is looked at in place, unless that takes the caller's memory (34dfdba1) | Readers' wake-ups of the pool, for each write of `cp` within a mount; of `dd bs=1M` | 2.0; 1.9 | 0.03; 0.4 |
+| A reply has landed if its thread has ended (114ee013) | The daemon's own requests, at the first lookup of a file that `tar` made | 4 | 0 |
+
+Replies to `opendir`, `readdir` and unknown extended attributes now keep an unbound caller on its core too. That was not timed.
+
+Medians in ms, in release builds with disks on tmpfs. **The load was about 240 on 32 cores,** so most of each time is a wait for a core. The serial calls had seven turns, the bound ranks three, and the free ones four.
+
+| | create | create, write, close | unlink | 21 bound ranks | 21 free ranks |
+|---|---|---|---|---|---|
+| Release 0.3 | 3.3 | 5.4 | 3.2 | 127 | 60 |
+| Before these changes | 2.1 | 4.4 | 2.7 | 142 | 70 |
+| **After** | 1.9 | 3.6 | 2.4 | 138 | 78 |
+| *After, and a reader spins for 150 µs before it sleeps* | 2.3 | 4.1 | 2.7 | 152 | 84 |
+
+So the serial calls take 0.56, 0.66 and 0.75 of release 0.3's time, and **miss the half. The 21 ranks are still slower than in 0.3,** and the free ones were no quicker after than before in any turn.
+Five more turns of free ranks, in random order, could not tell the switches of ae887023 apart: 90 ms for release 0.3, 106 with all off, 89 with only the sending reader, 98 with only the late joining, 110 with all on, and 102 with four readers. Single turns took 72 to 119.
+The spinning reader was removed. It may yet pay on an idle node.
+
+The kernel makes a directory's creates one at a time, so 21 ranks wait for 21 synced round trips and 84 crossings in a row. Only [the preload library](preload.md) passes that by.
+
 ## Not done
 
-- Replies to `opendir`, `readdir` and unknown extended attributes do not keep an unbound caller on its core.
 - A commit does not carry the change of attributes that follows it in `tar` and `cp -a`.
 - FUSE over io_uring.
 - `fuse` and `vfs` did not shrink. They grew by 510 lines, of which 407 are the new mechanisms' own files.
+
+## An independent check of the fewer wake-ups
+
+Reading found no stale answer and no hole between users. Two users wrote a private file of 3 to 12 MiB 114 times and read it back on another mount, while metadata servers were killed, paused or lost packets. In half of that, one of the two mounts was of release 0.3.
+Every byte read was right, and neither user could open the other's file. Six mounts with 16 busy programs each ended within 0.2 s of `SIGTERM`. Speed and memory were not measured again.

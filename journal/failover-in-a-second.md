@@ -100,10 +100,35 @@ Seconds added to the slowest close with both changes, on the same kind of idle m
 The earlier build was not run beside it, and this one has other work on the burst. The resend can explain at most 0.25 s of the gain at the barrier, and was not timed by itself. No trial like mounts fell at the barrier.
 The verdict now came 0.79, 0.91 and 0.94 s after the fault. Only the six throttled servers were stood down, and 25 s beside a flood had no election, eviction or standing down.
 
+## The right of way
+
+A successor must get the leader's whole backlog through the slow link. It shared that link with up to 28 connections between relays, full of requests that the clients were about to repeat elsewhere.
+Now each relay resets those connections when it hears the verdict, and sends no request over them for a second. The leader also acts on the verdict at once, and not at its next heartbeat. No rule of leases or elections has changed.
+
+Seconds added by a slow link, on 32 idle cores with the job above. The builds took turns, with seeds 1 to 3 and five trials of each. The plain checkpoint closed in 0.62 to 0.75 s, and like mounts in 1.28 to 1.40 s.
+
+| build | every trial | median | over 1.5 | handovers that ran out their second |
+|---|---|---|---|---|
+| Before (a1be90ae) | 1.02, 1.08, 1.10, 1.22, 1.37, 1.47, 1.47, **1.51, 1.53, 1.72, 1.78, 1.92, 1.97, 1.98, 2.03** | 1.51 | 8 of 15 | 9 of 30 |
+| With the right of way | 0.95, 1.02, 1.08, 1.09, 1.14, 1.14, 1.22, 1.29, 1.29, 1.37, 1.39, **1.59, 1.78, 1.88, 2.07** | 1.29 | 4 of 15 | 3 of 30 |
+| The same, like mounts | 0.25, 0.56, 0.76, 0.78, 0.98, 0.98, 1.00, 1.02, **1.58** | 0.98 | 1 of 9 | 1 of 16 |
+
+Acting at once gained about 0.05 s by itself: the first handover began a median of 0.04 s after the verdict, where it was 0.09 s.
+
+Afterwards we saw that the first load test could fall into the handover, and would take 0.67 s of that link. It now waits 2 s. That was not timed.
+
 ## What is left
 
-- **A slow link misses its target in four trials of six.** Its handovers now take most of the time, 0.55 to 1.2 s, since the successor must first get the leader's whole backlog through that link. Two of six ran out their second.
-  A leader could bound its uncommitted bytes by what the link has lately carried, or hand over from the commit index and send its list of locks outside the log.
+- **A slow link still misses its target, and its worst trial is no better.** The verdict takes 0.8 to 1.2 s. All misses were strikes 0.17 to 0.40 s into the burst, after which a handover took over 0.9 s. None of these was built:
+
+  | option | what stands against it |
+  |---|---|
+  | Resign at once | The next leader then waits 1.1 s for leases, which is longer than most handovers. |
+  | Shorten the leases while entries are late | Sound servers are late too at full scale, and their clients would lose their caches. |
+  | Take no work while entries are late | That hides the delay on which the verdict rests. |
+  | Send the backlog to the successor alone | It would halve the bytes. But they have already queued, on connections that several groups share. |
+  | Resign at once, and send the list of locks outside the log | This is the likeliest cure. It is a new rule of leases, and the list must shrink to what can hold up a create. |
+
 - Nothing was run with 19,200 clients, or on separate machines, or for an hour beside a flood.
 
 ## The simulator
@@ -147,3 +172,16 @@ Only read: the close that passes its own lock, `kernel_cache`, delegations, and 
 
 - If the first mount of 0.3 loses its relay within 0.5 s of connecting, the other servers have not heard of it. A new leader then does not listen for its mappings.
 - A disk or link whose wait rose while its server was busy, and then stays level, is never blamed.
+
+**The right of way** was checked later, at level 3, with two of four metadata servers and all managers of release 0.3. Three servers in turn lost 30% of their packets to the others, and the two new ones were stood down. None of 5,207 holds of locks overlapped wrongly, and no call failed.
+The server of 0.3 was not seen to be stood down, and no link was full. By reading, a handover between two heartbeats changes no lease.
+
+## Two faults that the simulator found at 798d4d13
+
+Two stories that had passed before failed at that commit. We changed the system, and neither story.
+
+- **A session waited for one dead server twice.** Its first call waited 0.9 s. Its next went to the dead leader's shard, evidently by a shortcut, and took 0.8 s more, so the close came at 1,724 ms against a limit of 1,500.
+  After an answer that took 0.5 s, calls now go through the relay for 0.5 s, also with `route = "direct"`. That seed then takes 966 ms, and eleven others stay within 11 ms. Distrusting only the automatic shortcuts changed nothing.
+- **With all links equally thin, one server was stood down,** at a wait of 505 ms. The managers took that back 115 ms later, but the handovers doubled the checkpoint, to 17.7 s.
+  A link is now judged at 0.7 s, and that checkpoint takes 9.0 s. A sound server had come to 0.47 s before, and verdicts at 0.53 and 0.64 s fell under load alone [at full scale](results/full-scale-0.4.md#the-other-steps).
+  **So a link that really is slow costs about 0.2 s more than the figures above,** which already miss their limit. We did not time that again.

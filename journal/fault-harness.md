@@ -126,7 +126,7 @@ Each repair was checked by somebody else, but for the last, which changes no che
   The harness now watches the bytes that the servers log. Watching the victim's alone struck during the
   split in five runs of eight, which is a different and easier case, so that is now checked for too.
 - It forbade `ENOSPC` to the background checkpoints, which a full disk is documented to give. The first
-  replacement matched refusals to missing files by count; the reviewer showed that a lost file could
+  replacement matched refusals to missing files by count; its review showed that a lost file could
   hide there. It now matches them rank by rank.
 - A revived client made a second directory of a name that had moved, and the judge saw it doubled.
 - A server that was restarting in place was taken for dead, and had its disk emptied under it.

@@ -115,7 +115,7 @@ it now holds each write to the 60 s, and all the opens together, and all the clo
 
 `make test` failed four tests there: one by that judge, two as `fsx` outlasted a guard against hangs (15 minutes, now 45), and in one
 **a `stat` missed a live writer's bytes**. At d0dfa8f, also starved, it failed two: such a `stat` again, which is [now cured](locks.md#ask-first),
-and the count of creates in flight. That count depended on one second, and now has up to ten trials; a reviewer saw it fail with 19 of the 20 creates allowed.
+and the count of creates in flight. That count depended on one second, and now has up to ten trials; a review saw it fail with 19 of the 20 creates allowed.
 With half of every core taken in bursts, 169 of 170 cluster tests passed at 28ddfd0 (`fsx` was left out). The short storm struck its server too late
 to count, broke no promise but the limit of time, and was left unchanged.
 

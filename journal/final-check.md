@@ -1,7 +1,7 @@
-# The check of the round that brought write locks and credit
+# The check of write locks and credit
 
 Somebody who had written none of the file system listed its promises, read the judges, and ran them, on three commits in turn.
-[The next round](last-round-check.md) had a check of its own.
+[Packs, quotas and upgrades](last-round-check.md) came later, and had a check of their own.
 
 ## Reading the checks
 
@@ -46,7 +46,7 @@ those who waited for a `flock`. Now every other writer of a dead client's file w
 later, and it was evicted after 60 s. In seed 74 all managers were killed after 18 s, for 41 s, and again after 70 s.
 
 No answer was wrong. A cure must let silence outlast a leader: the relays could tell how long ago they heard a session, but its lease is also renewed by
-the managers directly, and that is not logged. It was too late in the round to change what a lease rests on. It has [since been cured](eviction.md#silence-that-outlasts-a-leader), another way.
+the managers directly, and that is not logged. We did not change what a lease rests on during the check. It has [since been cured](eviction.md#silence-that-outlasts-a-leader), another way.
 
 ## 34c4ada
 

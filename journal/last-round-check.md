@@ -1,4 +1,4 @@
-# The check of the round that brought packs, quotas, cached readers and upgrades
+# The check of packs, quotas, cached readers and upgrades
 
 Somebody who had written none of it read the new code against the promises, and then ran every check. [The results](reliability-at-6a5fffc.md) have their own page.
 

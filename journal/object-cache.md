@@ -99,3 +99,4 @@ One mount with the default setting of 320 MiB read a file of 1 GiB as a stream, 
 So no option of the allocator was enough. We take it that a few hot pieces keep whole pages of their size class.
 The cache now copies each piece into a mapping of its own, where any free page serves a piece of any size. It keeps a sixteenth of the setting resident for the next pieces, and gives other freed pages back at once.
 It holds three quarters of the setting. The price is one copy of each fetched byte, which `O_DIRECT` does not pay. Four streams took 1.3 to 1.7 s of the daemon's CPU for a GiB, and 1.1 to 1.7 s without the arena: 8% more in all.
+Later runs showed more, so [large pieces stay in the heap again](cost-of-a-gb.md#the-mounts-reads-cured).

@@ -48,8 +48,8 @@ Also tried without a fault: another user, a root without `CAP_FOWNER`, a setuid 
 |---|---|
 | Nothing bounded a mount's migrations. 16 threads on one segment took the mount to 756 MB, and left 256 objects to collect. | They now take turns: 211 MB, and the 16 old objects. |
 | A migration that ran out of attempts gave `ESTALE`, which the command takes for a removed file. This was found by reading, and not reproduced. | It gives `EAGAIN`. |
-| A manager of release 0.3 cannot decode the report of a server that names a pool, and counts it as down. | Open |
-| An owner can migrate through a read-only bind mount, since the kernel takes `getxattr` for a read. | Open |
-| A mount of release 0.3 put bytes meant for a pool of eight servers into a pool of two. | Open |
+| A manager of release 0.3 cannot decode the report of a server that names a pool, and counts it as down. | Below level 4 a server that the map has names no pool. A call is encoded before its peer's release is known, so `rpc` could not leave the field out. |
+| An owner can migrate through a read-only bind mount, since the kernel takes `getxattr` for a read. | A `removexattr` comes before each step, and the kernel refuses that. Root's undelete goes the same way. Reading the caller's mounts from `/proc` would have shut out containers. |
+| A mount of release 0.3 put bytes meant for a pool of eight servers into a pool of two. | Its map shows weaker pools as full. It also takes all parity from the first group, which is padded for it. Refusing such mounts would have broken the upgrade's promise. |
 
 Not tried: evicting the second session, the preload library, and a pool whose servers are all drained or lost.

@@ -62,8 +62,23 @@ Three metadata servers with six shards, a build at `opt-level` 1, and a load ave
 
 The daemon and the command take about 1 µs a name each, and the daemon's peak was 93 MiB. With a million more names `fsck` goes from 54 to 66 MiB, and `find` from 39 to 43. Nothing was run at 94 million names.
 
-**The mark of 500,000 names a second is missed wherever inodes are needed.** Each is a point read, which costs ten times what its name does. `fsck` reads the same inodes in order at a fifth of that.
-The next step is to read a page's inodes from a snapshot on other threads, and by one iterator where their ids lie close.
+**The mark of 500,000 names a second was missed wherever inodes are needed.** Each was a point read, which costs ten times what its name does. `fsck` reads the same inodes in order at a fifth of that.
+
+## Reading a page's inodes
+
+A release build spent 11 to 15 µs on each name, nearly all on the shards' threads. Most of it was RocksDB's filters, indexes and block cache. Jobs that run at once interleave their inodes, so a page's lie in as many blocks.
+
+| option | |
+|---|---|
+| Answer from a snapshot on another thread | Each snapshot seals a layer of the overlay, which would hurt a checkpoint beside the scan. Not built. |
+| Give a directory's files neighbouring ids | The reports of open files and the backups rest on ids that rise with time. Not built. |
+| Have the scan sort many directories' inodes, and read them by one iterator | It gains only with a window near the number of files that were made at once, which is hundreds of MiB. Not built. |
+| **Sorted batches of 128 by `MultiGet`, on threads that only scans use** (d6534664) | Chosen. |
+
+On a machine with a load average near 200, `du` of a million names took 9.5 and 9.8 s with it, and 22 s without in one run. The servers' CPU was 14 µs a name against 18.5. Earlier that hour the old code had taken 12.5 s and 15 µs, so the gain is not well measured.
+
+On an idle machine `du` now [meets the mark](../docs/results/README.md#an-old-file-system) over a whole tree. One project of a million names took 2.0 to 2.1 s, and 2.5 s from cold tables. The old code's turn there failed, so it has no figure.
+**Wrong guess:** that batches would halve the CPU. It was 14 to 17 µs a name there, or three cores of each server. The gain is that the reads run side by side, and off the shard's thread. A checkpoint beside such a scan has not been timed.
 
 ## An independent check
 

@@ -12,7 +12,7 @@ Only the chosen options were built. The others were rejected by reading the code
 |---|---|---|
 | Where a deleted file goes | A trash directory makes each unlink a transaction across shards. | One more step on the inode's shard. |
 | How kept files give way to a quota | Charging them needs an index by account, and a new kind of round. | They count for nothing once nobody has them open. A user can so park bytes beyond a quota, until a disk fills. |
-| How they give way to a full disk | A threshold such as 90% keeps nothing on a disk that others have filled. Dropping all at once loses a week for one burst. | Retention shrinks while a disk is full, and writers wait. |
+| How they give way to a full disk | A threshold such as 90% keeps nothing on a disk that others have filled. Dropping all at once loses a week for one burst. | Retention shrank while a disk was full, and writers waited. [That was replaced](#giving-way). |
 | How deletions are found | By time alone, one user's undelete reads the whole project's deletions. | By directory. The price is a listing of each live directory below the path. |
 | Which names are kept | Only a file's last name would lose a tree's hard links. | All. |
 | Who may restore | Anybody who may write in the directory could read what another deleted on purpose. | The owner, the deleter and root. |
@@ -23,6 +23,30 @@ One run on a busy machine, with a debug build and three metadata servers, restor
 In one trial, kept files filled 66% of eight object disks of 64 MiB. Four new files of 60 MiB were then all written and read back; one of them waited 10.8 s for room.
 
 A mistake: the first version scanned for retention times twice a second on every shard. The story that counts a small file's scans found that. A shard now scans only once it has kept a file.
+
+## Giving way
+
+With shrinking retention, one user who wrote and deleted emptied everybody's kept files, as the oldest went first. That user's own files were young, and so kept their room for a grace period of 45 s.
+
+| option | verdict |
+|---|---|
+| Each shard drops the files of its own largest keeper | Not built. A shard without the churner's files would drop a modest user's. |
+| A ceiling that falls with time from the disks' size, with no messages | Not built. It is either slow to reach the largest keeper, or passes all others before the room shows. |
+| Kept files count against quotas | Not built. It protects nobody where no quotas are set. |
+| **The quota master sums by owner, and halves the largest sum.** A census frees the room. | Chosen. It costs a kept name one more row and the update of a sum, and a create nothing. |
+
+On three disks of 128 MiB, one user had five kept files of 2 MiB, and another wrote and deleted. This is one run of each debug build, side by side on a busy machine.
+
+| | shrinking retention | cuts by owner |
+|---|---|---|
+| 24 files of 32 MiB: the writes that waited | 47, 48 and 49 s | 5.3, 8.3, 5.7, 5.3 and 7.8 s |
+| 10 batches of 160 files of 300 KiB: the batches that waited | 42 and 38 s | 8 and 7 s |
+| The first user's files that were left, after each of these | none | all |
+
+The waits are more frequent, because a cut frees half and not all. What is left of a wait was not traced; the object servers pause 2 s between sweeps, and the map must then tell of the room.
+When live files filled the disks, `ENOSPC` came after 19 s.
+
+Cuts do not look at which disk is full. So a full metadata disk, or one object server that stays full, still empties all kept files in the end.
 
 ## Birth times
 
@@ -57,4 +81,4 @@ These held:
 - Kept files in packs, and an unnamed file, after 100 s.
 - Seven servers killed in 50 s, amid 24 trees that two mounts restored at once, 659 unnamed files, and 2,007 writes and calls of `fallocate` that were compared with a model. Every byte was right, and `fsck` was clean.
 
-Not tried: an NFS gateway, a full metadata disk, a backup with kept files, and servers of release 0.3.
+Not tried then: [an NFS gateway](site.md#nfs), a full metadata disk, a backup with kept files, and servers of release 0.3.

@@ -49,6 +49,14 @@ Two bugs were planted in the new release.
 By hand, a metadata server was killed just before `shoal upgrade`, and started again with the old release. The others turned it away, `shoal status` said
 "level 2 is coming on: meta2 is down", and the level came on once it ran the new one.
 
+## From release 0.1 to 0.4
+
+The suite's only disks of levels 1 and 2 were new ones with a changed marker. So `testing/encodings/upgrade-through-all` took one cluster through real builds of all four releases, with a writer and a reader on the older mount, and rolled 0.4 back once.
+It ran once. No call failed, and each comparison was exact: 9,532 files after the roll-back, and 13,361 after a last restart of all servers. `fsck` found nothing.
+
+The help texts, the JSON fields and their types, and the metrics' names and labels of 0.3 were compared with 0.4's, on two small clusters. None is gone. The JSON of `bench analysis` and `bench echo` was not compared.
+Two refusals were missing from the changelog: a soft limit above its hard limit, and an unknown pool.
+
 ## Left
 
 - A server of the new release that is started on a disk from before the switch can be sent entries before its first heartbeat is answered. If it is rolled back

@@ -95,4 +95,9 @@ A second reading found no third choice, as no reply gives an `open` another try.
 ## Circles
 
 The mount's five crates have no circle of imports by any reading. Elsewhere under `crates/client` the test lets a module use the modules that it is a part of, since `Client` and `Session` have methods in many files.
-It names one exception: the client's cache holds recent listings, whose type is in the file that fetches them.
+It had one exception, the client's cache and its recent listings, until their type moved into the cache.
+
+## At release 0.4
+
+`fuse` has 3,335 lines and `vfs` 9,728, which is 1.44 times the `fuse` of release 0.3, new features included.
+The four planted bugs `link-only-the-first-source`, `kill-a-live-directory`, `count-a-removal-twice` and `trust-replies-with-the-size` were tried again. Each one's story failed with it, and passed without.

@@ -180,7 +180,7 @@ The same build ran on 32 metadata servers with three replicas and 20 machines of
 | replies written at once, and an entry every 10 ms | 3.01, 3.58, 3.74 |
 | that, with files of 100 bytes | 3.24, 2.76 |
 
-So no constant was changed. A sync took 1 ms on average, and files of 100 bytes were only a little quicker, so the limit is neither the disk nor the bytes. It lies in the 21 round trips of six hops each.
+So no constant was changed, and [a later trial](round-trip.md) timed each stage. A sync took 1 ms on average, and files of 100 bytes were only a little quicker, so the limit is neither the disk nor the bytes. It lies in the 21 round trips of six hops each.
 
 ## Not built, or not settled
 

@@ -48,4 +48,6 @@ Somebody who had not written it read the code beside the new listings and scans,
 
 **Found.** A count that a user chose widens after all if it took every shard that there was. The manual now says so. And `setdirstripe` gives "not yet split" as its reason also where a failover or a mount of 0.3 has stopped a widening. That is not mended.
 
-**Not tried:** a mount of 0.3 that connects during a widening, servers of 0.3, network partitions, 100,000 long names, a client that answers no recall, and more than 26 shards. So few changes fall into any one widening that this adds little to the seeds for narrow races. `shoal-check` still never widens.
+**Not tried:** a mount of 0.3 that connects during a widening, servers of 0.3, network partitions, 100,000 long names, a client that answers no recall, and more than 26 shards. So few changes fall into any one widening that this adds little to the seeds for narrow races.
+
+**In the fault runs.** We had thought that `shoal-check` never widens. But `faults --wide` adds a server in its first episode, and the renames in its directory of 10,000 names then widen that. The run now counts the new stripes, and a full run requires some. A brief run went from 8 stripes to 10 amid 12 faults, and broke no promise. It is one widening in each run.

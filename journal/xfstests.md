@@ -1,6 +1,6 @@
 # xfstests
 
-The generic tests of xfstests (63a29724, December 2025) on 6e91bb5, with Linux 7.3, on one busy machine.
+The generic tests of xfstests (63a29724, December 2025) on 6e91bb5, with Linux 7.3, on one busy machine. [A later run](#before-release-04) is at the end.
 
 | generic tests | left out | skipped themselves | passed | failed | did not finish |
 |---|---|---|---|---|---|
@@ -54,3 +54,25 @@ The machine was shared, so these did not run. Many would have skipped themselves
 | use or split huge pages | 413 605 751 |
 | kill processes by name | 270 310 561 778 |
 | raise the limit on open files | 530 531 |
+
+## Before release 0.4
+
+xfstests 51346b3c (October 2026) ran on a1be90ae in the same way, at a load average of up to 367. A cluster had 4 GB and 25 minutes, and tests that were likely to skip themselves shared one, 40 at a time.
+`fsstress` called `syncfs` for `sync`. For the first 200 tests or so `/sys` was read-only, so the mounts could not enlarge their read-ahead. Six more tests were left out: 759, 760, 795, 803, 804 and 809.
+
+| | generic tests | left out | skipped themselves | passed | failed | did not finish |
+|---|---|---|---|---|---|---|
+| At first | 815 | 74 | 524 | 196 | 19 | 2 |
+| After the second tries below | 815 | 74 | 524 | **207** | **9** | **1** |
+
+003, 208, 394, 490, 504, 568, 631 and 701 fail as before. 213 now passes, since `fallocate` checks for room.
+424 used to skip itself, and now fails: `chattr +i` works, but `statx` does not show the flag, as [the manual says](../docs/use/semantics.md#where-shoal-departs-from-posix).
+
+| tests | the first try | the second try |
+|---|---|---|
+| 074, 133, 209, 464, 590 | The 4 GB were full. 074 printed "Corruption", [as it does then](outside-suites.md#xfstests). | They passed with 24 GB. |
+| 208 | The same | It filled 24 GB too. |
+| 551 | The same | It did not finish in 15 minutes with 24 GB. Its 100 rounds write about 200 GB. In two shorter runs that we watched, rounds took up to 31 s, and none failed. |
+| 128, 129 | Their `nosuid` contradicts `allow_suid`. | They passed without that option. |
+| 521, 522 | Their time ran out after 90% or more of a million operations. | They passed in 26 and 27 minutes. |
+| 007, 010 | They never began. The machine's util-linux was being upgraded at that moment. | They passed. |

@@ -22,6 +22,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
 | [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) † | P5, P32 | fixed |
 | [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
+| [A repair gave up data that a stopped server had](repair-gives-up-data.md) † | P13 | fixed |
 | [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) † | P11, P27, P34 | fixed |
 | [Three calls passed over a mapping's stores](stores-left-behind.md) † | P33, P34 | fixed |
 | [`syncfs` succeeded after writes had been lost](syncfs-passes-over-a-loss.md) † | P5 | fixed |
@@ -96,6 +97,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [`mmap` beside another thread's write hung for good](mmap-beside-a-write-hangs.md) † | P32 | fixed |
 | [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
+| [A repaired file read as zeros](repaired-file-reads-zeros.md) † | P40 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
 | [The self-test refused a sound machine](self-test-meets-a-page-fault.md) † |  | fixed |
 | [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) † | P34 | fixed |
@@ -199,6 +201,8 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
 | [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) † | P2, P24 | fixed |
 | [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) † | P43, P48 | **partly fixed** |
+| [A node's readers outgrew their delegation](delegation-overflows.md) † | P41 | fixed |
+| [An `open` to write can wait for a dead writer's eviction](open-waits-behind-a-fault.md) † | P48 | **open** |
 | [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) † | P14 | fixed |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
 | [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |

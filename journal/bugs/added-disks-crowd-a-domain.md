@@ -14,7 +14,7 @@ the cluster is then not healthy, and the server cannot be forgotten.
 **Test.** `a_second_disk_in_each_host_leaves_old_objects_apart`, `the_third_host_is_neither_drained_nor_forgotten_until_another_has_come`,
 `heads_that_an_earlier_release_has_crowded_are_a_problem_until_they_are_apart`, and the random test of [forgotten-disk-halves-parity](forgotten-disk-halves-parity.md).
 
-A reviewer broke the first version thrice. The earlier build's 3+1 objects were lost after a dead fourth host was forgotten. Writes failed once two domains had been rebuilt in the third. And a
+A review broke the first version thrice. The earlier build's 3+1 objects were lost after a dead fourth host was forgotten. Writes failed once two domains had been rebuilt in the third. And a
 server that was replaced in its own domain could stay in exile. Each has a test now: `a_lost_fourth_host_is_missed_for_what_the_release_before_has_put_on_four`,
 `writes_go_on_when_two_domains_of_three_have_been_rebuilt_in_the_third`, `a_lost_server_can_be_replaced_in_its_own_domain`.
 

@@ -15,4 +15,11 @@ To count missed hints and excuse them in the test was not built: a checkpoint's 
 
 **Test.** `work_is_given_up_only_while_it_sleeps`. `netcdf4_calls_cost_what_the_librarys_do_for_a_new_file_and_an_old_one` is as strict as it was. No test stages a preempted caller.
 
-**Cost.** A preempted caller's request starts only once that caller has run again, and up to 1 ms after that. This was not measured.
+**Cost.** A preempted caller's request starts only once that caller has run again, and up to 1 ms after that. Two runs each of 3,000 `access` calls, of a release build on a very busy machine, showed no cost in polling:
+
+| the caller | the daemon's reads for a call | its CPU, µs | the median call, µs | the 99th percentile, ms |
+|---|---|---|---|---|
+| On any core | 5.04 | 57, 60 | 62, 64 | 0.25, 0.35 |
+| On one core with two spinning processes | 5.00 | 47, 50 | 52, 54 | 3.0, 3.6 |
+
+The last column includes the caller's own wait for its core. The build before the fix was not run.

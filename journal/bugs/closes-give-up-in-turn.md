@@ -12,4 +12,4 @@ for others' attempts at a session.
 **Test.** `closes_that_stand_in_line_while_no_server_answers_give_up_together`, `calls_that_can_get_no_new_session_give_up_together`; `a_long_line_that_moves_fails_nobody` guards the other side.
 
 **Cost.** Each transfer still makes one attempt when its turn comes, so the last fails somewhat after 120 s. A `write` that waits for memory and the `close` after it are two calls:
-a reviewer saw both together take up to 256 s, with 400 ranks and both of two servers paused.
+a review saw both together take up to 256 s, with 400 ranks and both of two servers paused.

@@ -17,5 +17,5 @@ see [old-objects-stay-crowded](old-objects-stay-crowded.md).
 random additions, drains, losses and returns of 1 to 12 servers in 1 to 5 domains. It moves no bytes. CI runs 300 seeds; 12,000 passed once.
 `files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks` does the like with real servers in the simulator, under a writer that never stops. It holds what they store against every loss that is promised, and reads the files back.
 
-**Cost.** Space. Five servers that were six store 3+2, not 4+1. Five servers in three domains or more store 2+1, not 3+1, and fill a little unevenly: a reviewer found 60% of the raw space usable, where it was 75%. A crowded group of seven stores 4+2, not 5+2.
+**Cost.** Space. Five servers that were six store 3+2, not 4+1. Five servers in three domains or more store 2+1, not 3+1, and fill a little unevenly: a review found 60% of the raw space usable, where it was 75%. A crowded group of seven stores 4+2, not 5+2.
 A mount of the earlier build still ignores domains.

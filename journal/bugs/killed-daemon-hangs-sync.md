@@ -11,3 +11,5 @@ The file behind the device is on a private mount, which no `umount -f` reaches.
 **Fix.** The daemon marks that mount as it marks its twins' mount. The next daemon of the same config aborts it, and so does `shoal local`. Until then a `sync` still waits.
 
 **Test.** `a_daemon_that_is_killed_with_its_watchdogs_in_its_own_sync_can_be_started_again`, in the emulator.
+
+**Cost.** One descriptor, and one more mark at the start, before Linux 6.18 only. The same mark on the twins' mount took nine system calls and 1.8 ms, in one start under `strace` on Linux 7.3.

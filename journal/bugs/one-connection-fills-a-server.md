@@ -14,4 +14,4 @@ it is charged.
 
 **Test.** `a_shard_holds_only_so_many_bytes_for_a_session_that_its_relay_has_lost_count_of`.
 
-**Cost.** An allocation and two turns at a lock for each request; not measured.
+**Cost.** An allocation and two turns at a lock for each request. In four checkpoints of 8,400 ranks, `Room::admit` and the charge's drop had 53 of the metadata servers' 19,899 `perf` samples, or 0.3%. That leaves out the allocator's share.

@@ -13,3 +13,5 @@ and `filemap_check_errors` clears that bit for the first caller that looks. Linu
 **A cure, not tried.** `syncfs` gives every caller the errors of the mount's own pages. So the daemon could fail the write-back of a hidden file of the mount before it answers. Every kind of request would have to know of that file.
 
 **Test.** `each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved`, which is an expected failure before 6.18.
+
+**Cost.** None, since no code has changed.

@@ -1,6 +1,6 @@
 # A removed member was elected by a vote that its giver had forgotten
 
-Rank 2. Breaks P12, P13. Fixed. Release 0.3 has it too.
+Rank 2. Breaks P12, P13. Fixed once all metadata servers run release 0.4.
 
 **How it showed.** By reasoning, and then in a staged story. A member has logged its own removal, and has not heard that it is committed. It stands, and gets one vote. That voter loses its disk, rejoins, and commits entries for the old leader.
 A second vote then elects the removed member, whose entry of the later term outranks the acknowledged ones.

@@ -9,3 +9,5 @@ Rank 2. Fixed before any release had it.
 **Fix.** The test asks only whether the daemon may read that file. It no longer waits, so it does not depend on when the shell gets a processor.
 
 **Test.** `a_daemon_passes_its_self_test_though_programs_must_be_read_from_the_disk`.
+
+**Cost.** The fix only removes a wait. The two looks in `/proc` took 0.7 ms, and the whole step with its shell 9 ms, in one start of a release build under `strace`.

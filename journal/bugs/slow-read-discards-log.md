@@ -14,4 +14,5 @@ A sync also takes no more writes once it has 256 MiB, since the engine's refusal
 **Test.** In `crates/base/raft/tests/groups/reading.rs`: `entries_that_are_moved_under_a_reader_are_no_damage`, `a_read_error_that_passes_costs_a_restart_and_neither_log_nor_table`,
 `a_log_on_a_bad_sector_is_set_aside_and_put_back_if_that_passes`, and `a_table_that_lacks_a_file_is_set_aside_and_kept_on_a_full_disk_until_another_is_offered`.
 
-**Cost.** Real damage takes two restarts where it took one. Each log file is new, so a surge's syncs also write the file system's records; that was not measured. A full disk may stay full for as long as some replica on it is offered no table.
+**Cost.** Real damage takes two restarts where it took one. Each log file is new, so a surge's syncs also write the file system's records. On this machine's busy ext4, writing and syncing 256 KiB took 0.63 to 0.76 ms in a new file, and 0.38 to 0.42 ms in a used one. Those are the tenth percentiles of four turns of 50, outside the server; the medians were 1.1 to 8.2 ms, and 0.7 to 0.9 ms.
+A full disk may stay full for as long as some replica on it is offered no table.

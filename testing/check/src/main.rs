@@ -56,6 +56,14 @@ enum Check {
         #[command(flatten)]
         series: Series,
     },
+    /// Undelete, quotas, the rarer system calls and a second network are used amid faults.
+    #[command(mut_arg("count", |it| it.default_value("16")))]
+    Features {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
     /// As overlapping-writes, under readers that came before the writers.
     #[command(mut_arg("count", |it| it.default_value("18")))]
     CachedReaders {
@@ -345,6 +353,7 @@ fn main() -> anyhow::Result<()> {
                 Faults { count, seed, is_brief: brief, repertoire, preload: preload.as_deref() };
             stage.play(|dir| scenario::faults(dir, faults))
         }
+        Check::Features { stage, series } => stage.play(|dir| scenario::features(dir, &series)),
         Check::FlippedBits { stage, count, seed } => {
             stage.play(|dir| scenario::flipped_bits(dir, count, seed))
         }

@@ -6,7 +6,7 @@ mod busy_parents;
 pub mod disjoint_writes;
 mod documents;
 mod due_writes;
-mod large_listings;
+pub mod large_listings;
 mod large_mappings;
 pub mod live_writers;
 mod locks;

@@ -43,7 +43,12 @@ pub fn trace<T: DeserializeOwned>(what: &str) -> Shapes {
 fn name_of<T>() -> String {
     let paths = type_name::<T>().split_inclusive(['<', '(', '[', ' ']);
     let shorten = |path: &'static str| {
-        path.strip_prefix("shoal_").or(path.rsplit("::").next()).unwrap_or_default()
+        let name = path.rsplit("::").next().unwrap_or_default();
+        match path.strip_prefix("shoal_") {
+            // The shards' messages go by their public path, whichever file they are in.
+            Some(ours) if ours.starts_with("proto::meta::") => format!("proto::meta::{name}"),
+            ours => ours.unwrap_or(name).into(),
+        }
     };
     paths.map(shorten).collect()
 }

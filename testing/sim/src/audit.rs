@@ -7,7 +7,7 @@ use shoal_client::Client;
 use shoal_proto::data::Object;
 use shoal_proto::meta::{self, Query, Row, Table};
 use shoal_proto::object::Depth;
-use shoal_proto::{Caller, Entry, FileId, HashMap, Kind, ShardId, manager};
+use shoal_proto::{Caller, Entry, FileId, HashMap, Kind, manager};
 use tokio::time::{Instant, sleep};
 
 use crate::Failure;
@@ -103,7 +103,7 @@ pub async fn sparse_packs(client: &Client) -> Result<(), String> {
         outcome.result.map_err(|refusal| format!("shard {shard}: {refusal:?}"))
     };
     let (mut sizes, mut shares) = (BTreeMap::new(), Vec::new());
-    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+    for shard in client.map().shard_ids() {
         for table in [Table::Inodes, Table::Objects] {
             let mut next = Some(None);
             while let Some(after) = next {
@@ -144,7 +144,7 @@ pub async fn sparse_packs(client: &Client) -> Result<(), String> {
 }
 
 async fn unfinished_work(client: &Client) -> Result<(), String> {
-    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+    for shard in client.map().shard_ids() {
         match client.session().query(shard, Caller::root(), Vec::new(), Query::Report).await.result
         {
             Ok(meta::Answer::Report(report)) if report.in_doubt + report.pending == 0 => {}

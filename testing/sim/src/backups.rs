@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_backup::{Backup, Operator};
 use shoal_client::Client;
-use shoal_fsck::{Findings, Repairs};
+use shoal_fsck::{Findings, Options, Repairs};
 use shoal_proto::NodeId;
 use shoal_proto::map::Role;
 use shoal_proto::object::Depth;
@@ -44,8 +44,8 @@ impl Routine {
                 list.borrow_mut().extend(backup.inspect_err(|error| tracing::info!(%error)));
                 if number % 2 == 1 {
                     let mut done = Repairs::default();
-                    _ = shoal_fsck::repair(client, operator, Depth::Index, &[], &drop, &mut done)
-                        .await;
+                    let options = Options { depth: Depth::Index, ..Options::default() };
+                    _ = shoal_fsck::repair(client, operator, options, &mut done).await;
                     assert_eq!(done, Repairs::default(), "a sound file system was repaired");
                 }
                 sleep(Duration::from_millis(500)).await;
@@ -72,7 +72,7 @@ pub fn check_restore(cluster: &mut Cluster, backup: &Backup) -> Result<(), Failu
 }
 
 /// Destroys the disks of all managers and metadata servers, and starts each group from its backup.
-fn restore<'a>(cluster: &mut Cluster, backup_of: impl Fn(GroupId) -> &'a Backup) {
+pub fn restore<'a>(cluster: &mut Cluster, backup_of: impl Fn(GroupId) -> &'a Backup) {
     cluster.hosts_of(None).into_iter().for_each(|host| cluster.kill(host));
     for role in [Role::Manager, Role::Meta] {
         for host in cluster.hosts_of(Some(role)) {
@@ -95,8 +95,7 @@ fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
     operate(cluster, async |client, operator| {
         let mut repairs = Repairs::default();
         sleep(Duration::from_secs(10)).await;
-        let findings =
-            shoal_fsck::repair(client, operator, Depth::Bytes, &[], &drop, &mut repairs).await;
+        let findings = shoal_fsck::repair(client, operator, Options::default(), &mut repairs).await;
         match findings {
             Ok(findings) if findings.is_sound() => {
                 let health = audit::eventually(SETTLING, || audit::problems(client)).await;
@@ -108,7 +107,7 @@ fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
 }
 
 /// Runs the world until a new operator has done `work`.
-fn operate<T: 'static>(
+pub fn operate<T: 'static>(
     cluster: &mut Cluster,
     work: impl AsyncFn(&Client, &Operator) -> T + 'static,
 ) -> Result<T, Failure> {

@@ -8,18 +8,21 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
 use shoal_erasure::Servers;
+use shoal_fsck::{Options, Repairs};
 use shoal_proto::data::{Object, SEGMENT_BYTES};
-use shoal_proto::manager::{ServerStatus, Verb};
+use shoal_proto::manager::{self, ServerStatus, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, Row, Table};
 use shoal_proto::object::{Depth, Request};
 use shoal_proto::{Caller, FileId, NodeId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::backups::{operate, restore};
 use crate::cluster::Cluster;
 use crate::outages::{as_new_client, await_health, status};
 use crate::panics;
 use crate::perform::DIRECT_READ;
+use crate::server::Drive;
 use crate::user::User;
 use crate::world::Host;
 
@@ -73,6 +76,13 @@ async fn save(client: &Client, record: &RefCell<Record>, closing: Instant) {
     file.close().await.unwrap();
     let promise = record.borrow().promise.least(before);
     record.borrow_mut().files.insert(id, (number, promise));
+}
+
+async fn keep_saving(client: &Client, record: &RefCell<Record>, pause_ms: u64) {
+    loop {
+        save(client, record, Instant::now()).await;
+        sleep(Duration::from_millis(pause_ms)).await;
+    }
 }
 
 async fn read(client: &Client, number: usize) {
@@ -232,6 +242,58 @@ impl Site {
         files.values_mut().for_each(|(_, it)| it.domain = promise.domain);
     }
 
+    fn repair_without(&mut self, stopped: &[Host]) -> Repairs {
+        let without = Vec::from_iter(stopped.iter().map(|&it| self.cluster.world.name(it).into()));
+        let repaired = operate(&mut self.cluster, async move |client, operator| {
+            let (options, mut done) =
+                (Options { without: &without, ..Options::default() }, Repairs::default());
+            shoal_fsck::repair(client, operator, options, &mut done).await.map(|_| done)
+        });
+        repaired.unwrap().unwrap()
+    }
+
+    fn back_up(&mut self, dir: std::path::PathBuf) -> shoal_backup::Backup {
+        let taken = operate(&mut self.cluster, async move |_, operator| {
+            shoal_backup::take(operator, &dir, 1 << 30, &drop).await
+        });
+        taken.unwrap().unwrap()
+    }
+
+    /// Returns the servers.
+    fn drain_first(&mut self, count: usize) -> Vec<Host> {
+        let leaving = Vec::from_iter(self.cluster.domains.keys().copied().take(count));
+        leaving.iter().for_each(|&host| self.cluster.operate(host, Verb::Drain));
+        leaving
+    }
+
+    fn is_narrowing(&mut self) -> bool {
+        status(&mut self.cluster).problems.iter().any(|it| it.contains("narrowing"))
+    }
+
+    fn forget_once_empty(&mut self, leaving: &[Host]) {
+        let deadline = self.cluster.world.now() + 180_000;
+        for &host in leaving {
+            while self.status_of(host).is_none_or(|it| it.holds != 0) {
+                assert!(
+                    self.cluster.world.now() < deadline,
+                    "{:?}",
+                    status(&mut self.cluster).problems
+                );
+                self.cluster.world.run_for(1000);
+            }
+            self.cluster.kill(host);
+            self.cluster.operate(host, Verb::Forget);
+            self.cluster.domains.remove(&host);
+        }
+    }
+
+    fn read_all(&mut self) {
+        let files = self.promised(Promise::default());
+        as_new_client(&mut self.cluster, async move |client| {
+            join_all(files.into_values().map(|number| read(client, number))).await;
+        });
+    }
+
     fn fsck(&mut self) -> shoal_fsck::Objects {
         as_new_client(&mut self.cluster, async |client| {
             shoal_fsck::check(&client.session(), Depth::Index, &drop).await.unwrap().objects
@@ -246,12 +308,7 @@ fn grow_and_shrink(seed: u64) {
     let mut site = Site::new(seed, &domains);
     let (record, host) = (site.record.clone(), site.cluster.clients[1]);
     let writer = User::start(&mut site.cluster, host);
-    let _writing = writer.begin(async move |client| {
-        loop {
-            save(client, &record, Instant::now()).await;
-            sleep(Duration::from_millis(700)).await;
-        }
-    });
+    let _writing = writer.begin(async move |client| keep_saving(client, &record, 700).await);
     for _ in 0..8 {
         let servers = Vec::from_iter(site.cluster.domains.keys().copied());
         if servers.len() == 12 || (servers.len() > 1 && random.u8(..5) < 2) {
@@ -269,6 +326,135 @@ fn files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks() {
     for seed in 0..6 {
         assert_eq!(panics::catch(|| grow_and_shrink(seed)), Ok(()), "seed {seed}");
     }
+}
+
+/// Meanwhile one server after the other is restarted.
+fn replace_the_first_three(seed: u64, first: &str, added: &str) {
+    let mut site = Site::new(seed, first);
+    let leaving = Vec::from_iter(site.cluster.domains.keys().copied());
+    site.save(2);
+    site.add(added);
+    await_health(&mut site.cluster, 60_000);
+    site.save(6);
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+    let mut staying = site.cluster.domains.clone();
+    staying.retain(|host, _| !leaving.contains(host));
+    site.record.borrow_mut().promise = Promise::among(&staying);
+    let (record, writer) = (site.record.clone(), User::on(&mut site.cluster, 1));
+    let _writing = writer.begin(async move |client| keep_saving(client, &record, 3000).await);
+
+    leaving.iter().for_each(|&host| site.cluster.operate(host, Verb::Drain));
+    let deadline = site.cluster.world.now() + 300_000;
+    let mut victims = servers.into_iter();
+    while !leaving.iter().all(|&host| site.status_of(host).is_some_and(|it| it.holds == 0)) {
+        assert!(site.cluster.world.now() < deadline, "{:?}", status(&mut site.cluster).problems);
+        if let Some(victim) = victims.next_back() {
+            site.cluster.kill(victim);
+            let absence = site.cluster.world.rng.u64(..4000);
+            site.cluster.world.run_for(absence);
+            site.cluster.start(victim);
+        }
+        site.cluster.world.run_for(3000);
+        site.assert_survival();
+    }
+    for host in leaving {
+        site.cluster.kill(host);
+        site.cluster.operate(host, Verb::Forget);
+    }
+    site.cluster.domains = staying;
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn the_first_three_servers_can_be_drained_once_others_have_come() {
+    for (seed, first, added) in [(0, "ABC", "DEF"), (1, "ABC", "DEFGHI"), (2, "AAA", "AAAA")] {
+        replace_the_first_three(seed, first, added);
+    }
+}
+
+#[test]
+fn a_lost_server_can_be_drained_though_its_heirs_hold_retired_positions() {
+    let mut site = Site::new(0, "ABCDEFG");
+    site.save(6);
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+    assert!(site.drain(servers[0]));
+    site.cluster.kill(servers[1]);
+    while !site.status_of(servers[1]).is_some_and(|it| it.node.gone) {}
+
+    site.cluster.operate(servers[1], Verb::Drain);
+    let deadline = site.cluster.world.now() + 180_000;
+    while site.status_of(servers[1]).is_none_or(|it| it.holds != 0) {
+        assert!(site.cluster.world.now() < deadline, "{:?}", status(&mut site.cluster).problems);
+    }
+    site.cluster.operate(servers[1], Verb::Forget);
+    site.cluster.domains.remove(&servers[1]);
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn narrowing_keeps_the_positions_of_written_off_objects_for_their_servers_return() {
+    let mut site = Site::new(0, "AAAAA");
+    site.save(12);
+    let stopped = Vec::from_iter(site.cluster.domains.keys().copied().take(2));
+    stopped.iter().for_each(|&host| site.cluster.kill(host));
+    site.drain_first(2);
+    site.cluster.world.run_for(130_000);
+    assert!(!site.repair_without(&stopped).written_off.is_empty());
+    site.cluster.world.run_for(130_000);
+
+    stopped.iter().for_each(|&host| site.cluster.start(host));
+    site.cluster.world.run_for(30_000);
+    site.read_all();
+    assert!(site.repair_without(&[]).reinstated_objects > 0);
+    site.forget_once_empty(&stopped);
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn a_backup_from_the_midst_of_narrowing_is_restored_whole() {
+    let (mut site, dir) = (Site::new(0, "ABCDEFG"), tempfile::tempdir().unwrap());
+    site.save(6);
+    let leaving = site.drain_first(3);
+    assert!((0..1000).any(|_| site.is_narrowing()));
+    let backup = site.back_up(dir.path().join("midway"));
+    site.cluster.world.run_for(130_000);
+    assert!(site.fsck().retained_objects > 0 && site.is_narrowing());
+
+    restore(&mut site.cluster, |_| &backup);
+    site.cluster.world.run_for(15_000);
+    site.read_all();
+    assert_eq!(site.repair_without(&[]), Repairs::default());
+    site.cluster.order(manager::Request::ResumeCollection);
+    site.cluster.world.run_for(15_000);
+    site.back_up(dir.path().join("later"));
+    site.forget_once_empty(&leaving);
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn narrowing_waits_for_room_and_can_be_called_off_after_a_disk_was_wiped() {
+    let mut site = Site::new(0, "ABCDEFG");
+    site.save(6);
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+    let leaving = site.drain_first(3);
+    assert!((0..1000).any(|_| site.is_narrowing()));
+    let set_room = |site: &Site, bytes| {
+        servers.iter().for_each(|host| site.cluster.servers[host].drive.set_fragment_room(bytes));
+    };
+    set_room(&site, 1 << 20);
+    site.cluster.world.run_for(100_000);
+    assert!(site.is_narrowing());
+    site.assert_survival();
+
+    site.cluster.kill(leaving[0]);
+    site.cluster.put_in(leaving[0], Drive::empty());
+    site.cluster.start(leaving[0]);
+    site.cluster.world.run_for(30_000);
+    assert!(site.is_narrowing());
+    leaving.iter().for_each(|&host| site.cluster.operate(host, Verb::Resume));
+    site.cluster.world.run_for(5000);
+    set_room(&site, 1 << 30);
+    site.assert_survival_once_healthy();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags, Paths};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
-use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
+use shoal_proto::{Caller, Errno, FileId, Name};
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -64,7 +64,7 @@ impl Job {
                 Ok(Answer::Report(it)) => verbs.iter().filter_map(|v| it.requests.get(*v)).sum(),
                 other => panic!("{other:?}"),
             };
-            join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await
+            join_all(client.map().shard_ids().map(ask)).await
         })
     }
 

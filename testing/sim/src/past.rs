@@ -433,6 +433,16 @@ fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_t
     });
 }
 
+/// The managers get their `own` disks back after a restart of an object server, which would change the map.
+fn assert_managers_go_on_with(cluster: &mut Cluster, own: Vec<Drive>) {
+    let managers = cluster.hosts_of(Some(Role::Manager));
+    restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
+    cluster.world.run_for(10_000);
+    swap(cluster, &managers, own);
+    cluster.world.run_for(60_000);
+    assert!(new_session(cluster).is_some());
+}
+
 #[test]
 fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
     tell(|cluster, writer, reader| {
@@ -442,12 +452,7 @@ fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
         assert!(new_session(cluster).is_some());
         writer.save(cluster);
         let own = swap(cluster, &managers, old);
-        // That would change the map.
-        restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
-        cluster.world.run_for(10_000);
-        swap(cluster, &managers, own);
-        cluster.world.run_for(60_000);
-        assert!(new_session(cluster).is_some());
+        assert_managers_go_on_with(cluster, own);
         reader.check(cluster);
     });
 }
@@ -459,11 +464,7 @@ fn managers_go_on_with_their_own_disks_though_a_perfect_copy_has_run_meanwhile()
         let managers = cluster.hosts_of(Some(Role::Manager));
         let copies = copy_files(cluster, &managers);
         let own = swap(cluster, &managers, copies);
-        restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
-        cluster.world.run_for(10_000);
-        swap(cluster, &managers, own);
-        cluster.world.run_for(60_000);
-        assert!(new_session(cluster).is_some());
+        assert_managers_go_on_with(cluster, own);
         reader.check(cluster);
     });
 }

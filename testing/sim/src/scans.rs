@@ -15,7 +15,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, NewNode, Query, RenameMode, SetAttr};
 use shoal_proto::object::Depth;
 use shoal_proto::quota::Account;
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name};
 use shoal_scan::{Item, Options, Scan};
 
 use crate::WIDENING_SEEDS;
@@ -61,7 +61,7 @@ async fn so_far(client: &Client, verb: &str) -> u64 {
         Ok(Answer::Report(report)) => report.requests.get(verb).copied().unwrap_or(0),
         other => panic!("{other:?}"),
     };
-    join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await.iter().sum()
+    join_all(client.map().shard_ids().map(ask)).await.iter().sum()
 }
 
 #[test]

@@ -74,9 +74,6 @@ pub struct Attr {
     /// As `chattr +i` sets it.
     #[serde(skip)]
     pub is_immutable: bool,
-    /// Rises before a repair makes holes of lost bytes. A handle from before then may read no more.
-    #[serde(skip)]
-    pub salvages: u16,
 }
 
 crate::optional_fields!(Attr {
@@ -84,9 +81,8 @@ crate::optional_fields!(Attr {
     has_automatic_width,
     orphan,
     born,
-    is_immutable,
-    salvages
-});
+    is_immutable
+} without unmark_birth);
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -124,7 +120,6 @@ impl Attr {
             orphan: Orphan::Doomed,
             born: None,
             is_immutable: false,
-            salvages: 0,
         }
     }
 
@@ -145,6 +140,11 @@ impl Attr {
     /// What `st_rdev` shows.
     pub fn device_number(&self) -> u32 {
         if self.kind == Kind::File { 0 } else { self.device }
+    }
+
+    /// Release 0.3 would show the mark as a device number.
+    fn unmark_birth(&self) -> Self {
+        Self { device: self.device_number(), ..self.clone() }
     }
 
     /// Moves the access time, and keeps the birth time.

@@ -285,7 +285,7 @@ pub enum Verdict {
     Pending,
     /// Nothing refers to it, and the shard's log rules out that anything ever will.
     Dead,
-    /// From level 4 on. Only the last backup refers to it, and it will be swept after the next.
+    /// From level 4 on. Keep it, but do not miss it: only the last backup refers to it, or a repair has written it off.
     Retained,
 }
 

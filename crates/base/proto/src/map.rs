@@ -12,7 +12,7 @@ pub use self::update::{MapUpdate, Revisions, Updates};
 use crate::group::Groups;
 use crate::level::{Level, Levels, Switch};
 use crate::pool::{Pool, Pools};
-use crate::{Membership, NameKey, NodeId, SessionId, ShardId};
+use crate::{Errno, Membership, NameKey, NodeId, SessionId, ShardId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,10 @@ impl ClusterMap {
 
     pub fn is_up(&self, server: NodeId) -> bool {
         self.nodes.get(&server).is_some_and(|node| node.up)
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
     }
 
     /// The shards of whose replicas too few are up.
@@ -81,6 +85,11 @@ impl ClusterMap {
     /// Whether what `level` brings may be sent and stored.
     pub fn has_level(&self, level: Level) -> bool {
         self.level.active >= level
+    }
+
+    /// Refuses a call that needs `level`, until that level is active.
+    pub fn require_level(&self, level: Level) -> Result<(), Errno> {
+        self.has_level(level).then_some(()).ok_or(Errno::Unsupported)
     }
 
     /// The managers' addresses, and then the other `configured` ones: either may be the older.

@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::data::ObjectId;
 use crate::level::Level;
 use crate::quota::{Account, Amount};
 use crate::{FileId, Name, NodeId, Term, Timestamp};
@@ -35,8 +36,8 @@ pub enum Order {
     SetLinks { file: FileId, changed: Timestamp, links: u32 },
     /// Gives an unreachable inode its only name, in the directory `lost`, unless the inode has changed.
     Adopt { file: FileId, changed: Timestamp, lost: FileId },
-    /// Takes a name from a damaged file, and gives the file one in `lost` if it has none there.
-    SetAside { link: Link, changed: Option<Timestamp>, lost: Option<FileId> },
+    /// Marks objects that files refer to as lost, or takes the mark off again. The files keep their extents.
+    WriteOff { objects: Vec<ObjectId>, is_lost: bool },
     /// To a stripe of this directory, which counts its names again.
     CountNames(FileId),
     /// To a stripe of a directory. Makes the missing stripes, without names, and gives its map to narrower ones.

@@ -34,7 +34,7 @@ pub const MOST_PARITY: usize = losses_to_survive(usize::MAX);
 type Nodes = BTreeMap<NodeId, Node>;
 
 /// How many parity fragments a new object gets, in a pool with so many servers and groups so wide.
-/// Groups never narrow, so it never falls back to one in groups that are wider than any head.
+/// It never falls back to one in groups that are wider than any head.
 pub fn parity_of(servers: usize, width: usize) -> usize {
     match width > LONGEST_HEAD {
         true => MOST_PARITY,
@@ -63,7 +63,10 @@ impl Promise {
                 || are_enough(own_groups().flat_map(|group| Spread::of(nodes, group).domains())));
         let count = groups.servers.values().filter(|standing| standing.pool == pool).count();
         let width = own_groups().next().map_or(0, |group| group.owners.len());
-        Self { parity: parity_of(count, width), has_domains }
+        // The objects that are being written again must survive as much as they did.
+        let is_narrowing = own_groups().any(Group::is_narrowing);
+        let parity = if is_narrowing { MOST_PARITY } else { parity_of(count, width) };
+        Self { parity, has_domains }
     }
 
     /// Whether an object that keeps this promise keeps the `other` too.

@@ -11,6 +11,7 @@ use serde::Serialize;
 use shoal_proto::Time;
 use shoal_proto::codec::Malformed;
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, LINK_PROBE_PERIOD, scale};
+use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, Target, Unsent};
@@ -33,6 +34,7 @@ struct Health {
     is_up: AtomicBool,
     /// When a connection last fell silent.
     stalled: Mutex<Option<Time>>,
+    reset: Notify,
 }
 
 /// What the owner of a two-way [`Link`] is told.
@@ -84,6 +86,11 @@ impl Link {
         self.outbox.send(message, &payload)
     }
 
+    /// Dials again, and so discards what has queued here and in the kernel.
+    pub fn reset(&self) {
+        self.health.reset.notify_waiters();
+    }
+
     pub fn is_up(&self) -> bool {
         self.health.is_up.load(Relaxed)
     }
@@ -113,7 +120,11 @@ async fn maintain(
         match endpoint.dial(&target, lane, &outbox, CONNECTION_TIMEOUT).await {
             Ok(connection) => {
                 health.is_up.store(true, Relaxed);
-                let Err(error) = attend(connection, ping_period, &mut handle).await;
+                let error = tokio::select! {
+                    biased;
+                    () = health.reset.notified() => Closed::Dismissed,
+                    Err(error) = attend(connection, ping_period, &mut handle) => error,
+                };
                 health.is_up.store(false, Relaxed);
                 if matches!(error, Closed::Silent) {
                     *health.stalled.lock() = Some(endpoint.env().now());

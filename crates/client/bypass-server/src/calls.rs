@@ -94,7 +94,8 @@ impl Call<'_> {
             names.push(name);
             let proven = self.bypass.prove(self.peer, self.dir, &names).await;
             let name = names.pop().expect("it was just pushed");
-            let Some((answer, proof)) = proven else { continue };
+            // The other names stay for the next `stat`, by when their attributes may have been fetched.
+            let Some((answer, proof)) = proven else { break };
             let known = Known { name, answer: answer.map(shown), dir: Some(u64::MAX), proof };
             bytes += codec::encoded_len(&known);
             all.push(known);

@@ -75,9 +75,7 @@ impl Client {
         first: u64,
         pool: PoolName,
     ) -> Result<Migrated, Errno> {
-        if !self.map().has_level(Level::FOUR) {
-            return Err(Errno::Unsupported);
-        }
+        self.map().require_level(Level::FOUR)?;
         self.check_pool(pool)?;
         let start = async || {
             let started = Self::start(self.0.endpoint.clone(), self.0.options.clone()).await;

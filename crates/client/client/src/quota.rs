@@ -52,14 +52,14 @@ impl Client {
         project: u32,
         time: Duration,
     ) -> Result<(), Errno> {
-        self.map().has_level(Level::FOUR).then_some(()).ok_or(Errno::Unsupported)?;
+        self.map().require_level(Level::FOUR)?;
         let same_limits = SetLimit::hard(Account::Project(project), None, None);
         let set = Change::SetLimit(SetLimit { retention: Some(time), ..same_limits });
         let spread = async {
             loop {
                 self.change(QUOTA_MASTER, caller, set.clone()).await?;
                 sleep(RESEND_PERIOD / 10).await;
-                let shards = (0..self.map().shards.len() as u16).map(ShardId);
+                let shards = self.map().shard_ids();
                 let known = try_join_all(shards.map(|at| self.retention(at, caller, project)));
                 if known.await?.iter().all(|it| *it == time) {
                     return Ok(());

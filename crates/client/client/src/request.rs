@@ -191,7 +191,7 @@ impl Client {
 
     /// Whether a shard other than its home, drawn by chance, has a stripe of `dir`.
     async fn ask_another_stripe(&self, dir: FileId) -> bool {
-        let others = (0..self.map().shards.len() as u16).map(ShardId);
+        let others = self.map().shard_ids();
         let others = Vec::from_iter(others.filter(|shard| *shard != dir.shard()));
         let turn = (self.session().env().random() as usize).checked_rem(others.len());
         let Some(turn) = turn else { return false };

@@ -109,7 +109,7 @@ impl Undelete {
     async fn search(&self, dirs: Vec<Directory>) -> Result<(Vec<Candidate>, Vec<Charge>), Errno> {
         let ids = Vec::from_iter(dirs.iter().flat_map(|dir| dir.ids.iter().copied()));
         let mut searches = Vec::new();
-        for shard in (0..self.client.map().shards.len() as u16).map(ShardId) {
+        for shard in self.client.map().shard_ids() {
             searches.extend(ids.chunks(BATCH).map(|ids| self.deletions(shard, ids)));
         }
         let listings = Vec::from_iter(dirs.iter().map(|dir| self.subdirectories(dir)));

@@ -49,7 +49,7 @@ impl Session {
                 _ => None,
             }
         };
-        let shards = (0..self.map().shards.len() as u16).map(ShardId);
+        let shards = self.map().shard_ids();
         join_all(shards.map(ask)).await.into_iter().flatten().collect()
     }
 }

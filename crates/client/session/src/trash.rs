@@ -1,5 +1,7 @@
 //! Asks whether deleted files that are kept could make room for a write.
 
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_proto::level::Level;
@@ -12,8 +14,9 @@ use crate::Session;
 
 impl Session {
     /// See [`Query::RoomInTrash`]. One shard's answer usually does, which spares the others a whole job's questions.
-    pub async fn has_room_in_trash(&self, is_refused: bool) -> bool {
-        let (map, query) = (self.map(), Query::RoomInTrash { is_refused });
+    /// A shard that is silent may keep files too.
+    pub async fn has_room_in_trash(&self, refused_for: Option<Duration>) -> bool {
+        let (map, query) = (self.map(), Query::RoomInTrash { refused_for });
         let shards = map.shards.len() as u64;
         if !map.has_level(Level::FOUR) || shards == 0 {
             return false;
@@ -23,13 +26,18 @@ impl Session {
             let outcome = self.query(shard, Caller::root(), Vec::new(), query.clone());
             async move { timeout(INSPECTION_TIMEOUT, outcome).await.map(|it| it.result) }
         };
-        match ask(0).await {
-            Ok(Ok(_)) => true,
-            Ok(Err(Refusal::Errno(Errno::Unsupported))) => false,
-            _ => {
-                let others = FuturesUnordered::from_iter((1..shards).map(ask));
-                others.any(|answer| std::future::ready(matches!(answer, Ok(Ok(_))))).await
+        let mut is_any_silent = false;
+        for turns in [0..1, 1..shards] {
+            let mut answers = FuturesUnordered::from_iter(turns.map(ask));
+            while let Some(answer) = answers.next().await {
+                match answer {
+                    Ok(Ok(_)) => return true,
+                    Ok(Err(Refusal::Errno(Errno::Unsupported))) => return false,
+                    Ok(Err(_)) => {}
+                    Err(_) => is_any_silent = true,
+                }
             }
         }
+        is_any_silent
     }
 }

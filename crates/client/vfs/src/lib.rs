@@ -66,7 +66,8 @@ pub use crate::ops::reads::Reads;
 pub use crate::ops::writes::{PendingWrite, WriteRequest, Writes};
 pub use crate::ops::xattrs::{
     BYTES_BY_POOL_XATTR, DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, POOLS_XATTR, PROBLEMS_XATTR,
-    PROJECT_XATTR, RETENTION_XATTR, STRIPES_XATTR, Xattrs, migrate_xattr, usage_xattr,
+    PROJECT_XATTR, RETENTION_XATTR, STRIPES_XATTR, WRITABLE_XATTR, Xattrs, migrate_xattr,
+    usage_xattr,
 };
 use crate::ports::{Kernel, Processes};
 use crate::request::Request;

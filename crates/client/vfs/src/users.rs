@@ -3,11 +3,12 @@
 //! A user's limit leaves room for the others. All unprivileged users together have a limit as well,
 //! since with subordinate ids one person can be thousands of users.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_client::{Budget, Charge, ListingMemory};
-use shoal_proto::{Errno, HashMap};
+use shoal_proto::{Errno, FileId, HashMap};
 use tokio::sync::{MutexGuard, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// Open files and directories.
@@ -18,6 +19,8 @@ const LOCKS: usize = 1 << 18;
 pub const USER_CONNECTIONS: usize = 2048;
 /// Names that are being removed in bulk. Other users' changes may have to wait behind them.
 const REMOVALS: usize = 4096;
+/// Proofs of a writable mount that have yet to be used.
+const PROOFS: usize = 256;
 /// So many long listings fill a user's memory for listings. The rest of each is on the local disk.
 const LONG_LISTINGS: usize = 4;
 /// The bytes of writes that are under way, in memory and beyond that on the local disk, along with listings.
@@ -54,6 +57,8 @@ pub struct User {
     /// The same of [`RESERVED_BYTES`].
     reserved: Vec<Arc<Semaphore>>,
     overflow: Budget,
+    /// The threads that have just removed [`crate::WRITABLE_XATTR`], and from which files.
+    proofs: Mutex<VecDeque<(u32, FileId)>>,
 }
 
 /// The memory of one write that is under way.
@@ -104,6 +109,7 @@ impl Users {
             writing: memory(WRITING_BYTES, &self.all_writing),
             reserved: memory(RESERVED_BYTES, &self.all_reserved),
             overflow,
+            proofs: Mutex::default(),
         }
     }
 }
@@ -140,6 +146,19 @@ impl User {
             _permits.push(permit.expect("it is never closed"));
         }
         WriteMemory { _permits }
+    }
+
+    pub(crate) fn note_writable_mount(&self, thread: u32, file: FileId) {
+        let mut proofs = self.proofs.lock();
+        proofs.push_front((thread, file));
+        proofs.truncate(PROOFS);
+    }
+
+    /// Each [`Self::note_writable_mount`] lets one call pass.
+    pub(crate) fn check_writable_mount(&self, thread: u32, file: FileId) -> Result<(), Errno> {
+        let mut proofs = self.proofs.lock();
+        let found = proofs.iter().position(|&it| it == (thread, file));
+        found.and_then(|at| proofs.remove(at)).map(drop).ok_or(Errno::NotPermitted)
     }
 
     pub(crate) fn charge_handle(&self) -> Result<Charge, Errno> {

@@ -80,8 +80,15 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             say(&format!("is handing over {} fragments", report.strays));
         }
     }
-    let unaudited = map.groups.list.iter().filter(|group| group.unaudited_since.is_some()).count();
-    if unaudited > 0 {
+    let count = |is: fn(&Group) -> bool| map.groups.list.iter().filter(|it| is(it)).count();
+    if let narrowing @ 1.. = count(Group::is_narrowing) {
+        problems.push(format!(
+            "{narrowing} placement groups are narrowing for a drain, and their widest objects are \
+             being written again; if this lasts, make room on the disks, make a new backup, or \
+             delete the files that `shoal fsck` lists as written off"
+        ));
+    }
+    if let unaudited @ 1.. = count(|it| it.unaudited_since.is_some() && !it.is_narrowing()) {
         problems.push(format!(
             "{unaudited} placement groups had object servers out, and are not yet known to have \
              every object that files refer to; if this lasts, bring back those that are down"

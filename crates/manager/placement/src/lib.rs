@@ -46,7 +46,7 @@ fn as_reported(map: &ClusterMap, reports: &Reports) -> Groups {
     note_standings(map, reports, &mut groups);
     note_caught_up(map, reports, &mut groups);
     note_audits(map, reports, &mut groups);
-    release_former_owners(&mut groups);
+    release_former_owners(map, reports, &mut groups);
     groups
 }
 
@@ -66,6 +66,7 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
                 weight: weight(*space, before.map(|standing| standing.weight)),
                 is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
                 pool: pools::admit(map, id, report.pool)?,
+                ..before.unwrap_or_default()
             })
         });
         let Some(mut standing) = reported.or(before) else { continue };
@@ -107,8 +108,7 @@ fn note_caught_up(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
             let report = || reports.get(&group.owners[usize::from(position)]).map(|(_, it)| it);
             if group.is_catching_up(position)
                 && let Some(report) = report()
-                && report.epoch >= group.epoch
-                && !report.unsettled.contains(&id)
+                && is_settled(report, id, group)
             {
                 group.catching_up &= !(1 << position);
                 if report.stuck > 0 || may_be_alone(id, position) || !has_witnesses(map, group) {
@@ -142,9 +142,21 @@ fn note_audits(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     }
 }
 
-fn release_former_owners(groups: &mut Groups) {
-    for group in groups.list.iter_mut().filter(|group| group.unaudited_since.is_none()) {
-        let catching_up = group.catching_up;
-        group.former.retain(|&(position, _)| catching_up & (1 << position) != 0);
+/// An audit shows that no file refers to a retired position. Readers and the backup may still, so the
+/// position also stays until its fragments have been collected.
+fn release_former_owners(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
+    let all = (0..).map(PlacementGroupId).zip(&mut groups.list);
+    for (id, group) in all.filter(|(_, group)| group.unaudited_since.is_none()) {
+        let is_done = |(_, holder)| {
+            map.nodes[&holder].gone
+                || reports.get(&holder).is_some_and(|(_, report)| is_settled(report, id, group))
+        };
+        let retired = if group.retired().all(is_done) { 0 } else { u16::MAX << group.owners.len() };
+        let needed = group.catching_up | retired;
+        group.former.retain(|&(position, _)| needed & (1 << position) != 0);
     }
+}
+
+fn is_settled(report: &ObjectReport, id: PlacementGroupId, group: &Group) -> bool {
+    report.epoch >= group.epoch && !report.unsettled.contains(&id)
 }

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
+use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
-use shoal_proto::spread::{self, HEAD, LONGEST_HEAD, Promise, Spread};
+use shoal_proto::spread::{self, ENOUGH_DOMAINS, HEAD, LONGEST_HEAD, MOST_PARITY, Promise, Spread};
 use shoal_proto::{HashMap, NodeId};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -119,6 +120,9 @@ impl<'a> Seating<'a> {
             self.balance();
             if self.groups.is_empty() || self.is_at_rest() {
                 let width = self.width();
+                if self.must_narrow(width) {
+                    self.narrow(width);
+                }
                 let count = POSITIONS_PER_SERVER.div_ceil(width) * self.servers.len();
                 self.groups.resize(count.max(self.groups.len()), Group::default());
                 self.widen(width);
@@ -132,7 +136,7 @@ impl<'a> Seating<'a> {
         }
     }
 
-    /// Groups never narrow, so they widen only on servers that have all just shown that they work
+    /// Narrowing is costly, so groups widen only on servers that have all just shown that they work
     /// together. A newcomer may well be there to replace one that has died.
     fn is_at_rest(&self) -> bool {
         self.servers.values().all(|server| server.is_up)
@@ -149,6 +153,26 @@ impl<'a> Seating<'a> {
             width = width.min(self.room[spread::parity_of(count, self.widest().max(width)).max(1)]);
         }
         width
+    }
+
+    /// Whether a drain has found no heirs, though the servers that stay can keep every object as safe as it is.
+    fn must_narrow(&self, width: usize) -> bool {
+        let owners = || self.groups.iter().flat_map(|it| &it.owners).map(|id| &self.map.nodes[id]);
+        self.map.has_level(Level::FOUR)
+            && (MOST_PARITY + 1..self.widest()).contains(&width)
+            && (!self.is_spread || self.names.len() >= ENOUGH_DOMAINS)
+            && owners().any(|owner| owner.draining)
+            && owners().all(|owner| owner.up || owner.draining)
+    }
+
+    /// [Retires](Group::retired) the positions from `width` on.
+    fn narrow(&mut self, width: usize) {
+        let epoch = self.map.epoch + 1;
+        for group in self.groups.iter_mut().filter(|group| group.owners.len() > width) {
+            group.former.extend((width as u8..).zip(group.owners.drain(width..)));
+            group.displaced.retain(|&(position, _)| usize::from(position) < width);
+            (group.epoch, group.unaudited_since) = (epoch, Some(epoch));
+        }
     }
 
     fn widest(&self) -> usize {
@@ -188,10 +212,12 @@ impl<'a> Seating<'a> {
         for id in 0..self.groups.len() {
             for position in self.groups[id].positions() {
                 let owner = self.groups[id].owners[usize::from(position)];
-                if self.servers.contains_key(&owner) {
+                let is_gone = self.is_gone(owner);
+                // The heir, or its domain, may have a fragment of the same object in a retired position.
+                if self.servers.contains_key(&owner) || (self.groups[id].is_narrowing() && !is_gone)
+                {
                     continue;
                 }
-                let is_gone = self.is_gone(owner);
                 let anywhere = || {
                     let heir = self.choose(&self.groups[id].owners, self.evenness(id, position));
                     Some(smallvec![(position, heir.filter(|_| is_gone)?)])
@@ -225,17 +251,25 @@ impl<'a> Seating<'a> {
     }
 
     /// Adds one position to all groups at a time. New positions are in no object yet, so there is
-    /// nothing to catch up on.
+    /// nothing to catch up on. A retired one goes back to its holder, who must catch up.
     fn widen(&mut self, width: usize) {
-        for position in 0..width {
+        for position in 0..width as u8 {
             for id in 0..self.groups.len() {
-                let owners = &self.groups[id].owners;
-                if owners.len() == position
-                    && let Some(owner) = self.choose(owners, self.evenness(id, position as u8))
-                {
-                    self.groups[id].owners.push(owner);
-                    self.count(owner, 1);
+                let group = &self.groups[id];
+                if group.positions().end != position {
+                    continue;
                 }
+                let holder = group.holders(position).filter(|it| !group.owners.contains(it)).last();
+                let newcomer = || self.choose(&group.owners, self.evenness(id, position));
+                let Some(owner) = holder.or_else(newcomer) else { continue };
+                let group = &mut self.groups[id];
+                if group.retires(1 << position) {
+                    group.former.retain(|&held| held != (position, owner));
+                    group.catching_up |= 1 << position;
+                    group.epoch = self.map.epoch + 1;
+                }
+                group.owners.push(owner);
+                self.count(owner, 1);
             }
         }
     }
@@ -250,7 +284,8 @@ impl<'a> Seating<'a> {
             let present = |owner| self.servers.get(owner).filter(|server| server.is_up);
             let owners: Option<SmallVec<[_; MAX_WIDTH]>> =
                 group.owners.iter().map(present).collect();
-            let Some(owners) = owners.filter(|_| group.catching_up == 0) else { continue };
+            let is_at_rest = group.catching_up == 0 && !group.is_narrowing();
+            let Some(owners) = owners.filter(|_| is_at_rest) else { continue };
             let (crowd, spread) = (self.crowd(owners.len()), self.spread(id));
             let mut seated: SmallVec<[_; MAX_WIDTH]> = group.positions().zip(&owners).collect();
             seated.sort_by(|(_, a), (_, b)| b.fill(0).total_cmp(&a.fill(0)));

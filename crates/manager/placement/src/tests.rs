@@ -293,3 +293,34 @@ fn a_pool_has_groups_of_its_own_and_a_server_changes_pools_only_when_drained() {
         assert!(group.owners.iter().all(|it| groups.pool_of_server(*it) == groups.pool_of(group)));
     }
 }
+
+#[test]
+fn groups_narrow_for_a_drain_and_give_up_no_position_that_has_fragments() {
+    let mut cluster = Cluster::new(9, 9);
+    let before = cluster.map.groups.clone();
+    let unsettled = Vec::from_iter(before.iter().map(|(id, _)| id));
+    (0..3).for_each(|id| cluster.node(id).draining = true);
+    while !cluster.map.groups.list[0].is_narrowing() {
+        cluster.reports.values_mut().for_each(|(_, report)| report.epoch = cluster.map.epoch);
+        assert!(cluster.step());
+    }
+    (0..9).for_each(|id| cluster.report(id).1.unsettled.clone_from(&unsettled));
+    cluster.settle();
+    for group in &cluster.map.groups.list[..before.list.len()] {
+        let holders = BTreeSet::from_iter((0..8).flat_map(|position| group.holders(position)));
+        assert_eq!((group.owners.len(), holders.len()), (5, 8));
+    }
+    assert!(cluster.problems().concat().contains("are narrowing"));
+
+    let narrowing = cluster.map.clone();
+    (0..3).for_each(|id| cluster.node(id).draining = false);
+    cluster.settle();
+    for (old, new) in narrowing.groups.list.iter().zip(&cluster.map.groups.list) {
+        assert!(old.retired().all(|(at, it)| new.owner(at) == Some(it) && new.is_catching_up(at)));
+    }
+
+    cluster.map = narrowing;
+    (0..9).for_each(|id| cluster.report(id).1.unsettled.clear());
+    cluster.settle();
+    assert_eq!(([0, 1, 2].map(|id| cluster.holds(id)), cluster.problems()), ([0; 3], vec![]));
+}

@@ -1,36 +1,34 @@
 //! Applying the log: the only code that writes to a shard's store.
 
+mod charges;
+mod directories;
+mod reaping;
+mod repairs;
 mod trash;
+mod writes;
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use shoal_proto::data::{Extent, SEGMENT_BYTES};
-use shoal_proto::lock::{FileLock, Generation, HeldLock};
+use shoal_proto::lock::{FileLock, HeldLock};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Commit, Committed, Scattered, SetTime};
-use shoal_proto::undelete::Orphan;
+use shoal_proto::meta::SetTime;
 use shoal_proto::{
-    Access, Attr, Entry, Errno, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
+    Access, Attr, Entry, Errno, FileId, Kind, NameKey, SessionId, ShardId, Timestamp,
 };
 use shoal_state_machine::{Read, Store};
 
-use crate::content::{Budget, Editor};
+use crate::content::Budget;
 use crate::fences;
 use crate::file_locks::FileLocks;
-use crate::ledger::{Charge, adds_bytes, xattr_charge};
-use crate::modified;
+use crate::ledger::{Charge, xattr_charge};
 use crate::record::ALL_READERS;
 use crate::replies::Replies;
-use crate::step::{Author, Obstacle};
+use crate::step::Obstacle;
 use crate::tables::*;
 use crate::{
     Applied, Backups, Change, Delegations, Discards, Fact, Inode, Ledger, Outcome, Prepared,
-    Record, Registration, Repair, RequestId, Step, Ticket, TxnId, Update, Uses, View, WriterChange,
-    writers,
+    Record, Registration, RequestId, Step, Ticket, TxnId, Update, Uses, View,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -352,44 +350,6 @@ impl Writer<'_> {
         }
     }
 
-    fn charge_new(&mut self, attr: &Attr) {
-        let charge = Charge::of_new(attr);
-        self.shard.ledger.recharge(charge.ended(), charge);
-    }
-
-    fn charge_of(&self, inode: &Inode) -> Charge {
-        Charge::of(self.view(), inode, self.shard.shard)
-    }
-
-    /// Stores an inode whose charge was `before`.
-    fn restate(&mut self, before: Charge, inode: &Inode) {
-        let after = self.charge_of(inode);
-        self.recharge(inode, before, after);
-        INODES.put(self.store, &inode.attr.file, inode);
-    }
-
-    fn recharge(&mut self, inode: &Inode, before: Charge, after: Charge) {
-        self.shard.ledger.recharge(before, after);
-        if inode.counts_unlinked {
-            self.discards.recharged.push((inode.attr.file, after));
-        }
-    }
-
-    fn recount(&mut self, file: FileId, is_charged: bool) {
-        let Some(mut inode) = self.view().inode(file).filter(|it| it.is_in_grace()) else { return };
-        let before = self.charge_of(&inode);
-        self.recharge(&inode, before, before.ended());
-        inode.counts_unlinked = is_charged;
-        self.restate(before.ended(), &inode);
-    }
-
-    fn recharge_remains(&mut self, dir: FileId, before: Charge, after: Charge) {
-        if before != after {
-            self.shard.ledger.recharge(before, after);
-            self.discards.recharged.push((dir, after));
-        }
-    }
-
     fn fence(&mut self, news: &Fences, add: fn(&mut dyn Store, &mut Fences, &Fences)) {
         self.discards.has_new_fences = true;
         for new in news.settled.iter().flat_map(|run| self.shard.fences.settled.gaps(run)) {
@@ -485,28 +445,6 @@ impl Writer<'_> {
         None
     }
 
-    fn repair(&mut self, repair: Repair) {
-        match repair {
-            Repair::Links(file, links) => drop(self.edit(file, |_, it| it.attr.links = links)),
-            Repair::CountNames(dir) => drop(self.edit(dir, |writer, Inode { attr, .. }| {
-                (attr.size, attr.links) = (0, 2);
-                NAMES.scan(writer.store, &dir, &(), |_, entry| {
-                    count_name(attr, Some(entry), 1);
-                    ControlFlow::Continue(())
-                });
-            })),
-            Repair::Salvage(file) => drop(self.edit(file, |_, Inode { attr, .. }| {
-                attr.salvages = attr.salvages.saturating_add(1)
-            })),
-            Repair::Widen(dir, stripes) => self.restripe(dir, stripes, Vec::new()),
-            Repair::DropName(dir, name) => NAMES.delete(self.store, &(dir, name)),
-            Repair::Usage(drift) => drift.into_iter().for_each(|(accounts, amount)| {
-                let charge = Charge(accounts, amount);
-                self.shard.ledger.recharge(charge.ended(), charge);
-            }),
-        }
-    }
-
     fn existing(&self, file: FileId) -> Inode {
         self.view().inode(file).unwrap_or_else(|| panic!("a checked step found no inode {file}"))
     }
@@ -534,25 +472,6 @@ impl Writer<'_> {
         self.make(Inode { counts_unlinked: true, ..inode });
     }
 
-    /// The leader reaps the inode once nobody can have it open.
-    fn begin_grace(&mut self, file: FileId) {
-        UNLINKED.put(self.store, &file, &file);
-        self.discards.unlinked.push(file);
-    }
-
-    fn bind(&mut self, dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry>) {
-        match to {
-            Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
-            None => NAMES.delete(self.store, &(dir, name)),
-        }
-        self.edit(dir, |writer, Inode { attr, .. }| {
-            count_name(attr, from, -1);
-            count_name(attr, to, 1);
-            attr.version += 1;
-            (attr.modified, attr.is_mtime_set) = (writer.now, false);
-        });
-    }
-
     fn set_xattr(&mut self, file: FileId, name: Bytes, value: Option<Bytes>) {
         let may_rise = value.is_some() && self.shard.ledger.standing().has_joined;
         let mut xattrs = self.view().xattrs(file);
@@ -570,29 +489,6 @@ impl Writer<'_> {
             }
             (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
         });
-    }
-
-    /// Takes in names from a directory's other stripes.
-    fn adopt(&mut self, stripe: &mut Attr, names: Vec<(Name, Entry)>) {
-        for (name, entry) in names {
-            count_name(stripe, Some(entry), 1);
-            NAMES.put(self.store, &(stripe.file, name), &entry);
-        }
-    }
-
-    fn restripe(&mut self, dir: FileId, stripes: Stripes, arriving: Vec<(Name, Entry)>) {
-        let mut inode = self.existing(dir);
-        assert!(inode.attr.stripes.count() < stripes.count(), "{dir:?} gets no wider");
-        for (name, entry) in self.view().names(dir, None, usize::MAX) {
-            if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
-                count_name(&mut inode.attr, Some(entry), -1);
-                NAMES.delete(self.store, &(dir, name));
-            }
-        }
-        self.adopt(&mut inode.attr, arriving);
-        inode.attr.stripes = stripes;
-        inode.attr.version += 1;
-        INODES.put(self.store, &dir, &inode);
     }
 
     fn update(&mut self, file: FileId, update: Update) -> Outcome {
@@ -616,225 +512,10 @@ impl Writer<'_> {
         Outcome::Updated(attr, scattered)
     }
 
-    fn commit(
-        &mut self,
-        file: FileId,
-        session: SessionId,
-        commit: Commit,
-        author: Author,
-        is_last: bool,
-    ) -> Committed {
-        let mut inode = self.existing(file);
-        let before = self.charge_of(&inode);
-        inode.counts_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
-        let attr = &mut inode.attr;
-        let old_size = attr.size;
-        let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
-        let alters = commit.writes() || !commit.extents.is_empty() || !commit.holes.is_empty();
-        if commit.writes() {
-            attr.size = old_size.max(end);
-            modified::stamp(attr, commit.last_write, self.now);
-            attr.access.mode = author.leaves(attr.access.mode);
-        }
-        attr.version += u64::from(alters);
-
-        self.abandon(&mut inode, session, commit.abandon_below);
-        let earlier_garbage = self.discards.overwritten.len();
-        let scattered = self.edit_content(&mut inode, |editor| {
-            for hole in commit.holes {
-                editor.punch(hole.start..hole.end.min(old_size));
-            }
-            commit.extents.iter().for_each(|extent| editor.lay(extent));
-        });
-        if commit.mode.compacted().is_some() && !commit.extents.is_empty() {
-            let retain = |object: &mut _| self.shard.backups.retain(self.store, object);
-            self.discards.overwritten.extract_if(earlier_garbage.., retain).for_each(drop);
-        }
-
-        let writer = Registration { file, session, generation: Generation::LAST };
-        if is_last && writers::deregister(self.store, &mut inode, writer) {
-            self.discards.writers.push(WriterChange::Deregistered(file, session));
-        }
-        self.restate(before, &inode);
-        Committed { room: self.shard.ledger.room(&inode.attr.access), attr: inode.attr, scattered }
-    }
-
-    fn abandon(&mut self, inode: &mut Inode, session: SessionId, below: u64) {
-        if below == 0 {
-            return;
-        }
-        let key = (inode.attr.file, session);
-        let (first, known) = inode.abandoned.get_or_insert((session, below));
-        if *first == session {
-            *known = below.max(*known);
-        } else if ABANDONED.get(self.store, &key) < Some(below) {
-            ABANDONED.put(self.store, &key, &below);
-            inode.has_extras = true;
-        }
-    }
-
     fn undelegate(&mut self, old: Registration, locks: &[FileLock]) {
         let old = (old.file, old.session, old.generation);
         if self.shard.locks.undelegate(self.store, old, locks, &mut self.lock_budget) {
             self.discards.undelegated.push(old.0);
-        }
-    }
-
-    fn register(&mut self, writer @ Registration { file, session, .. }: Registration) {
-        if let Some(mut inode) = self.view().inode(file)
-            && !self.shard.fences.has_ended(session)
-            && writers::register(self.store, &mut inode, writer)
-        {
-            INODES.put(self.store, &file, &inode);
-            self.discards.writers.push(WriterChange::Registered(file, session));
-        }
-    }
-
-    fn deregister(&mut self, writer @ Registration { file, session, .. }: Registration) {
-        // The leader's table may still have the writers of a file that has been reaped.
-        if let Some(mut inode) = self.view().inode(file) {
-            if !writers::deregister(self.store, &mut inode, writer) {
-                return;
-            }
-            INODES.put(self.store, &file, &inode);
-        }
-        self.discards.writers.push(WriterChange::Deregistered(file, session));
-    }
-
-    /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.
-    fn edit_content(
-        &mut self,
-        inode: &mut Inode,
-        edit: impl FnOnce(&mut Editor<'_>),
-    ) -> Vec<Scattered> {
-        let (file, had_backlog) = (inode.attr.file, !inode.dropped.is_empty());
-        let mut editor = Editor::new(self.store, inode, &mut self.budget);
-        edit(&mut editor);
-        let scattered = editor.finish(&mut self.discards.overwritten);
-        if !inode.dropped.is_empty() {
-            self.defer(file, &Backlog::Dropped);
-        } else if had_backlog {
-            BACKLOGS.delete(self.store, &file);
-        }
-        scattered
-    }
-
-    fn defer(&mut self, file: FileId, backlog: &Backlog) {
-        BACKLOGS.put(self.store, &file, backlog);
-        self.discards.backlogs.push(file);
-    }
-
-    /// The leader has one of these under way at a time. It gets a budget of its own, or a stream of
-    /// other work could keep it from ever finishing.
-    fn reclaim(&mut self, file: FileId) {
-        self.budget = Budget::FULL;
-        match BACKLOGS.get(self.store, &file) {
-            Some(Backlog::Dropped) => {
-                let mut inode = self.existing(file);
-                let before = self.charge_of(&inode);
-                self.edit_content(&mut inode, |editor| editor.reclaim());
-                self.restate(before, &inode);
-            }
-            Some(Backlog::Reaped(inode, session)) => self.dismantle(*inode, session),
-            None => {}
-        }
-    }
-
-    fn reap(&mut self, file: FileId) {
-        if let Some(inode) = self.view().inode(file) {
-            UNLINKED.delete(self.store, &file);
-            match inode.attr.orphan {
-                // It has been restored since the leader chose it.
-                _ if inode.attr.links > 0 => {}
-                Orphan::Unnamed if inode.reserved_links > 0 => self.begin_grace(file),
-                Orphan::Doomed | Orphan::Unnamed => self.remove(inode),
-                Orphan::Kept | Orphan::Shelved => self.shelve(inode),
-            }
-        } else if let Some(charge) = self.view().remains(file).as_ref().map(Charge::of_remains) {
-            self.recharge_remains(file, charge, charge.ended());
-            UNLINKED.delete(self.store, &file);
-            REMAINS.delete(self.store, &file);
-        }
-    }
-
-    fn remove_stripe(&mut self, dir: FileId) {
-        let inode = self.existing(dir);
-        if self.shard.ledger.standing().has_joined {
-            let xattrs = (inode.attr.xattrs > 0).then(|| self.view().xattrs(dir));
-            let attr = Attr { changed: self.now, ..inode.attr.clone() };
-            let remains = (attr, xattrs.unwrap_or_default());
-            let charge = Charge::of_remains(&remains);
-            self.recharge_remains(dir, charge.ended(), charge);
-            REMAINS.put(self.store, &dir, &remains);
-            self.begin_grace(dir);
-        }
-        self.remove(inode);
-    }
-
-    fn remove(&mut self, mut inode: Inode) {
-        let Attr { file, size, stored, version, .. } = inode.attr;
-        let charge = self.charge_of(&inode);
-        self.recharge(&inode, charge, charge.ended());
-        if self.view().xattr_charge(&inode.attr) > 0 {
-            XATTR_CHARGES.delete(self.store, &file);
-        }
-        self.header.inodes -= 1;
-        INODES.delete(self.store, &file);
-        if inode.has_extras {
-            XATTRS.delete(self.store, &file);
-            inode.dropped.insert(0..size / SEGMENT_BYTES + 1, version + 1);
-            self.dismantle(inode, SessionId(0));
-        } else if stored > 0 {
-            SEGMENTS.delete(self.store, &(file, 0));
-        }
-    }
-
-    /// Deletes the rows of a removed inode, and leaves as its backlog what the budget does not cover.
-    fn dismantle(&mut self, mut inode: Inode, from: SessionId) {
-        let file = inode.attr.file;
-        let mut editor = Editor::new(self.store, &mut inode, &mut self.budget);
-        editor.reclaim();
-        editor.finish(&mut self.discards.reaped);
-
-        let next =
-            [self.delete_rows(&ABANDONED, file, from), self.delete_rows(&WRITERS, file, from)];
-        let next = next.into_iter().flatten().min();
-        if next.is_none() && inode.attr.stored == 0 {
-            BACKLOGS.delete(self.store, &file);
-        } else {
-            self.defer(file, &Backlog::Reaped(Box::new(inode), next.unwrap_or(from)));
-        }
-    }
-
-    /// Deletes what a table has for a file and its sessions, as far as the budget goes. Returns the
-    /// session to go on from.
-    fn delete_rows<V: Serialize + DeserializeOwned>(
-        &mut self,
-        table: &Table<(FileId, SessionId), V>,
-        file: FileId,
-        from: SessionId,
-    ) -> Option<SessionId> {
-        let (mut sessions, mut next) = (Vec::new(), None);
-        table.scan(self.store, &file, &from, |key, _| {
-            let session = SessionId(number(key));
-            if !self.budget.spend(0) {
-                next = Some(session);
-                return ControlFlow::Break(());
-            }
-            sessions.push(session);
-            ControlFlow::Continue(())
-        });
-        sessions.into_iter().for_each(|session| table.delete(self.store, &(file, session)));
-        next
-    }
-}
-
-/// Counts an entry into its stripe's size and links, or with a `sign` of -1 out of them.
-fn count_name(stripe: &mut Attr, entry: Option<Entry>, sign: i8) {
-    if let Some(entry) = entry {
-        stripe.size = stripe.size.strict_add_signed(sign.into());
-        if entry.kind == Kind::Directory {
-            stripe.links = stripe.links.strict_add_signed(sign.into());
         }
     }
 }

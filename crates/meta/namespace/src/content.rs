@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
+use serde::{Deserialize, Serialize};
 use shoal_proto::data::{
     Extent, INLINE_BYTES, MAX_FILE_BYTES, Object, ObjectId, SEGMENT_BYTES, Source,
 };
@@ -56,6 +57,28 @@ impl Budget {
     pub fn spend(&mut self, extents: u64) -> bool {
         let left = self.0.saturating_sub(Self::ROW + extents);
         std::mem::replace(&mut self.0, left) > 0
+    }
+}
+
+/// What a file has of an object. It is stored as one number, whose top bit is the mark.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub struct ObjectUsage {
+    /// How many of the object's bytes the file's extents refer to.
+    pub bytes: u64,
+    /// A repair could not find the object. Its fragments are still kept, but no audit misses them.
+    pub is_written_off: bool,
+}
+
+impl From<u64> for ObjectUsage {
+    fn from(stored: u64) -> Self {
+        Self { bytes: stored & (u64::MAX >> 1), is_written_off: stored >> 63 == 1 }
+    }
+}
+
+impl From<ObjectUsage> for u64 {
+    fn from(usage: ObjectUsage) -> Self {
+        usage.bytes | u64::from(usage.is_written_off) << 63
     }
 }
 
@@ -227,19 +250,20 @@ impl<'a> Editor<'a> {
         let mut thinned = BTreeSet::new();
         for (id, (object, change)) in self.references {
             let row = (!was_empty).then(|| OBJECTS.get(store, &id)).flatten();
-            let before = row.map_or(0, |(_, bytes)| bytes);
-            match before.checked_add_signed(change).expect("only counted bytes are uncounted") {
+            let before = row.map(|(_, usage)| usage).unwrap_or_default();
+            match before.bytes.checked_add_signed(change).expect("only counted bytes are uncounted")
+            {
                 0 => {
                     OBJECTS.delete(store, &id);
                     GARBAGE.put(store, &id, &object);
                     garbage.push(object);
                 }
                 bytes => {
-                    OBJECTS.put(store, &id, &(object, bytes));
+                    OBJECTS.put(store, &id, &(object, ObjectUsage { bytes, ..before }));
                     // The count includes dropped segments that are yet to be reclaimed.
                     let in_use = bytes.min(inode.attr.size);
                     // Of a pack the file had only a share, which is known no better than this.
-                    let len = if object.is_pack() { before } else { object.len.into() };
+                    let len = if object.is_pack() { before.bytes } else { object.len.into() };
                     if len > INLINE_BYTES && in_use * THIN_SHARE < len {
                         thinned.insert(id);
                     }

@@ -152,8 +152,11 @@ pub enum Repair {
     Usage(Drift),
     /// Gives a stripe the map that others have, and drops the names that then belong to those.
     Widen(FileId, Stripes),
-    /// Raises [`Attr::salvages`].
-    Salvage(FileId),
+    /// Marks or unmarks those of the objects that extents still refer to.
+    WriteOff {
+        objects: Vec<ObjectId>,
+        is_lost: bool,
+    },
 }
 
 /// Attributes to set, already judged.

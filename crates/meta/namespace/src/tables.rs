@@ -17,6 +17,7 @@ use shoal_proto::{Attr, Entry, FileId, Name, RequestSeq, SessionId, Slot, codec}
 use shoal_state_machine::{BULK, Read, Store, Waiter};
 use smallvec::SmallVec;
 
+use crate::content::ObjectUsage;
 use crate::file_locks::Owner;
 use crate::ledger::{Allowance, Standing};
 use crate::policies::StoredRule;
@@ -62,8 +63,8 @@ pub const SEGMENTS: Table<(FileId, u64), Root> = Table::bulk(b'r');
 pub const PAGES: Table<(FileId, u64), Vec<Extent>> = Table::bulk(b'p');
 /// Files with rows that one log entry had not the time to reclaim.
 pub const BACKLOGS: Table<FileId, Backlog> = Table::new(b'b');
-/// Each object that extents refer to, and how many of its bytes they do.
-pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
+/// Each object that extents refer to.
+pub const OBJECTS: Table<ObjectId, (Object, ObjectUsage)> = Table::new(b'o');
 /// The serial below which a session may commit no more objects to a file, unless the inode has it.
 pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 /// Objects that extents once referred to, until they are deleted.
@@ -84,7 +85,7 @@ pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
 /// On the quota master, from level 4 on.
 pub const POLICIES: Table<Account, (Account, [StoredRule; 2])> = Table::new(b'P');
 
-/// On the quota master, and from level 4 on as are the next five: each project's retention time as it was set.
+/// On the quota master, and from level 4 on as are the next seven: each project's retention time as it was set.
 pub const RETENTION_SETTINGS: Table<u32, Duration> = Table::new(b'S');
 /// The same, as the master has told this shard.
 pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
@@ -92,6 +93,10 @@ pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
 pub const DELETIONS: Table<DeletionId, Deletion> = Table::new(b'y');
 /// The same, by project and time.
 pub const EXPIRIES: Table<ExpiryKey, Dated> = Table::new(b'Y');
+/// The same, by owner and serial, each with its inode and its bytes.
+pub const DELETIONS_BY_OWNER: Table<(u32, u64), (DeletionId, FileId, u64)> = Table::new(b'O');
+/// The sum of those bytes for each owner.
+pub const KEPT_BYTES: Table<u32, (u32, u64)> = Table::new(b'Z');
 /// For each kept inode, the deletion of its last name.
 pub const KEEPERS: Table<FileId, DeletionId> = Table::new(b'k');
 /// Each kept directory's home as `REMAINS` has it, until the directory is restored.
@@ -210,6 +215,17 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     /// See [`Store::prefetch`].
     pub fn prefetch(&self, store: &dyn Store, key: &K, waiter: Option<Waiter>) -> bool {
         store.prefetch(&self.encode(key), waiter)
+    }
+
+    /// See [`Store::prefetch_for_scan`].
+    pub fn prefetch_for_scan(
+        &self,
+        store: &dyn Store,
+        keys: impl Iterator<Item = K>,
+        waiter: Option<Waiter>,
+    ) -> bool {
+        let keys = Vec::from_iter(keys.map(|key| self.encode(&key)));
+        store.prefetch_for_scan(&mut keys.iter().map(|key| &key[..]), waiter)
     }
 
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
@@ -333,6 +349,8 @@ fn it_is_encoded_as_listed() {
     check(RETENTIONS);
     check(DELETIONS);
     check(EXPIRIES);
+    check(DELETIONS_BY_OWNER);
+    check(KEPT_BYTES);
     check(KEEPERS);
     check(KEPT_DIRECTORIES);
     check(REPLIES);

@@ -106,8 +106,8 @@ impl View<'_> {
     /// Each ground for [`Verdict::Dead`] is one on which a commit of the object would be refused,
     /// and none of them is ever undone.
     pub fn judge(self, fences: &Fences, id: ObjectId) -> Verdict {
-        if OBJECTS.get(self.0, &id).is_some() {
-            Verdict::Live
+        if let Some((_, usage)) = OBJECTS.get(self.0, &id) {
+            if usage.is_written_off { Verdict::Retained } else { Verdict::Live }
         } else if GARBAGE.get(self.0, &id).is_some() {
             Verdict::Pending
         } else if RETAINED.get(self.0, &id).is_some() {
@@ -206,8 +206,10 @@ impl View<'_> {
                 let is_written = inode.writers.creator.is_some() || inode.writers.others > 0;
                 visit(key, (is_written || table == Table::Inodes).then_some(Row::Inode(inode.attr)))
             }),
-            Table::Objects => OBJECTS
-                .scan(self.0, &(), from, |key, (object, _)| visit(key, Some(Row::Object(object)))),
+            Table::Objects => OBJECTS.scan(self.0, &(), from, |key, (object, usage)| {
+                let row = if usage.is_written_off { Row::WrittenOff } else { Row::Object };
+                visit(key, Some(row(object)))
+            }),
             Table::Names => NAMES.scan(self.0, &(), from, |key, entry| {
                 let (dir, name) = key.split_first_chunk().expect("a name's key has its directory");
                 let (dir, name) = (FileId(u64::from_be_bytes(*dir)), stored_name(name));

@@ -73,6 +73,27 @@ pub fn verify(
     intact.then_some(()).ok_or(Corrupt)
 }
 
+/// A whole fragment, of the blocks that are `left` of it. Each lost block is zeros with its checksum inverted,
+/// so it fails [`verify`] but can be told from a torn write.
+pub fn remnant(object: &Object, index: u8, left: &BTreeMap<u32, Bytes>) -> Fragment {
+    let mut bytes = vec![0; object.fragment_bytes() as usize];
+    for (&block, good) in left {
+        bytes[object.block_bytes(&(block..block + 1))].copy_from_slice(good);
+    }
+    let sums = (0..).zip(sums(object, index, 0, &bytes));
+    let sums = sums.map(|(block, sum)| if left.contains_key(&block) { sum } else { !sum });
+    Fragment { sums: sums.collect(), bytes: bytes.into() }
+}
+
+/// As [`verify`] of all blocks, but a [`remnant`] passes too.
+pub fn verify_remnant(object: &Object, index: u8, fragment: &Fragment) -> Result<(), Corrupt> {
+    let mut sums = sums(object, index, 0, &fragment.bytes).zip(&fragment.sums);
+    let intact = fragment.bytes.len() == object.fragment_bytes() as usize
+        && fragment.sums.len() == object.blocks() as usize
+        && sums.all(|(sum, &given)| given == sum || given == !sum);
+    intact.then_some(()).ok_or(Corrupt)
+}
+
 /// Makes these `blocks` of fragment `index` from the same blocks of other fragments.
 ///
 /// # Panics

@@ -1,6 +1,6 @@
 //! Calls to the object servers, for clients, repair and `fsck` alike.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use shoal_proto::data::{Fragment, Member, Object};
 use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
+use shoal_proto::object::{Answer, Cursor, Depth, Part, Refusal, Reply, Request};
 use shoal_proto::timeouts::{DOWN_AFTER, READ_TIMEOUT, RETRY_PERIOD};
 use shoal_proto::{Capability, NodeId};
 use shoal_rpc::{CallError, Endpoint, Lane, Remote, Target};
@@ -187,6 +187,19 @@ impl Server<'_> {
             }
             _ => Err(Failure::Confused),
         }
+    }
+
+    /// Returns those of `parts` that the server lacks, and has now been told to rebuild.
+    pub async fn mend_lacking(self, parts: &[Part]) -> Result<Vec<Part>, Failure> {
+        let inspect = Request::Inspect { parts: parts.to_vec(), depth: Depth::Index };
+        let held: BTreeSet<_> =
+            self.list(&inspect).await?.0.into_iter().map(Cursor::from).collect();
+        let lacking: Vec<_> =
+            parts.iter().copied().filter(|&part| !held.contains(&part.into())).collect();
+        if !lacking.is_empty() {
+            self.tell(&Request::Mend { capability: None, parts: lacking.clone() }).await?;
+        }
+        Ok(lacking)
     }
 
     /// The servers to which this one has handed fragments over, and their names.

@@ -12,11 +12,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use shoal_erasure::Failure;
-use shoal_proto::data::{Object, PlacementGroupId};
+use shoal_proto::data::{Object, Placement, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Intent, PAGE_ITEMS, Query, Row, Table};
-use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
+use shoal_proto::object::{Audit, Part};
 use shoal_proto::{Caller, NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
@@ -93,15 +92,23 @@ async fn audit(
         let group = map.groups.get(object.placement.group);
         object.is_well_formed() && group.is_some_and(|group| group.unaudited_since.is_some())
     };
+    let is_retired =
+        |it: Placement| map.groups.get(it.group).is_some_and(|group| group.retires(it.positions));
     let (mut batch, mut failed, mut after) = (Vec::new(), BTreeSet::new(), None);
     loop {
         let scan = Query::Scan { table: Table::Objects, after };
         let Answer::Rows { rows, next } = ask(session, shard, scan).await? else { return None };
         *rows_read = rows_read.saturating_add(rows.len() as u32);
-        batch.extend(rows.into_iter().filter_map(|row| match row {
-            Row::Object(object) if is_in_doubt(&object) => Some(object),
-            _ => None,
-        }));
+        for row in rows {
+            match row {
+                Row::Object(object) if is_in_doubt(&object) => batch.push(object),
+                // Without its retired positions, no reader would find the object if it returned.
+                Row::WrittenOff(Object { placement, .. }) if is_retired(placement) => {
+                    failed.insert(placement.group);
+                }
+                _ => {}
+            }
+        }
         if next.is_none() || batch.len() >= BATCH_OBJECTS {
             failed.extend(incomplete_groups(server, map, std::mem::take(&mut batch)).await);
         }
@@ -125,7 +132,7 @@ async fn incomplete_groups(
         let Some(owner) = owner.map(|owner| server.peers.at(map, owner)) else { return parts };
         let mut lacking = Vec::new();
         for some in parts.chunks(REQUEST_PARTS) {
-            let Ok(Ok(more)) = timeout(TIMEOUT, mend_lacking(owner, some)).await else {
+            let Ok(Ok(more)) = timeout(TIMEOUT, owner.mend_lacking(some)).await else {
                 return parts;
             };
             lacking.extend(more);
@@ -134,19 +141,4 @@ async fn incomplete_groups(
     });
     let unconfirmed = unconfirmed.buffer_unordered(OWNERS_AT_ONCE).flat_map(stream::iter);
     unconfirmed.map(|part| part.group()).collect().await
-}
-
-/// Returns those of `parts` that their owner lacks, and has now been told to rebuild.
-async fn mend_lacking(
-    owner: shoal_erasure::Server<'_>,
-    parts: &[Part],
-) -> Result<Vec<Part>, Failure> {
-    let inspect = Request::Inspect { parts: parts.to_vec(), depth: Depth::Index };
-    let held: BTreeSet<_> = owner.list(&inspect).await?.0.into_iter().map(Cursor::from).collect();
-    let lacking: Vec<_> =
-        parts.iter().copied().filter(|&part| !held.contains(&part.into())).collect();
-    if !lacking.is_empty() {
-        owner.tell(&Request::Mend { capability: None, parts: lacking.clone() }).await?;
-    }
-    Ok(lacking)
 }

@@ -17,6 +17,7 @@ use shoal_proto::{Caller, FileId, HashMap, NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
+use crate::handover::hand_over_remnant;
 use crate::pace::Chore;
 use crate::packs::Packs;
 use crate::rewrite;
@@ -27,6 +28,8 @@ const JUDGE_PAUSE: Duration = Duration::from_secs(3);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// A shard that is silent for this long is left until the next round, lest it hold up the others.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
+/// Long, since a remnant is read block by block, and a busy server serves repair last.
+const REMNANT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
@@ -104,15 +107,23 @@ impl Collector<'_> {
         } else {
             self.take_damaged_strays().await
         };
-        let (mut dead, mut undecided) = (Vec::new(), Vec::new());
+        let (mut dead, mut retained, mut undecided) = (Vec::new(), Vec::new(), Vec::new());
         for (fragment, verdict) in self.verdicts(doubts).await {
             match verdict {
-                Some(Verdict::Live | Verdict::Retained) => {}
+                Some(Verdict::Live) => {}
+                Some(Verdict::Retained) => retained.push(fragment),
                 Some(Verdict::Dead) => dead.push(fragment),
                 Some(Verdict::Pending) | None => undecided.push(fragment),
             }
         }
         duties.lock().doubt(undecided);
+        // Their owners have stopped trying to rebuild them, so their handover would never end.
+        if !retained.is_empty() {
+            for part in self.damaged_strays(retained).await {
+                // The handover doubts it again until it is gone.
+                _ = timeout(REMNANT_TIMEOUT, hand_over_remnant(self.server, part)).await;
+            }
+        }
         if self.server.store.delete(dead.clone(), || Ok(())).await.is_err() {
             duties.lock().doubt(dead);
         }
@@ -136,15 +147,25 @@ impl Collector<'_> {
     /// While collection is off, only these are judged: they cannot be handed over, and would keep the
     /// cluster from being healthy. Most are what a loss of power has left of deleted fragments.
     async fn take_damaged_strays(&self) -> BTreeSet<Cursor> {
-        let Server { duties, store, .. } = self.server;
-        let (doubts, mut damaged) = (duties.lock().take_doubts(), BTreeSet::new());
+        let duties = &self.server.duties;
+        let doubts = duties.lock().take_doubts();
         let groups = BTreeSet::from_iter(doubts.iter().map(|fragment| fragment.group));
         groups.into_iter().for_each(|group| duties.lock().doubt_rest(group, None));
-        for part in store.find(doubts.into_iter().collect()).await.unwrap_or_default() {
+        self.damaged_strays(doubts.into_iter().collect())
+            .await
+            .into_iter()
+            .map(Cursor::from)
+            .collect()
+    }
+
+    /// Those of `fragments` that belong elsewhere, and fail their checksums.
+    async fn damaged_strays(&self, fragments: Vec<Cursor>) -> Vec<Part> {
+        let (Server { duties, store, .. }, mut damaged) = (self.server, Vec::new());
+        for part in store.find(fragments).await.unwrap_or_default() {
             let is_stray = duties.lock().is_stray(part.group(), part.position());
             if is_stray && self.server.read_for(Chore::Repair, part).await == Err(Refusal::Corrupt)
             {
-                damaged.insert(part.into());
+                damaged.push(part);
             }
         }
         damaged

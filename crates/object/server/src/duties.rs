@@ -119,6 +119,13 @@ impl Duties {
         if is_in { self.admit(group, epoch) } else { Err(Refusal::Io) }
     }
 
+    /// Whether a writer has used a position that the map of its `epoch` has only [for release 0.3](shoal_proto::group::Group::width_at_level_3).
+    pub fn is_in_padding(&self, placement: Placement, epoch: u64) -> bool {
+        let map = self.map.as_ref().filter(|map| map.epoch >= epoch);
+        let group = map.and_then(|map| map.groups.get(placement.group));
+        group.is_some_and(|group| placement.positions >> group.owners.len() != 0)
+    }
+
     pub fn group_epoch(&self, group: PlacementGroupId) -> Option<u64> {
         Some(self.map()?.groups.get(group)?.epoch)
     }
@@ -154,13 +161,14 @@ impl Duties {
         }
     }
 
-    /// The groups in which the map says that this server is catching up, and their epochs.
+    /// The groups in which the map says that this server is catching up or holds a retired position, and their epochs.
     fn behind(&self) -> impl Iterator<Item = (PlacementGroupId, u64)> {
         let groups = self.map().into_iter().flat_map(|map| map.groups.iter());
         groups
             .filter(|(_, group)| {
                 group.catching_up != 0
                     && group.position_of(self.me).is_some_and(|mine| group.is_catching_up(mine))
+                    || group.retired().any(|(_, holder)| holder == self.me)
             })
             .map(|(id, group)| (id, group.epoch))
     }
@@ -222,16 +230,26 @@ impl Duties {
     pub fn due_rewrites(&self) -> BTreeSet<PlacementGroupId> {
         let Some(map) = self.map() else { return BTreeSet::new() };
         let is_there = |id| map.nodes.get(id).is_none_or(|node| node.up || !node.stays());
-        let is_at_rest = map.groups.list.iter().all(|group| group.catching_up == 0)
-            && map.groups.servers.keys().all(is_there);
-        let exposed = self.exposure.exposed().keys();
-        let due = exposed.filter(|&&placement| is_at_rest || self.has_exposed(placement));
+        let are_all_there = map.groups.servers.keys().all(is_there);
+        let is_at_rest = map.groups.list.iter().all(|group| group.catching_up == 0);
+        // An heir that also holds a retired position has not caught up before that is empty.
+        let is_narrowing = |id| map.groups.get(id).is_some_and(|group| group.is_narrowing());
+        let due = self.exposure.exposed().keys().filter(|&&it| {
+            are_all_there && (is_at_rest || is_narrowing(it.group)) || self.has_exposed(it)
+        });
         due.map(|placement| placement.group).collect()
     }
 
     /// Whether it falls to this server to rewrite the exposed object of which it has this fragment.
     pub fn must_rewrite(&self, part: Part) -> bool {
-        part.index == 0 || self.has_exposed(part.object.placement)
+        let is_lost =
+            |part| self.map().is_some_and(|map| !map.groups.holders(part).any(|it| map.is_up(it)));
+        Part::all(part.object).take(part.index.into()).all(is_lost)
+            || self.has_exposed(part.object.placement)
+    }
+
+    pub fn is_retired(&self, group: PlacementGroupId, position: u8) -> bool {
+        self.map().and_then(|map| map.groups.get(group)).is_some_and(|it| it.retires(1 << position))
     }
 
     /// Whether such an object is exposed by a move, in which this server has yet to catch up.

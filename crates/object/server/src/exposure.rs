@@ -1,4 +1,5 @@
-//! Which of a server's fragments may be of objects that survive less than is promised. No I/O.
+//! Which of a server's fragments may be of objects that survive less than is promised, or that use a
+//! retired position. No I/O.
 //!
 //! That depends only on an object's placement and on the map. A server has few different placements,
 //! however many fragments, so it knows at once what each new map does to them.
@@ -80,7 +81,8 @@ impl Exposure {
 
     /// Whether such an exposed object would be safe with the former owners that are still there.
     pub fn was_safe(&self, map: &ClusterMap, placement: Placement) -> bool {
-        let Some(group) = map.groups.get(placement.group) else { return false };
+        let group = map.groups.get(placement.group).filter(|group| !group.is_narrowing());
+        let Some(group) = group else { return false };
         let mut before = group.clone();
         for &(position, former) in group.former.iter().rev().filter(|(_, it)| map.is_up(*it)) {
             before.owners[usize::from(position)] = former;
@@ -95,6 +97,7 @@ impl Exposure {
     /// An exile is the managers' to report, and a new object would be no safer.
     fn exposes_in(&self, map: &ClusterMap, group: &Group, placement: Placement) -> bool {
         let promise = self.pools.resolve(map.groups.pool_of(group)).promise;
-        promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
+        group.retires(placement.positions)
+            || promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
     }
 }

@@ -3,13 +3,16 @@
 //! The map alone never deletes anything: each fragment is dropped on its new owner's word that it
 //! has it. If more servers were away than repair could do without, their return loses nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::TryFutureExt;
 use shoal_erasure::Failure;
-use shoal_proto::data::PlacementGroupId;
+use shoal_proto::data::{Fragment, PlacementGroupId};
 use shoal_proto::level::Level;
-use shoal_proto::object::{Cursor, Refusal, Request};
+use shoal_proto::object::{Cursor, Part, Refusal, Request};
 use tokio::time::sleep;
 
 use crate::pace::Chore;
@@ -54,15 +57,58 @@ async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Resul
         if map.has_level(Level::FOUR) {
             server.heirs.note(heir, &map.nodes[&heir].name).await.or(Err(Refusal::Io))?;
         }
-        // The position may have come back here, and the other be about to drop its copies.
-        let is_still_stray = || {
-            let is_same = server.duties.lock().group_epoch(id) == Some(group.epoch);
-            is_same.then_some(()).ok_or(Refusal::Unsure)
-        };
-        server.store.delete(safe.into_iter().collect(), is_still_stray).await?;
+        drop_strays(server, id, group.epoch, safe.into_iter().collect()).await?;
         if next.is_none() {
             return Ok(());
         }
         after = next;
     }
+}
+
+/// Gives the owner the good blocks of a damaged stray that nobody will rebuild. A later call drops the stray,
+/// once it has read those blocks back from the owner.
+pub async fn hand_over_remnant(server: &Server, part: Part) -> Result<(), Failure> {
+    let Some(map) = server.map() else { return Ok(()) };
+    let Some(group) = map.groups.get(part.group()) else { return Ok(()) };
+    let heir = group.owner(part.position()).filter(|&it| it != server.me && map.is_up(it));
+    let owner = server.peers.at(&map, heir.ok_or(Refusal::Unsure)?);
+    // The owner refuses this unless it knows that it is the owner.
+    owner.list(&Request::Lacking { epoch: group.epoch, parts: vec![part] }).await?;
+    let mut left = good_blocks(part, |block| server.store.get(part, block).err_into()).await?;
+    let mut theirs = good_blocks(part, |block| owner.get(None, part, block)).await?;
+    if left.keys().all(|block| theirs.contains_key(block)) {
+        return drop_strays(server, part.group(), group.epoch, vec![part.into()]).await;
+    }
+    left.append(&mut theirs);
+    owner.put(None, part, shoal_erasure::remnant(&part.object, part.index, &left)).await
+}
+
+async fn drop_strays(
+    server: &Server,
+    group: PlacementGroupId,
+    epoch: u64,
+    strays: Vec<Cursor>,
+) -> Result<(), Failure> {
+    // The position may have come back here, and the other be about to drop its copies.
+    let are_still_strays = || {
+        let is_same = server.duties.lock().group_epoch(group) == Some(epoch);
+        is_same.then_some(()).ok_or(Refusal::Unsure)
+    };
+    Ok(server.store.delete(strays, are_still_strays).await?)
+}
+
+async fn good_blocks<F: Future<Output = Result<Fragment, Failure>>>(
+    part: Part,
+    read: impl Fn(Range<u32>) -> F,
+) -> Result<BTreeMap<u32, Bytes>, Failure> {
+    let mut good = BTreeMap::new();
+    for block in 0..part.object.blocks() {
+        match read(block..block + 1).await {
+            Ok(read) => _ = good.insert(block, read.bytes),
+            Err(Failure::Refused(Refusal::Corrupt)) => {}
+            Err(Failure::Refused(Refusal::Missing | Refusal::Unsure)) => break,
+            Err(failure) => return Err(failure),
+        }
+    }
+    Ok(good)
 }

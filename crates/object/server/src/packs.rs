@@ -68,7 +68,7 @@ impl Pack {
     fn verdict(&self, said: &Verdicts) -> Option<Verdict> {
         let verdicts = || self.shares().map(|share| said.get(&share).copied());
         let least = verdicts().flatten().min().unwrap_or(Verdict::Dead);
-        (least <= Verdict::Retained || verdicts().all(|it| it.is_some())).then_some(least)
+        (least == Verdict::Live || verdicts().all(|it| it.is_some())).then_some(least)
     }
 
     fn is_undecided(&self, said: &Verdicts) -> bool {

@@ -60,8 +60,15 @@ impl Rewriter<'_> {
             let mut page = self.server.store.list(keys_of(group, after), PAGE_ITEMS).await.ok()?;
             self.listed = self.listed.saturating_add(page.parts.len() as u32);
             page.parts.retain(|part| exposed.contains_key(&part.object.placement));
+            // These may yet fall to this server: a retired holder has no heir, and a write-off can be undone.
+            let map = self.server.map()?;
+            for part in &page.parts {
+                if map.groups.get(group)?.retires(part.object.placement.positions) {
+                    left.entry(part.object.placement).or_default();
+                }
+            }
             page.parts.retain(|&part| self.server.duties.lock().must_rewrite(part));
-            self.rewrite(&*self.server.map()?, page.parts, &mut left).await;
+            self.rewrite(&map, page.parts, &mut left).await;
             if page.next.is_none() {
                 return Some(left);
             }

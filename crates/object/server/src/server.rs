@@ -63,8 +63,11 @@ impl Server {
 
     pub fn report(&self) -> ObjectReport {
         let strays = self.strays().into_iter().map(|(_, count)| count).sum();
-        let report = self.duties.lock().report();
-        let index = self.store.index();
+        let (index, duties) = (self.store.index(), self.duties.lock());
+        let mut report = duties.report();
+        let retired = index.positions().keys().filter(|it| duties.is_retired(it.0, it.1));
+        report.unsettled.extend(retired.map(|&(group, _)| group));
+        drop(duties);
         let served_bytes = self.served_bytes.load(Relaxed);
         counter!("shoal_served_bytes_total").absolute(served_bytes);
         gauge!("shoal_fragments_lacking").set(report.lacking as f64);
@@ -84,11 +87,13 @@ impl Server {
 
     /// Stores a fragment, which is then in doubt until its shard has vouched for it.
     pub async fn keep(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
-        self.store.put(part, fragment).await?;
+        self.store.put(part, fragment).await.map(|()| self.note_kept(part))
+    }
+
+    fn note_kept(&self, part: Part) {
         let mut duties = self.duties.lock();
         duties.doubt([part.into()]);
         duties.note_held(part);
-        Ok(())
     }
 
     /// Reads some blocks, and has the fragment mended if they are bad.
@@ -222,8 +227,18 @@ impl Server {
     /// Hence the second look at the epoch.
     async fn put(&self, from: Identity, epoch: u64, part: Part, fragment: Fragment) -> Reply {
         self.duties.lock().admit_put(part.group(), epoch)?;
+        // A server may hand over a fragment of an object that also has a retired position.
+        let is_handover = matches!(from, Identity::Server(_));
+        if !is_handover && self.duties.lock().is_in_padding(part.object.placement, epoch) {
+            return Err(Refusal::NoSpace);
+        }
         let job = self.take_disk(from, fragment.bytes.len()).await;
-        self.keep(part, fragment).await?;
+        if is_handover {
+            Box::pin(self.store.inherit(part, fragment)).await?;
+            self.note_kept(part);
+        } else {
+            self.keep(part, fragment).await?;
+        }
         drop(job);
         let mut duties = self.duties.lock();
         if part.index == 0 && matches!(from, Identity::Session(_)) {

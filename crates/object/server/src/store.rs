@@ -212,6 +212,24 @@ impl Store {
     pub async fn put(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         shoal_erasure::verify(&part.object, part.index, &(0..part.object.blocks()), &fragment)
             .map_err(|_| Refusal::Corrupt)?;
+        self.append(part, fragment).await
+    }
+
+    /// As [`Self::put`], of a fragment that may be a [remnant](shoal_erasure::remnant).
+    pub async fn inherit(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
+        match self.put(part, fragment.clone()).await {
+            Err(Refusal::Corrupt) => {}
+            stored => return stored,
+        }
+        shoal_erasure::verify_remnant(&part.object, part.index, &fragment)
+            .or(Err(Refusal::Corrupt))?;
+        self.append(part, fragment).await?;
+        // The read marks it as damaged, so that a sound fragment can replace it.
+        _ = self.get(part, 0..part.object.blocks()).await;
+        Ok(())
+    }
+
+    async fn append(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         if self.probe.hang().now_or_never().is_some() {
             return Err(Refusal::Io);
         }

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use shoal_erasure::Failure;
 use shoal_proto::NodeId;
 use shoal_proto::data::{Object, ObjectId, PlacementGroupId};
-use shoal_proto::group::Group;
+use shoal_proto::group::{Group, MAX_WIDTH};
 use shoal_proto::object::{Cursor, Part, Request};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -54,7 +54,7 @@ async fn survey(server: &Server, id: PlacementGroupId, turns: &Semaphore) -> Res
     let mut turn = turns.acquire().await;
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
-    let holders = group.positions().flat_map(|position| group.holders(position));
+    let holders = (0..MAX_WIDTH as u8).flat_map(|position| group.holders(position));
     let holders: Vec<_> = holders.filter(|&holder| map.is_up(holder)).collect();
     let mut after = None;
     while server.duties.lock().group_epoch(id) == Some(group.epoch) {

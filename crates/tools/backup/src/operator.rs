@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Operator {
     pub(crate) cluster: ClusterId,
     pub(crate) session: Session,
+    /// Other servers take it for a server.
+    pub endpoint: Endpoint,
     key: CapabilityKey,
     managers: Managers,
 }
@@ -31,7 +33,13 @@ impl Operator {
         session.map().has_level(Level::FOUR).then_some(()).ok_or(Error::NeedsLevel)?;
         let keys = endpoint.server_keys().expect("the endpoint is a server's");
         let managers = Managers::new(endpoint, session.map().managers(&[]));
-        Ok(Self { cluster, session, key: keys.capability_key(), managers })
+        Ok(Self {
+            cluster,
+            session,
+            endpoint: endpoint.clone(),
+            key: keys.capability_key(),
+            managers,
+        })
     }
 
     /// What an open for writing would give, whatever the file's mode.

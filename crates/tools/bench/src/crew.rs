@@ -261,7 +261,9 @@ impl Crew {
             }
         };
         let tallies = try_join_all(self.workers.iter_mut().map(finish)).await?;
-        Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
+        let tally = tallies.into_iter().fold(Tally::default(), Tally::merge);
+        tracing::debug!(span = ?tally.span, errors = tally.errors(), "finished {label}");
+        Ok(tally)
     }
 
     /// All that the clients other than mounts have sent since the last barrier, for each of their ranks.

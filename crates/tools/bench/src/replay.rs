@@ -75,8 +75,8 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    pub fn load(paths: &Paths, cast: &Cast) -> Result<Self, Error> {
-        let workload = Workload::open(&paths.workload, |client| cast.doors.contains_key(&client))?;
+    pub fn load(paths: &Paths, clients: &BTreeSet<u32>) -> Result<Self, Error> {
+        let workload = Workload::open(&paths.workload, |client| clients.contains(&client))?;
         let path = paths.history.clone();
         let history = File::options().append(true).open(&path).map_err(about(&path))?;
         Ok(Self { workload, path, history, unwritten: Rc::default(), clock: UnixClock::set() })

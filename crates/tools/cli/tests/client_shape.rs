@@ -140,12 +140,6 @@ fn no_imports_form_a_circle() {
         let all = sources(&name);
         let mut left =
             BTreeMap::from_iter(all.keys().map(|it| (it.clone(), imports(&name, &all, it))));
-        if name == "client" {
-            // The one known circle: the cache holds recent listings, whose type is in the file that fetches them.
-            let [hints, recent] = ["cache/hints", "listing/recent"]
-                .map(|it| it.split('/').map(String::from).collect());
-            left.entry(hints).or_default().remove::<Module>(&recent);
-        }
         // What imports nothing that is left, or is imported by nothing, is in no circle.
         while let Some(outside) = left.keys().find(|it| {
             !left[*it].iter().any(|it| left.contains_key(it))

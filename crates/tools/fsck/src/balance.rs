@@ -62,7 +62,7 @@ impl Balance {
                     self.parents.entry(file).and_modify(|parent| *parent = dir);
                 }
             }
-            Row::Inode(_) | Row::Object(_) => {}
+            Row::Inode(_) | Row::Object(_) | Row::WrittenOff(_) => {}
         }
     }
 

@@ -115,7 +115,7 @@ impl<'a> Census<'a> {
                 self.count_inode(shard, &attr)
             }
             Row::Name { dir, name, entry } => self.count_name(shard, dir, name, entry),
-            Row::Inode(_) | Row::Object(_) => {}
+            Row::Inode(_) | Row::Object(_) | Row::WrittenOff(_) => {}
         }
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use objects::{Objects, check as check_objects};
 pub use paths::paths_of;
-pub use repair::{Repairs, repair};
+pub use repair::{Options, Repairs, repair};
 use serde::Serialize;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Refusal;
@@ -43,15 +43,15 @@ pub enum Error {
     #[error("shard {0} answered another question; do all servers run the same version?")]
     Confused(ShardId),
     #[error(
-        "{0} is out of reach, so what seems lost may not be, and nothing was repaired; \
+        "{0} is out of reach, so what seems lost may not be, and the repair has stopped; \
          see `shoal status`"
     )]
     OutOfReach(String),
     #[error(
-        "what seems lost may be on object servers that the managers have not heard from, so nothing \
-         was repaired; start {0}, or give up their disks with `--without {0}`"
+        "what seems lost may be on object servers that are stopped, so nothing was repaired; \
+         start {0}, or give up their disks with `--without {0}`"
     )]
-    Unstarted(String),
+    Stopped(String),
     #[error("/lost+found is not a directory that only root may enter; rename it, and repair again")]
     Exposed,
     #[error(transparent)]

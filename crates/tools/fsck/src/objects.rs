@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use shoal_erasure::{Failure, Servers};
 use shoal_proto::data::{Object, ObjectId, PlacementGroupId, Verdict};
-use shoal_proto::map::{ClusterMap, Node};
+use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Cursor, Depth, Part, Request};
 use shoal_proto::pool::Pools;
@@ -39,6 +39,10 @@ pub struct Objects {
     pub objects: u64,
     /// Those of which too few sound fragments were found to read them.
     pub missing_objects: u64,
+    /// The same, but a repair has written them off.
+    pub written_off_objects: u64,
+    /// Those that a repair has written off, and that can be read again. The next repair reinstates them.
+    pub returned_objects: u64,
     /// Those that can be read, but lack a fragment.
     pub degraded_objects: u64,
     /// Those that lacked a fragment at first, and had it when they were looked at again.
@@ -54,16 +58,21 @@ pub struct Objects {
     pub retained_objects: u64,
     /// The files of the missing objects, up to a million.
     pub damaged_inodes: BTreeSet<FileId>,
+    /// The same for the written-off objects.
+    pub written_off_inodes: BTreeSet<FileId>,
     /// The inodes of some of the exposed objects.
     pub exposed_files: BTreeSet<FileId>,
     /// Object servers that did not answer. What they hold counts as not found.
     pub silent_servers: BTreeSet<String>,
-    /// Those that were gone.
+    /// Those that were gone, and so were not asked.
     #[serde(skip)]
-    pub(crate) unasked_servers: Vec<Node>,
-    /// The missing objects of `damaged_inodes`.
+    pub(crate) gone_servers: BTreeSet<String>,
+    /// What a repair would write off.
     #[serde(skip)]
     pub(crate) missing: BTreeSet<ObjectId>,
+    /// What a repair would reinstate.
+    #[serde(skip)]
+    pub(crate) returned: Vec<Object>,
 }
 
 impl Objects {
@@ -83,24 +92,33 @@ impl Objects {
         }
     }
 
-    /// Counts a live object that lacked a fragment at the first look.
-    fn count_suspect(&mut self, ids: impl Iterator<Item = ObjectId>, tally: &Tally) {
+    /// Counts an object that lacked a fragment at the first look, and that is live under these `ids`.
+    fn count_suspect(&mut self, ids: &[ObjectId], tally: &Tally) {
         if tally.is_whole() {
             self.mended_objects += 1;
         } else if tally.is_readable() {
             self.degraded_objects += 1;
         } else {
             self.missing_objects += 1;
-            for id in ids {
-                if self.damaged_inodes.len() < MOST_DAMAGED
-                    || self.damaged_inodes.contains(&id.file)
-                {
-                    self.damaged_inodes.insert(id.file);
-                    self.missing.insert(id);
-                }
-            }
+            name_files(&mut self.damaged_inodes, ids);
+            self.missing.extend(ids.iter().filter(|id| self.damaged_inodes.contains(&id.file)));
         }
     }
+
+    /// Counts an object that is written off under these `ids`.
+    fn count_written_off(&mut self, ids: &[ObjectId], tally: &Tally) {
+        if tally.is_readable() {
+            self.returned_objects += 1;
+            self.returned.extend(ids.iter().map(|&id| Object { id, ..tally.object }));
+        } else {
+            self.written_off_objects += 1;
+            name_files(&mut self.written_off_inodes, ids);
+        }
+    }
+}
+
+fn name_files(files: &mut BTreeSet<FileId>, ids: &[ObjectId]) {
+    files.extend(ids.iter().map(|id| id.file).take(MOST_DAMAGED - files.len()));
 }
 
 /// Which of an object's fragments have been found, as a mask of indexes.
@@ -109,6 +127,8 @@ struct Tally {
     found: u16,
     /// The ids under which files refer to it: one, unless it is a pack.
     references: Vec<ObjectId>,
+    /// Those of `references` that a repair has written off.
+    written_off: Vec<ObjectId>,
 }
 
 impl Tally {
@@ -138,10 +158,13 @@ struct Slice {
 }
 
 impl Slice {
-    fn refer(&mut self, object: Object) {
+    fn refer(&mut self, object: Object, is_written_off: bool) {
         if self.groups.contains(&object.placement.group.0) {
-            let tally = Tally { object: object.stored(), found: 0, references: Vec::new() };
-            self.referred.entry(tally.object.id).or_insert(tally).references.push(object.id);
+            let (found, references, written_off) = Default::default();
+            let new = Tally { object: object.stored(), found, references, written_off };
+            let tally = self.referred.entry(new.object.id).or_insert(new);
+            tally.references.push(object.id);
+            tally.written_off.extend(is_written_off.then_some(object.id));
             self.references += 1;
         }
     }
@@ -199,16 +222,17 @@ async fn check_slice(
 ) -> Result<u32, Error> {
     let shards = Shards::of(session, search.progress).await;
     let refer = |_, row| {
-        if let Row::Object(object) = row {
+        if let Row::Object(object) | Row::WrittenOff(object) = row {
             let mut slice = search.slice.borrow_mut();
-            slice.refer(object);
+            slice.refer(object, matches!(row, Row::WrittenOff(_)));
             slice.fit();
         }
     };
     shards.scan(Table::Objects, refer).await?;
 
     let map = latest_map(session).await;
-    objects.unasked_servers.extend(map.nodes.values().filter(|node| node.gone).cloned());
+    let gone = map.nodes.values().filter(|node| node.role == Role::Object && node.gone);
+    objects.gone_servers.extend(gone.map(|node| node.name.clone()));
     let in_use =
         map.groups.servers.keys().filter(|id| map.nodes.get(id).is_some_and(|it| !it.gone));
     join_all(in_use.map(|&id| search.ask(&map, id, search.take_inventory(&map, id, depth)))).await;
@@ -216,7 +240,7 @@ async fn check_slice(
         let referred = &mut search.slice.borrow_mut().referred;
         objects.objects += referred.len() as u64;
         objects.count_exposed(&map, referred.values());
-        referred.retain(|_, tally| !tally.is_whole());
+        referred.retain(|_, tally| !tally.is_whole() || !tally.written_off.is_empty());
     }
 
     for _ in 1..LOOKS {
@@ -238,11 +262,20 @@ async fn check_slice(
     let unreadable = suspects.values().filter(|tally| !tally.is_readable());
     let files = unreadable.flat_map(|tally| &tally.references).map(|id| id.file);
     let deleted = deleted_before_restore(session, &shards, files.collect()).await?;
-    let is_live = |id: &&ObjectId| verdicts[id] == Verdict::Live && !deleted.contains(&id.file);
     for tally in suspects.values() {
-        let live = || tally.references.iter().filter(is_live);
-        if live().next().is_some() {
-            objects.count_suspect(live().copied(), tally);
+        let live = tally.references.iter().filter(|id| verdicts[id] == Verdict::Live);
+        let (unwanted, live): (Vec<_>, Vec<_>) = live.partition(|id| deleted.contains(&id.file));
+        if !live.is_empty() {
+            objects.count_suspect(&live, tally);
+        }
+        if !tally.is_readable() {
+            objects.missing.extend(unwanted);
+        }
+        let is_wanted =
+            |id: &ObjectId| verdicts[id] == Verdict::Retained && !deleted.contains(&id.file);
+        let written_off = Vec::from_iter(tally.written_off.iter().copied().filter(is_wanted));
+        if !written_off.is_empty() {
+            objects.count_written_off(&written_off, tally);
         }
     }
     for ids in &claims {

@@ -1,7 +1,10 @@
 //! Mends what a check has found. Each flaw is checked again at its shard, so the file system may be in use.
+//!
+//! No search can prove that an object is lost, since it may be on a disk that nobody knows of. So a repair
+//! takes nothing from a damaged file: it only *writes off* the missing objects, and that can be undone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -10,14 +13,13 @@ use serde::Serialize;
 use shoal_backup::{Operator, Snapshot};
 use shoal_client::Client;
 use shoal_erasure::Servers;
-use shoal_proto::data::{Extent, ObjectId, SEGMENT_BYTES, Segment};
-use shoal_proto::lock::FencingToken;
+use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Node, Role};
-use shoal_proto::meta::{Answer, Change, Commit, CommitMode, PAGE_ITEMS, Query, Refusal};
-use shoal_proto::object::Depth;
+use shoal_proto::meta::{PAGE_ITEMS, Refusal};
+use shoal_proto::object::{Depth, Part};
 use shoal_proto::quota::{Amount, QUOTA_MASTER};
-use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order, SnapshotPage, SnapshotStep};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId, Timestamp};
+use shoal_proto::recovery::{LOST_AND_FOUND, Order, SnapshotPage, SnapshotStep};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId};
 use tokio::sync::OnceCell;
 
 use crate::census::Flaw;
@@ -37,71 +39,68 @@ pub struct Repairs {
     pub corrected_quotas: u64,
     /// The inodes that have been put into lost+found, each under its number.
     pub lost_and_found: BTreeSet<FileId>,
-    /// The paths that have been removed, as their inodes or some of their bytes are lost.
+    /// The paths that have been removed, as their inodes are lost.
     #[serde(skip)]
     pub removed: BTreeMap<PathBuf, FileId>,
+    /// The files of which objects have been written off.
+    #[serde(skip)]
+    pub written_off: BTreeSet<FileId>,
+    /// The objects that had been written off, and have returned.
+    pub reinstated_objects: u64,
+}
+
+/// How to repair.
+#[derive(Clone, Copy)]
+pub struct Options<'a> {
+    pub depth: Depth,
+    /// Stopped object servers that the repair need not wait for.
+    pub without: &'a [String],
+    pub progress: Progress<'a>,
+    /// Is told of each path before the order to remove it is sent. No later repair could tell of that path.
+    pub removing: &'a dyn Fn(&Path),
+}
+
+impl Default for Options<'_> {
+    fn default() -> Self {
+        Self { depth: Depth::Bytes, without: &[], progress: &drop, removing: &|_| {} }
+    }
 }
 
 /// Returns what is found afterwards. `repairs` has all that was done, even after an error.
-/// `given_up` names object servers that the managers do not know, and that will not come back.
 pub async fn repair(
     client: &Client,
     operator: &Operator,
-    depth: Depth,
-    given_up: &[String],
-    progress: Progress<'_>,
+    options @ Options { depth, progress, .. }: Options<'_>,
     repairs: &mut Repairs,
 ) -> Result<Findings, Error> {
-    let (session, mender) = (client.session(), Mender { client, operator, lost: OnceCell::new() });
+    let session = client.session();
+    let mender = Mender { client, operator, options, lost: OnceCell::new() };
     mender.require_shards().await?;
     let map = operator.map().await?;
     let findings = crate::check(&session, depth, progress).await?;
     mender.require_object_servers(&findings.objects).await?;
     if findings.objects.missing_objects > 0 {
-        mender.require_heirs(&map, given_up).await?;
+        mender.require_possible_holders(&map, &findings.objects).await?;
     }
 
     let mut tree = findings.tree.clone();
     for _ in 0..MOST_PASSES {
-        if !mender.mend_tree(&tree, progress, repairs).await? {
+        if !mender.mend_tree(&tree, repairs).await? {
             break;
         }
         tree = tree::check(&session, progress).await?;
     }
-    if tree.can_be_walked() {
-        mender.set_damaged_aside(&findings.objects, progress, repairs).await?;
-    }
+    mender.mend_objects(&findings.objects, repairs).await?;
     repairs.corrected_quotas = mender.correct_quotas().await?;
-    if findings.is_sound() { Ok(findings) } else { crate::check(&session, depth, progress).await }
+    let is_unchanged = findings.is_sound() && repairs.reinstated_objects == 0;
+    if is_unchanged { Ok(findings) } else { crate::check(&session, depth, progress).await }
 }
 
 struct Mender<'a> {
     client: &'a Client,
     operator: &'a Operator,
+    options: Options<'a>,
     lost: OnceCell<FileId>,
-}
-
-/// A file's segments, as far as they matter to its repair.
-#[derive(Default)]
-struct Damage {
-    /// The file's change time before any was read.
-    changed: Option<Timestamp>,
-    /// Each makes holes of one segment's lost bytes.
-    commits: Vec<Commit>,
-    has_bytes_left: bool,
-    links: u32,
-}
-
-impl Damage {
-    fn note(&mut self, Segment { index, version, extents }: Segment, missing: &BTreeSet<ObjectId>) {
-        let is_lost = |extent: &&Extent| extent.object_id().is_some_and(|id| missing.contains(&id));
-        let holes = Vec::from_iter(extents.iter().filter(is_lost).map(|it| it.offset..it.end()));
-        self.has_bytes_left |= holes.len() < extents.len();
-        if !holes.is_empty() {
-            let mode = CommitMode::Compact { segment: index, version };
-            self.commits.push(Commit { mode, holes, ..Commit::default() });
-        }
-    }
 }
 
 impl Mender<'_> {
@@ -109,48 +108,49 @@ impl Mender<'_> {
         let (session, map) = (self.client.session(), self.operator.map().await?);
         session.refresh_map(map.epoch).await;
         let reports = session.reports(SHARD_TIMEOUT).await;
-        let silent = (0..map.shards.len() as u16).map(ShardId).find(|it| !reports.contains_key(it));
+        let silent = map.shard_ids().find(|it| !reports.contains_key(it));
         silent.map_or(Ok(()), |shard| Err(Error::OutOfReach(format!("shard {shard}"))))
     }
 
-    /// A server that is gone may have the objects that seem missing, unless an operator has given it up.
+    fn needs(&self, node: &Node) -> bool {
+        node.role == Role::Object && !self.options.without.contains(&node.name)
+    }
+
+    /// Every needed object server that is not gone must have answered.
     async fn require_object_servers(&self, objects: &Objects) -> Result<(), Error> {
         let is_missed = |node: &&Node| {
-            let is_needed = !node.gone || (objects.missing_objects > 0 && !node.draining);
             let is_out = !node.up || objects.silent_servers.contains(&node.name);
-            node.role == Role::Object && is_needed && is_out
+            self.needs(node) && !node.gone && is_out
         };
-        // A server that has come back during the check was not asked.
         let map = self.operator.map().await?;
-        let missed = map.nodes.values().chain(&objects.unasked_servers).find(is_missed);
+        let missed = map.nodes.values().find(is_missed);
         missed.map_or(Ok(()), |node| Err(Error::OutOfReach(node.name.clone())))
     }
 
-    /// Fragments may have moved to servers that were added after the backup, which a restored map lacks until
-    /// they start. `map` is from before the check, so its servers were searched.
-    async fn require_heirs(&self, map: &ClusterMap, given_up: &[String]) -> Result<(), Error> {
+    /// Missing objects may be on a server that is gone, or on an heir that was added after the backup, which a
+    /// restored map lacks until the heir starts. `map` is from before the check.
+    async fn require_possible_holders(
+        &self,
+        map: &ClusterMap,
+        objects: &Objects,
+    ) -> Result<(), Error> {
         let servers = Servers::new(self.client.session().endpoint());
-        let asked = map.nodes.iter().filter(|(_, node)| node.role == Role::Object && node.up);
+        let asked = map.nodes.iter().filter(|(_, node)| self.needs(node) && node.up);
         let heirs = try_join_all(asked.map(async |(&id, node)| {
             servers.at(map, id).heirs().await.map_err(|_| Error::OutOfReach(node.name.clone()))
         }));
         let (heirs, forgotten) = (heirs.await?, self.operator.forgotten_servers().await?);
-        let missed = heirs.into_iter().flatten().filter(|(id, name)| {
-            !map.groups.servers.contains_key(id)
-                && !forgotten.contains(id)
-                && !given_up.contains(name)
-        });
-        let missed = Vec::from_iter(BTreeSet::from_iter(missed.map(|(_, name)| name)));
-        if missed.is_empty() { Ok(()) } else { Err(Error::Unstarted(missed.join(","))) }
+        let unknown = (heirs.iter().flatten())
+            .filter(|(id, _)| !map.groups.servers.contains_key(id) && !forgotten.contains(id));
+        let mut missed = BTreeSet::from_iter(unknown.map(|(_, name)| name));
+        missed.extend(objects.gone_servers.iter().chain(&objects.silent_servers));
+        let missed = missed.into_iter().filter(|name| !self.options.without.contains(name));
+        let missed = Vec::from_iter(missed.cloned());
+        if missed.is_empty() { Ok(()) } else { Err(Error::Stopped(missed.join(","))) }
     }
 
     /// Returns whether it has mended any.
-    async fn mend_tree(
-        &self,
-        tree: &Tree,
-        progress: Progress<'_>,
-        repairs: &mut Repairs,
-    ) -> Result<bool, Error> {
+    async fn mend_tree(&self, tree: &Tree, repairs: &mut Repairs) -> Result<bool, Error> {
         // Stripes come first, and a dangling name stays until its path can be found.
         let is_of_stripes = |flaw: &Flaw| matches!(flaw, Flaw::LacksStripes { .. });
         let mut flaws = tree.found.clone();
@@ -160,8 +160,10 @@ impl Mender<'_> {
             flaws.retain(|flaw| flaw.dangling().is_none());
         }
         let dangling = flaws.iter().filter_map(|flaw| Some(flaw.dangling()?.file)).collect();
-        let paths = paths_of(self.client, &dangling, progress).await;
+        let paths = paths_of(self.client, &dangling, self.options.progress).await;
         let paths = BTreeMap::from_iter(paths.into_iter().map(|(path, link)| (link, path)));
+        let doomed = flaws.iter().filter_map(|flaw| paths.get(flaw.dangling()?));
+        doomed.for_each(|path| (self.options.removing)(path));
         let before = repairs.mended_flaws;
         // No name is added or removed while its directory's counts are wrong.
         let (counts, names): (Vec<_>, _) =
@@ -207,68 +209,41 @@ impl Mender<'_> {
         self.order(shard, order).await
     }
 
-    /// A damaged file without a name is spared: it is open, or kept for `shoal undelete`.
-    async fn set_damaged_aside(
-        &self,
-        objects: &Objects,
-        progress: Progress<'_>,
-        repairs: &mut Repairs,
-    ) -> Result<(), Error> {
-        let mut names = BTreeMap::<FileId, Vec<_>>::new();
-        for (path, link) in paths_of(self.client, &objects.damaged_inodes, progress).await {
-            names.entry(link.file).or_default().push((path, link));
-        }
-        let repairs = std::cell::RefCell::new(repairs);
-        // The names go first, so that no program finds zeros where its bytes were.
-        let set_aside = async |(file, names): (FileId, Vec<(PathBuf, Link)>)| {
-            let damage = self.damage(file, &objects.missing).await?;
-            let Some(changed) = damage.changed.filter(|_| !damage.commits.is_empty()) else {
-                return Ok(());
-            };
-            let lost = match damage.has_bytes_left {
-                true => Some(self.lost_and_found().await?),
-                false => None,
-            };
-            let mut changed = Some(changed);
-            for (path, link) in names {
-                let order = Order::SetAside { link, changed: changed.take(), lost };
-                if !self.order(file.shard(), order).await? {
-                    return Ok(());
-                }
-                repairs.borrow_mut().removed.insert(path, file);
-                repairs.borrow_mut().lost_and_found.extend(lost.and(Some(file)));
-            }
-            // The scan for paths misses a name that is made or moved meanwhile.
-            if self.damage(file, &objects.missing).await?.links != u32::from(lost.is_some()) {
-                return Ok(());
-            }
-            let (capability, token) = (self.operator.capability(file), FencingToken::default());
-            for commit in damage.commits {
-                let punch = Change::Commit { capability, commit, token, is_last: false };
-                unless_outdated(self.operator.change(file.shard(), punch).await)?;
-            }
-            Ok(())
-        };
-        stream::iter(names).map(set_aside).buffer_unordered(REPAIRS_AT_ONCE).try_collect().await
+    async fn mend_objects(&self, objects: &Objects, repairs: &mut Repairs) -> Result<(), Error> {
+        self.write_off(objects.missing.iter().copied().collect(), true).await?;
+        repairs.written_off.clone_from(&objects.damaged_inodes);
+        self.rebuild(&objects.returned).await?;
+        self.write_off(objects.returned.iter().map(|it| it.id).collect(), false).await?;
+        repairs.reinstated_objects = objects.returned_objects;
+        Ok(())
     }
 
-    async fn damage(&self, file: FileId, missing: &BTreeSet<ObjectId>) -> Result<Damage, Error> {
-        let (capability, mut damage, mut first) =
-            (self.operator.capability(file), Damage::default(), 0);
-        loop {
-            let query = Query::Segments { capability, first, count: u32::MAX };
-            let answer = unless_outdated(self.operator.query(file.shard(), query).await)?;
-            let Some(Answer::Segments { attr, segments, next }) = answer else {
-                return Ok(Damage::default());
-            };
-            damage.changed.get_or_insert(attr.changed);
-            damage.links = attr.links;
-            segments.into_iter().for_each(|segment| damage.note(segment, missing));
-            if next >= attr.size.div_ceil(SEGMENT_BYTES) {
-                return Ok(damage);
-            }
-            first = next;
+    async fn write_off(&self, mut ids: Vec<ObjectId>, is_lost: bool) -> Result<(), Error> {
+        ids.sort_by_key(|id| id.file.shard());
+        let by_shard = ids.chunk_by(|left, right| left.file.shard() == right.file.shard());
+        for page in by_shard.flat_map(|ids| ids.chunks(PAGE_ITEMS)) {
+            let order = Order::WriteOff { objects: page.into(), is_lost };
+            self.operator.order(page[0].file.shard(), order).await?;
         }
+        Ok(())
+    }
+
+    /// The owners have stopped trying to rebuild what they lack of objects that were written off.
+    async fn rebuild(&self, objects: &[Object]) -> Result<(), Error> {
+        let (map, mut by_owner) = (self.operator.map().await?, BTreeMap::<_, Vec<_>>::new());
+        for part in objects.iter().copied().flat_map(Part::all) {
+            if let Some(owner) = map.groups.owner(part).filter(|&it| map.is_up(it)) {
+                by_owner.entry(owner).or_default().push(part);
+            }
+        }
+        let servers = Servers::new(&self.operator.endpoint);
+        for (owner, parts) in by_owner {
+            for page in parts.chunks(PAGE_ITEMS) {
+                let told = servers.at(&map, owner).mend_lacking(page).await;
+                told.map_err(|_| Error::OutOfReach(map.nodes[&owner].name.clone()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Only the sum over all shards is right, so the count takes a snapshot. Later changes alter the

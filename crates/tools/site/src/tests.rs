@@ -15,6 +15,18 @@ fn config(out: &Path, host: &str, name: &str) -> NodeConfig {
 }
 
 #[test]
+fn servers_and_clients_get_the_networks() {
+    let dir = TempDir::new().unwrap();
+    let out = init_with(&dir, &EXAMPLE.replace("# networks =", "networks =")).unwrap();
+    let client = ClientConfig::load(&out.join("client/client.toml")).unwrap();
+    assert_eq!(config(&out, "oss3", "object-oss3.1").networks, client.networks);
+    assert_eq!(
+        Vec::from_iter(client.networks.into_iter().map(String::from)),
+        ["-ib", "advertised"]
+    );
+}
+
+#[test]
 fn each_host_gets_its_servers_and_clients_get_no_server_key() {
     let dir = TempDir::new().unwrap();
     let out = init_with(&dir, EXAMPLE).unwrap();
@@ -84,7 +96,7 @@ fn a_mistake_in_the_cluster_file_is_named() {
     for (right, wrong, complaint) in [
         ("mds[1-3]", "mds[1-2]", "3 managers, not 2"),
         ("mds[1-4]", "mds[1-4", "not a host list"),
-        ("/var/lib/shoal/meta", "/var/lib/shoal/manager", "meta-mds1 needs an absolute path"),
+        ("/srv/ssd/shoal-meta", "/srv/ssd/shoal-manager", "meta-mds1 needs an absolute path"),
         ("domain = \"rack1\"", "rack = 1", "unknown field `rack`"),
     ] {
         let error =

@@ -16,8 +16,8 @@ use crate::rig::disk::Disk;
 use crate::rig::{Rig, run};
 use crate::{Error, Promise, Verdict};
 
-const SHAPE: Shape = Shape { meta: 4, object: 4, mounts: 2 };
-const FAULTS: [Fault; 8] = [
+pub(super) const SHAPE: Shape = Shape { meta: 4, object: 4, mounts: 2 };
+pub(super) const FAULTS: [Fault; 8] = [
     Fault::Server(Role::Meta, Blow::Kill),
     Fault::Server(Role::Manager, Blow::Kill),
     Fault::Server(Role::Meta, Blow::SilentDeath),
@@ -64,7 +64,10 @@ pub fn backups(dir: &Path, series: &Series) -> Result<Verdict, Error> {
 }
 
 /// A fault may make either command fail. Returns the last backup.
-fn back_up_and_repair(rig: &Rig, is_over: impl Fn() -> bool) -> Result<Option<PathBuf>, Error> {
+pub(super) fn back_up_and_repair(
+    rig: &Rig,
+    is_over: impl Fn() -> bool,
+) -> Result<Option<PathBuf>, Error> {
     let mut last = None;
     for number in (0..).take_while(|_| !is_over()) {
         let dir = rig.cluster.dir().join(format!("backup{number}"));

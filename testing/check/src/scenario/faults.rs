@@ -28,6 +28,7 @@ const FAULTS_TO_AN_AMBUSH: usize = 25;
 const LIBRARY_CLIENTS: u8 = 4;
 /// Where, in the cluster's directory, the copies for old disks are kept.
 const BACKUPS: &str = "backup";
+const WIDENED: &str = "stripes that a busy directory gained";
 
 /// Which faults to draw.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +65,7 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
     let company =
         Company::start(&rig, Cast { libraries: LIBRARY_CLIENTS, preload, repertoire, seed })?;
     let ordeal = Ordeal { rig: &rig, company };
+    let first_stripes = reshape::listed_stripes(&rig)?;
 
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -75,6 +77,15 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
         result
     })?;
     rig.judge(ordeal.company)?;
+    // A broken cluster cannot say, and has failed the run already.
+    if repertoire == Repertoire::Wide
+        && let Ok(stripes) = reshape::listed_stripes(&rig)
+    {
+        rig.count(WIDENED, stripes - first_stripes);
+        if !faults.is_brief {
+            rig.require_some(WIDENED);
+        }
+    }
     if !faults.is_brief {
         // The last restart began every timer anew.
         rig.await_collection(Instant::now() + EVICTION_TIMEOUT)?;

@@ -17,7 +17,7 @@ const BYSTANDERS: u64 = 10_000;
 const TOKENS: u32 = 64;
 const MOVES_TO_A_LISTING: u64 = 100;
 
-fn directory() -> String {
+pub fn directory() -> String {
     format!("{}/all", Topic::LargeListings.directory())
 }
 

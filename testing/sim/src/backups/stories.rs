@@ -1,16 +1,18 @@
 //! Stories of what the object servers keep for a backup and after a restore, and of repairs.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use futures_util::future::try_join_all;
 use shoal_client::{File, OpenFlags};
-use shoal_proto::Caller;
-use shoal_proto::manager::Request;
+use shoal_proto::manager::{Request, Verb};
 use shoal_proto::marks::{self, Mark};
 use shoal_proto::recovery::Retention;
+use shoal_proto::{Caller, Errno};
 
 use super::*;
 use crate::perform::DIRECT_READ;
+use crate::server::Drive;
 use crate::user::tell_of;
 use crate::{BACKUP_SEEDS, PACK_SEEDS};
 
@@ -58,9 +60,13 @@ fn delete_and_wait(cluster: &mut Cluster, numbers: std::ops::Range<u8>) {
 }
 
 fn read(cluster: &mut Cluster, path: String) -> Vec<u8> {
+    try_read(cluster, path, 4 * FILE_BYTES).unwrap()
+}
+
+fn try_read(cluster: &mut Cluster, path: String, len: usize) -> Result<Vec<u8>, Errno> {
     let read = async move |client: &Client, _: &Operator| {
-        let file = client.paths(&Caller::root()).open(&path, DIRECT_READ).await.unwrap();
-        file.read(0, 4 * FILE_BYTES).await.unwrap().to_vec()
+        let file = client.paths(&Caller::root()).open(&path, DIRECT_READ).await?;
+        Ok(file.read(0, len).await?.to_vec())
     };
     operate(cluster, read).unwrap()
 }
@@ -125,7 +131,7 @@ fn beyond_its_bound_a_backup_retains_nothing_and_is_no_longer_whole() {
         assert_eq!((objects.retained_objects, objects.orphan_objects), (0, 0));
         assert!(retention.is_some_and(|it| !it.is_whole), "{retention:?}");
         restore(cluster, |_| &backup);
-        assert_eq!(repair(cluster).unwrap().1.removed.len(), usize::from(FILES));
+        assert_eq!(repair(cluster).unwrap().1.written_off.len(), usize::from(FILES));
     });
 }
 
@@ -151,7 +157,7 @@ fn a_restore_erases_no_later_file_until_collection_is_resumed() {
 }
 
 #[test]
-fn a_repair_removes_the_paths_of_damaged_files_and_saves_the_bytes_that_are_left() {
+fn a_repaired_file_keeps_the_bytes_that_are_left_and_is_whole_once_the_rest_is_overwritten() {
     tell_of(pack_seeds(), |cluster| {
         let dir = tempfile::tempdir().unwrap();
         cluster.world.run_for(15_000);
@@ -163,11 +169,92 @@ fn a_repair_removes_the_paths_of_damaged_files_and_saves_the_bytes_that_are_left
         delete_and_wait(cluster, 1..2);
         restore(cluster, |_| &backup);
         let (findings, repairs) = repair(cluster).unwrap();
-        assert_eq!(Vec::from_iter(repairs.removed.keys()), [Path::new("/1"), Path::new("/2")]);
-        let rest = repairs.removed[Path::new("/2")];
-        assert_eq!((findings.tree.files, repairs.lost_and_found), (2, [rest].into()));
-        let expected = [[2; FILE_BYTES], [0; FILE_BYTES]].concat();
-        assert!(read(cluster, format!("/lost+found/{rest}")) == expected);
+        assert_eq!((findings.tree.files, repairs.written_off.len()), (3, 2));
+        assert_eq!(findings.objects.written_off_inodes, repairs.written_off);
+        assert_eq!(try_read(cluster, "/1".into(), 1), Err(Errno::Io));
+        assert_eq!(try_read(cluster, "/2".into(), FILE_BYTES + 1), Err(Errno::Io));
+        assert!(try_read(cluster, "/2".into(), FILE_BYTES).unwrap() == [2; FILE_BYTES]);
+
+        write(cluster, 2..3, FILE_BYTES / 2);
+        assert_eq!(look(cluster).0.written_off_objects, 2);
+        write(cluster, 2..3, FILE_BYTES);
+        assert!(read(cluster, "/2".into()) == [2; 2 * FILE_BYTES]);
+        assert_eq!(look(cluster).0.written_off_objects, 1);
+    });
+}
+
+/// Nothing that runs knows of the later servers: the restored map lacks them, and all the others' disks are new.
+#[test]
+fn a_repair_gives_up_nothing_that_unknown_stopped_servers_have() {
+    tell_of(pack_seeds(), |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        cluster.world.run_for(15_000);
+        write(cluster, 0..1, 0);
+        write(cluster, 1..FILES, 0);
+        let backup = back_up(cluster, dir.path(), LIMIT);
+        let earlier = cluster.hosts_of(Some(Role::Object));
+        earlier.iter().for_each(|_| cluster.add_server(Role::Object));
+        let later = cluster.hosts_of(Some(Role::Object)).split_off(earlier.len());
+        cluster.world.run_for(15_000);
+        earlier.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+        cluster.world.run_for(60_000);
+
+        restore(cluster, |_| &backup);
+        earlier.iter().chain(&later).for_each(|&host| cluster.kill(host));
+        for &host in &earlier {
+            cluster.put_in(host, Drive::empty());
+            cluster.start(host);
+        }
+        cluster.world.run_for(15_000);
+        cluster.operate(earlier[0], Verb::Vouch);
+        let listed = repair(cluster).unwrap().1.written_off;
+        cluster.order(Request::ResumeCollection);
+        cluster.world.run_for(EMPTYING);
+
+        later.iter().for_each(|&host| cluster.start(host));
+        cluster.world.run_for(EMPTYING);
+        for nth in 0..FILES {
+            assert!(read(cluster, format!("/{nth}")) == [nth; FILE_BYTES]);
+        }
+        assert_eq!(listed.len(), usize::from(FILES));
+        let (Findings { objects, .. }, repairs) = repair(cluster).unwrap();
+        assert_eq!(repairs.reinstated_objects, objects.objects);
+        let amiss =
+            [objects.written_off_objects, objects.returned_objects, objects.degraded_objects];
+        assert_eq!(amiss, [0; 3]);
+    });
+}
+
+#[test]
+fn a_repair_takes_no_drain_for_leave_to_do_without_a_server() {
+    tell_of(pack_seeds(), |cluster| {
+        cluster.world.run_for(15_000);
+        let holders = cluster.hosts_of(Some(Role::Object));
+        let bytes = |cluster: &Cluster, host| cluster.servers[&host].drive.fragment_bytes();
+        let before = Vec::from_iter(holders.iter().map(|&host| (host, bytes(cluster, host))));
+        write(cluster, 7..8, 0);
+        let (lost, _) = before.into_iter().max_by_key(|it| bytes(cluster, it.0) - it.1).unwrap();
+        holders.iter().for_each(|&host| cluster.kill(host));
+        holders.iter().for_each(|_| cluster.add_server(Role::Object));
+        holders.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+        cluster.world.run_for(EMPTYING);
+        let names = Vec::from_iter(holders.iter().map(|&it| cluster.world.name(it).to_owned()));
+        let [refused, done] = [Vec::new(), names].map(|without| {
+            let repair = async move |client: &Client, operator: &Operator| {
+                let options = Options { without: &without, ..Options::default() };
+                shoal_fsck::repair(client, operator, options, &mut Repairs::default()).await
+            };
+            operate(cluster, repair).unwrap()
+        });
+        assert!(matches!(refused, Err(shoal_fsck::Error::Stopped(_))), "{refused:?}");
+        assert_eq!(done.unwrap().objects.written_off_objects, 1);
+        cluster.world.run_for(EMPTYING);
+
+        holders.iter().filter(|&&host| host != lost).for_each(|&host| cluster.start(host));
+        cluster.world.run_for(30_000);
+        assert!(read(cluster, "/7".into()) == [7; FILE_BYTES]);
+        assert_eq!(repair(cluster).unwrap().1.reinstated_objects, 1);
+        assert_eq!(look(cluster).0.degraded_objects, 0);
     });
 }
 
@@ -196,14 +283,103 @@ fn a_repair_makes_a_sound_tree_of_shards_that_are_of_different_times() {
         total.lost_and_found.extend(repairs.lost_and_found);
         total.removed.extend(repairs.removed);
     });
-    let Repairs { mended_flaws, corrected_quotas, lost_and_found, removed } = total.take();
+    let Repairs { mended_flaws, corrected_quotas, lost_and_found, removed, .. } = total.take();
     assert!(mended_flaws > 20 && corrected_quotas > 0, "{mended_flaws}, {corrected_quotas}");
     assert!(!lost_and_found.is_empty() && !removed.is_empty());
 }
 
+/// Restores shard 0, which has the root's names, from another time than the other shards. Before the later
+/// backup, nested directories are made, on several shards.
+fn restore_root_apart(cluster: &mut Cluster, is_root_later: bool) {
+    let dir = tempfile::tempdir().unwrap();
+    cluster.world.run_for(15_000);
+    let earlier = back_up(cluster, &dir.path().join("earlier"), LIMIT);
+    make_directories(cluster, nested_paths().collect());
+    let later = back_up(cluster, &dir.path().join("later"), LIMIT);
+    restore(cluster, |group| if (group.0 == 0) == is_root_later { &later } else { &earlier });
+    cluster.world.run_for(15_000);
+}
+
+fn nested_paths() -> impl Iterator<Item = String> {
+    (1..20).map(|depth| "/d".repeat(depth))
+}
+
+fn make_directories(cluster: &mut Cluster, paths: Vec<String>) {
+    let make = async move |client: &Client, _: &Operator| {
+        for path in &paths {
+            client.paths(&Caller::root()).mkdir(path, 0o755).await.unwrap();
+        }
+    };
+    operate(cluster, make).unwrap();
+}
+
+#[test]
+fn a_repair_lets_only_root_into_lost_and_found() {
+    tell_of(pack_seeds(), |cluster| {
+        restore_root_apart(cluster, false);
+        make_directories(cluster, vec!["/lost+found".into()]);
+        assert!(matches!(repair(cluster), Err(Failure::Damage(it)) if it.contains("Exposed")));
+        let remove = async |client: &Client, _: &Operator| {
+            client.paths(&Caller::root()).rmdir("/lost+found").await.unwrap();
+        };
+        operate(cluster, remove).unwrap();
+        let found = repair(cluster).unwrap().1.lost_and_found.pop_first().unwrap();
+        let stat = async move |client: &Client, _: &Operator| {
+            let path = format!("/lost+found/{found}");
+            for (caller, refusal) in
+                [(Caller::root(), None), (Caller::new(1000, 1000), Some(Errno::Denied))]
+            {
+                assert_eq!(client.paths(&caller).stat(&path).await.err(), refusal);
+            }
+            client.paths(&Caller::root()).stat("/lost+found").await.unwrap().access
+        };
+        let access = operate(cluster, stat).unwrap();
+        assert_eq!((access.uid, access.mode), (0, 0o700));
+    });
+}
+
+#[test]
+fn a_repair_that_is_killed_has_told_of_every_path_that_it_has_removed() {
+    tell_of(pack_seeds(), |cluster| {
+        restore_root_apart(cluster, true);
+        let repair_a_little = async |client: &Client, operator: &Operator| {
+            let names = async || {
+                let (root, mut paths) = (Caller::root(), BTreeSet::new());
+                for dir in [String::new()].into_iter().chain(nested_paths()) {
+                    let Ok(mut names) = client.paths(&root).list(format!("{dir}/"), false).await
+                    else {
+                        break;
+                    };
+                    while let Ok(Some(listed)) = names.next().await {
+                        paths.insert(PathBuf::from(format!("{dir}/{}", listed.name)));
+                    }
+                }
+                paths
+            };
+            let (before, told) = (names().await, RefCell::new(BTreeSet::new()));
+            let removing = &|path: &Path| _ = told.borrow_mut().insert(path.to_owned());
+            let (options, mut done) =
+                (Options { removing, ..Options::default() }, Repairs::default());
+            let first_removal = async {
+                while names().await.is_superset(&before) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = first_removal => {}
+                ended = shoal_fsck::repair(client, operator, options, &mut done) => panic!("{ended:?}"),
+            }
+            sleep(Duration::from_secs(5)).await;
+            assert!((&before - &names().await).is_subset(&told.borrow()));
+        };
+        operate(cluster, repair_a_little).unwrap();
+    });
+}
+
 /// Counts the inodes that a program can reach from the root.
 async fn walk(client: &Client) -> u64 {
-    let (root, mut reached) = (Caller::root(), std::collections::BTreeSet::new());
+    let (root, mut reached) = (Caller::root(), BTreeSet::new());
     let mut agenda = vec![String::from("/")];
     while let Some(path) = agenda.pop() {
         let attr = client.paths(&root).lstat(&path).await.expect(&path);

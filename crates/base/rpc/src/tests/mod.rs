@@ -1,6 +1,7 @@
 //! Real endpoints, on a network and a clock that the test controls.
 
 mod attacks;
+mod control;
 mod corruption;
 mod traffic;
 

@@ -8,8 +8,8 @@ use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, FileId, HashMap, Kind, Stripes, Time};
 
 use super::Topic;
+use super::listings::RecentListings;
 use super::trail::Trail;
-use crate::listing::RecentListings;
 
 /// A client roams if it asks its way into this many directories within a lease.
 const ROAMING_LOOKUPS: u32 = 16;

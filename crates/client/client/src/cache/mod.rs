@@ -8,6 +8,7 @@ mod fact;
 mod habits;
 mod hints;
 mod lease;
+mod listings;
 mod publisher;
 #[cfg(test)]
 mod tests;

@@ -34,7 +34,7 @@ impl File {
             connection.with_cache(|cache, now| cache.prove_file(now, self.id()))?;
         data.lend_until_written(attr.version, withdraw.clone()).then_some(())?;
         let ticket = data.mirror(&binding.link(), attr.version, wanted).await?.ticket();
-        (!binding.has_ended() && self.check_read(&binding).is_ok()).then_some(Loan {
+        (!binding.has_ended() && !self.is_lost()).then_some(Loan {
             ticket,
             size: attr.size,
             proof,

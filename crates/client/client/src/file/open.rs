@@ -75,7 +75,7 @@ impl Client {
         node: NewNode,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
-        self.map().has_level(Level::FOUR).then_some(()).ok_or(Errno::Unsupported)?;
+        self.map().require_level(Level::FOUR)?;
         let create = Change::CreateUnnamed { dir, node, open: flags.rights };
         for _ in 0..RACES {
             let start = self.start_open().await?;

@@ -21,7 +21,6 @@ use tokio::sync::mpsc;
 
 pub use memory::ListingMemory;
 use memory::{Names, decode};
-pub(crate) use recent::RecentListings;
 
 use crate::request::unpack;
 use crate::{Budget, Client};
@@ -122,7 +121,8 @@ impl Client {
         let (parent, Snapshot { pages, attrs, .. }) = lister.snapshot().await?;
         let pages = Arc::<[KeptPage]>::from(pages);
         if attributes == Attributes::Cached && pages.len() > 1 {
-            self.peek(|cache, _| cache.hints.listings.note(dir, &pages));
+            let pages = pages.iter().map(|it| ((it.shard, it.after.clone()), it.end));
+            self.peek(|cache, _| cache.hints.listings.note(dir, pages));
         }
         let done = pages.partition_point(|it| it.round == 0 || attributes != Attributes::Listed);
         let ahead = (done < pages.len()).then(|| {

@@ -95,7 +95,7 @@ impl Objects {
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
         let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
         let mut outage_ended = Duration::ZERO;
-        let mut turn = None;
+        let (mut turn, mut full_since) = (None, None);
         loop {
             let credit = match first_credit {
                 None => effort.await_credit(&*self.cluster, len as u64, CALL_TIMEOUT).await,
@@ -141,7 +141,9 @@ impl Objects {
                 },
                 Err(Unplaceable::NoSpace) => {
                     drop((credit, first_credit.take()));
-                    if called.elapsed() > TRASH_PATIENCE || !self.cluster.ask_for_room().await {
+                    let refused_for = full_since.get_or_insert_with(Instant::now).elapsed();
+                    let is_late = refused_for > TRASH_PATIENCE || called.elapsed() > CALL_TIMEOUT;
+                    if is_late || !self.cluster.ask_for_room(refused_for).await {
                         return Err(Errno::NoSpace);
                     }
                     tokio::time::sleep(TRASH_PERIOD).await;

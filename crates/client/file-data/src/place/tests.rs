@@ -7,6 +7,7 @@ use fastrand::Rng;
 use shoal_placement::{Reports, holdings, plan, problems};
 use shoal_proto::NameKey;
 use shoal_proto::group::losses_to_survive;
+use shoal_proto::level::{Level, Switch};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{Node, Role};
 use shoal_proto::object::ObjectReport;
@@ -27,6 +28,26 @@ struct Site {
     written: Vec<Written>,
     random: Rng,
     last: u32,
+}
+
+fn place_at_random(map: &ClusterMap, random: &mut Rng) -> Result<Placement, Unplaceable> {
+    let (pools, target) = (Pools::of(map), Target::Prefer(PoolName::DEFAULT));
+    let pool = pools.resolve(target.pool());
+    let layout = Layout::default();
+    let len = [4 << 10, 100 << 10, object_bytes(map, pool, layout)][random.usize(..3)];
+    let (session, turn) = (SessionId(random.u64(..)), Turn::default());
+    let (file, is_pack, was_refused) = (FileId(1), false, false);
+    let wish = Wish { file, is_pack, layout, target, len, session, turn, was_refused };
+    let salt = random.u64(..);
+    let condition = |server: NodeId| match map.is_up(server) {
+        true => Condition::Fit { load: salt.wrapping_mul(u64::from(server.0)) },
+        false => Condition::Down,
+    };
+    let Plan { placement, .. } = choose(map, pool, wish, condition)?;
+    let spread = Spread::of(&map.nodes, map.groups.get(placement.group).unwrap());
+    let is_exposed = pool.promise.exposes(placement, &spread.after_exile());
+    assert!(!is_exposed, "{placement:?} would be written again and again");
+    Ok(placement)
 }
 
 impl Site {
@@ -70,6 +91,7 @@ impl Site {
     /// One plan, after every server has caught up with the last, and some writes under it.
     fn step(&mut self) -> bool {
         self.reports.values_mut().for_each(|(_, report)| report.epoch = self.map.epoch);
+        self.rewrite_retired();
         let planned = plan(&self.map, &self.reports);
         let has_changed = planned.map(|groups| self.map.groups = groups).is_some();
         self.map.epoch += 1;
@@ -78,6 +100,24 @@ impl Site {
             self.written.iter().for_each(|written| self.assert_survives(written));
         }
         has_changed
+    }
+
+    /// As the servers do while none is missed. Each object keeps the promise that it was written with.
+    fn rewrite_retired(&mut self) {
+        let is_quiet = self.map.nodes.values().all(|node| node.up || !node.stays());
+        let (mut random, mut unsettled) = (Rng::with_seed(self.map.epoch), BTreeSet::new());
+        for at in 0..self.written.len() {
+            let Placement { group, positions, .. } = self.written[at].placement;
+            if self.map.groups.get(group).unwrap().retires(positions) {
+                match place_at_random(&self.map, &mut random) {
+                    Ok(placement) if is_quiet => self.written[at].placement = placement,
+                    _ => _ = unsettled.insert(group),
+                }
+            }
+        }
+        for (_, report) in self.reports.values_mut() {
+            report.unsettled = unsettled.iter().copied().collect();
+        }
     }
 
     fn settle(&mut self) {
@@ -90,26 +130,10 @@ impl Site {
     }
 
     fn write(&mut self) {
-        let (pools, target) = (Pools::of(&self.map), Target::Prefer(PoolName::DEFAULT));
-        let pool = pools.resolve(target.pool());
-        let (layout, random) = (Layout::default(), &mut self.random);
-        let len = [4 << 10, 100 << 10, object_bytes(&self.map, pool, layout)][random.usize(..3)];
-        let (session, turn) = (SessionId(random.u64(..)), Turn::default());
-        let (file, is_pack, was_refused) = (FileId(1), false, false);
-        let wish = Wish { file, is_pack, layout, target, len, session, turn, was_refused };
-        let salt = random.u64(..);
-        let condition = |server: NodeId| match self.map.is_up(server) {
-            true => Condition::Fit { load: salt.wrapping_mul(u64::from(server.0)) },
-            false => Condition::Down,
-        };
         let staying = Vec::from_iter(self.map.nodes.values().filter(|node| node.stays()));
         let domains = BTreeSet::from_iter(staying.iter().map(|node| &node.domain));
-        match choose(&self.map, pool, wish, condition) {
-            Ok(Plan { placement, .. }) => {
-                let spread =
-                    Spread::of(&self.map.nodes, self.map.groups.get(placement.group).unwrap());
-                let is_exposed = pool.promise.exposes(placement, &spread.after_exile());
-                assert!(!is_exposed, "{placement:?} would be written again and again");
+        match place_at_random(&self.map, &mut self.random) {
+            Ok(placement) => {
                 let (servers, domain) = (losses_to_survive(staying.len()), domains.len() >= 3);
                 self.written.push(Written { placement, servers, domain });
             }
@@ -149,12 +173,14 @@ impl Site {
 
 #[test]
 fn whenever_a_changing_cluster_is_healthy_every_object_survives_what_it_was_promised() {
-    for seed in 0..300 {
-        println!("seed {seed}");
+    // Groups narrow only from level 4 on.
+    for (seed, level) in (0..300).flat_map(|seed| [(seed, Level(3)), (seed, Level::FOUR)]) {
+        println!("seed {seed} at level {level}");
         let mut random = Rng::with_seed(seed);
         let (servers, domains) = (random.usize(1..=12), random.u32(1..=5));
         let mut site =
             Site::new(seed, &Vec::from_iter((0..servers).map(|_| random.u32(..domains))));
+        site.map.level = Switch::at(level);
         for _ in 0..30 {
             site.change_at_random();
             if random.bool() { site.settle() } else { _ = site.step() }

@@ -26,11 +26,13 @@ pub(super) async fn begin(
     if !sb.client.map().has_level(Level::FOUR) {
         return Err(Errno::Unsupported);
     }
-    // The kernel checks neither of these for an `ioctl`.
+    // The kernel checks none of these for an `ioctl`.
     if request.is_confined_root(Capability::Administer) {
         return Err(Errno::NotPermitted);
     }
     let user = sb.users.get(request.caller.uid);
+    user.check_writable_mount(thread.id, dir)?;
+    // The walk passes under other mounts.
     if !request.caller.is_root()
         && !sb.processes.has_only_writable_mounts(thread, user.is_trusted()).await
     {

@@ -51,7 +51,11 @@ pub const BYTES_BY_POOL_XATTR: &str = "shoal.bytes_by_pool";
 pub const POOLS_XATTR: &str = "system.shoal.pools";
 /// Begins the names that [`migrate_xattr`] makes.
 const MIGRATE_XATTR: &str = "system.shoal.migrate.";
-const OWN_XATTRS: [&str; 10] = [
+/// A thread removes this before each step of a migration, and before an undelete. The kernel passes those on
+/// from a read-only bind mount, but refuses this. It gives `ENODATA`, so that no watcher hears of a change.
+pub const WRITABLE_XATTR: &str = "system.shoal.writable";
+const OWN_XATTRS: [&str; 11] = [
+    WRITABLE_XATTR,
     BYTES_BY_POOL_XATTR,
     POOLS_XATTR,
     LAYOUT_XATTR,
@@ -230,6 +234,7 @@ impl Xattrs {
             Ok(POOLS_XATTR) => codec::encode(&client.pools()).into(),
             Ok(name) if let Some(step) = name.strip_prefix(MIGRATE_XATTR) => {
                 self.sb.check_writable()?;
+                self.sb.users.get(caller.uid).check_writable_mount(request.thread.id, file)?;
                 if self.lacks_owner_s_powers(request, file).await? {
                     return Err(Errno::NotPermitted);
                 }
@@ -270,6 +275,10 @@ impl Xattrs {
                     [layout.pool, layout.first_pool].into_iter().filter(|it| !it.is_default());
                 named.try_for_each(|pool| client.check_pool(pool))?;
                 set(SetAttr { layout: Some(layout), ..SetAttr::default() }).await
+            }
+            WRITABLE_XATTR => {
+                self.sb.users.get(caller.uid).note_writable_mount(request.thread.id, file);
+                Err(Errno::NoAttribute)
             }
             STRIPES_XATTR => client.split(caller, file, decimal(value)?).await,
             PROJECT_XATTR if request.is_confined_root(Capability::Administer) => {

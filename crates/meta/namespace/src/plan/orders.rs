@@ -1,6 +1,6 @@
 //! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
 
-use shoal_proto::meta::NewNode;
+use shoal_proto::meta::{NewNode, PAGE_ITEMS};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
     Attr, Capability, Entry, Errno, FileId, Kind, Name, Rights, SessionId, Stripes, Timestamp,
@@ -39,9 +39,9 @@ impl Planner<'_> {
                 self.here(Step::Repair(Repair::Links(file, links)))
             }
             Order::Adopt { file, changed, lost } => self.adopt(file, changed, lost),
-            Order::SetAside { ref link, changed, lost } => {
-                changed.map(|changed| self.unchanged(link.file, changed)).transpose()?;
-                self.set_aside(link, lost)
+            Order::WriteOff { ref objects, is_lost } => {
+                require(objects.len() <= PAGE_ITEMS, Errno::Invalid)?;
+                self.here(Step::Repair(Repair::WriteOff { objects: objects.clone(), is_lost }))
             }
             Order::CountNames(dir) => {
                 self.own_stripe(dir)?;
@@ -87,27 +87,6 @@ impl Planner<'_> {
             self.here(Step::Repair(Repair::Links(file, 1)))?;
         }
         self.here(Step::Renamed { file, parent: attr.parent.and(Some(lost)) })
-    }
-
-    fn set_aside(&mut self, link @ &Link { file, .. }: &Link, lost: Option<FileId>) -> Planned {
-        let (from, name) = (self.place_of(link)?, Name::new(file.to_string())?);
-        require(from.entry.is_some_and(|entry| entry.kind == Kind::File), Errno::Invalid)?;
-        self.require_mutable(file)?;
-        self.own_node(file)?;
-        self.here(Step::Repair(Repair::Salvage(file)))?;
-        match lost.map(|lost| self.place_in_lost_and_found(lost, &name)).transpose()? {
-            Some(to) if (to.dir, to.name) == (from.dir, from.name) => return Ok(Outcome::Done),
-            Some(to) if to.entry.is_none() => {
-                self.bind(&to, from.entry);
-                self.steps.push((file.shard(), Step::Renamed { file, parent: None }));
-            }
-            to => {
-                require(to.is_none_or(|to| to.entry == from.entry), Errno::Exists)?;
-                self.steps.push((file.shard(), Step::Unlink(file)));
-            }
-        }
-        self.bind(&from, None);
-        Ok(Outcome::Done)
     }
 
     fn add_missing_stripes(&mut self, dir: FileId, parent: FileId) -> Planned {

@@ -98,6 +98,7 @@ pub struct World {
     pub deaf: Option<ShardId>,
     /// Whether the logs commit nothing for now.
     pub is_slow: bool,
+    pub is_short_of_space: bool,
     pub random: fastrand::Rng,
     pub session: SessionId,
     pub caller: Caller,
@@ -177,6 +178,7 @@ impl World {
             unreliability: 0.0,
             deaf: None,
             is_slow: false,
+            is_short_of_space: false,
             random: fastrand::Rng::with_seed(seed),
             session: SessionId(1),
             caller: Caller::root(),
@@ -316,7 +318,7 @@ impl World {
             },
             is_confirmed: true,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
-            is_short_of_space: false,
+            is_short_of_space: self.is_short_of_space,
             store: &mut Metered(&mut server.store, &cost),
             proposals: &mut server.log,
             outputs: &mut outputs,
@@ -557,7 +559,7 @@ impl World {
                             assert_eq!(self.locate(dir, &name), shard);
                             names.push((dir, entry.file));
                         }
-                        Row::Object(_) => unreachable!(),
+                        Row::Object(_) | Row::WrittenOff(_) => unreachable!(),
                     }
                 }
             }

@@ -130,10 +130,26 @@ impl Record {
     /// Reads some blocks, and fails unless they match their checksums.
     pub fn read(
         &self,
+        read: impl FnMut(Range<u64>) -> io::Result<Bytes>,
+        blocks: &Range<u32>,
+    ) -> io::Result<Fragment> {
+        let (Part { object, index }, fragment) = (self.part, self.read_unverified(read, blocks)?);
+        shoal_erasure::verify(&object, index, blocks, &fragment).map_err(io::Error::other)?;
+        Ok(fragment)
+    }
+
+    fn is_torn(&self, file: &dyn File) -> bool {
+        let Part { object, index } = self.part;
+        let read = self.read_unverified(|range| file.read(range), &(0..object.blocks()));
+        !read.is_ok_and(|it| shoal_erasure::verify_remnant(&object, index, &it).is_ok())
+    }
+
+    fn read_unverified(
+        &self,
         mut read: impl FnMut(Range<u64>) -> io::Result<Bytes>,
         blocks: &Range<u32>,
     ) -> io::Result<Fragment> {
-        let Part { object, index } = self.part;
+        let object = self.part.object;
         let sum_at = |block: u32| self.offset + LABEL_BYTES + SUM_BYTES * u64::from(block);
         let byte_at =
             |byte: usize| self.span().end - u64::from(object.fragment_bytes()) + byte as u64;
@@ -146,10 +162,7 @@ impl Record {
             let sums = read(sum_at(blocks.start)..sum_at(blocks.end))?;
             (sums, read(byte_at(wanted.start)..byte_at(wanted.end))?)
         };
-        let fragment =
-            Fragment { bytes, sums: blocks.clone().map(|_| sums.get_u64_le()).collect() };
-        shoal_erasure::verify(&object, index, blocks, &fragment).map_err(io::Error::other)?;
-        Ok(fragment)
+        Ok(Fragment { bytes, sums: blocks.clone().map(|_| sums.get_u64_le()).collect() })
     }
 }
 
@@ -211,7 +224,7 @@ fn search(
         next = record.span().end;
         // A loss of power may have kept a label of the last batch and lost what follows it.
         let is_synced = offset + TAIL_BYTES < size && !record.is_punched(file);
-        if is_synced || record.read(|range| file.read(range), &(0..part.object.blocks())).is_ok() {
+        if is_synced || !record.is_torn(file) {
             records.push(record);
         } else {
             debris.push(record.span());

@@ -100,6 +100,9 @@ struct Worker {
 pub async fn work(assignment: Assignment) -> Result<(), Error> {
     let Assignment { config, conductor, role, shape, clients, like, replay } = assignment;
     let mut wire = muster::dial(&conductor).await?;
+    // A large workload takes so long to read that open sessions would be evicted meanwhile.
+    let numbers = clients.iter().map(|&(client, _)| client).collect();
+    let script = replay.map(|paths| Script::load(&paths, &numbers)).transpose()?;
     let connect = async |(client, mount)| {
         let door = match (mount, like) {
             (Some(mount), _) => Door::Mount(Arc::new(Mount(mount))),
@@ -112,7 +115,6 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     };
     let doors = stream::iter(clients).map(connect).buffer_unordered(SESSIONS_AT_ONCE);
     let cast = Cast { shape, doors: doors.try_collect().await? };
-    let script = replay.map(|paths| Script::load(&paths, &cast)).transpose()?;
     wire.send(&Hello::Worker(role)).await?;
 
     let (gate, unfinished, sent_at_barrier, analysis) = Default::default();

@@ -1,10 +1,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Serialize, Serializer};
 use shoal_client::Client;
-use shoal_fsck::{Findings, Repairs};
+use shoal_fsck::{Findings, Objects, Options, Repairs};
 use shoal_proto::FileId;
 use shoal_proto::object::Depth;
 
@@ -13,7 +13,8 @@ use crate::reach::Reach;
 
 /// Check names, inodes and objects against each other, while the file system is in use.
 ///
-/// It fails if a name dangles, an inode is unreachable or miscounted, or an object cannot be read.
+/// It fails if a name dangles, an inode is unreachable or miscounted, or an object cannot be read
+/// and has not been written off.
 /// Degraded or exposed objects and orphans are no failure: the servers see to those by themselves.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -23,11 +24,11 @@ pub struct Args {
     /// Trust the object servers' indexes, instead of having them read every byte.
     #[arg(long)]
     quick: bool,
-    /// Mend names, link counts and quotas, and move what is left of unreachable or damaged files into
-    /// /lost+found. The paths of damaged files are removed, and listed. This takes the servers' key.
+    /// Mend names, link counts and quotas, put unreachable files into /lost+found, and write missing
+    /// objects off. Damaged files stay where they are, and are listed. This takes the servers' key.
     #[arg(long)]
     repair: bool,
-    /// Repair without these object servers, which were added after the restored backup and are lost for good.
+    /// Repair without these stopped object servers. If they return, so do the bytes that they have.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "repair")]
     without: Vec<String>,
     #[command(flatten)]
@@ -69,32 +70,32 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
     let findings = match &mut repairs {
         Some(repairs) => {
             let operator = args.reach.operator(client)?;
-            let outcome =
-                shoal_fsck::repair(client, &operator, depth, &args.without, &progress, repairs)
-                    .await;
-            // No later run could tell of the paths that are gone.
-            outcome.inspect_err(|_| losses(repairs).for_each(|loss| eprintln!("{loss}")))?
+            let removing = &|path: &Path| {
+                shown.suspend(|| eprintln!("removing {}, whose inode is lost", escaped(path)))
+            };
+            let options = Options { depth, without: &args.without, progress: &progress, removing };
+            shoal_fsck::repair(client, &operator, options, repairs).await?
         }
         None => shoal_fsck::check(&client.session(), depth, &progress).await?,
     };
-    let damaged = match findings.tree.can_be_walked() {
-        true => shoal_fsck::paths_of(client, &findings.objects.damaged_inodes, &progress).await,
+    let Objects { damaged_inodes, written_off_inodes, .. } = &findings.objects;
+    let paths = match findings.tree.can_be_walked() {
+        true => {
+            shoal_fsck::paths_of(client, &(damaged_inodes | written_off_inodes), &progress).await
+        }
         false => BTreeMap::new(),
     };
-    let damaged = damaged.into_iter().map(|(path, link)| (path, link.file));
-    let removed = repairs.iter().flat_map(|repairs| repairs.removed.clone());
-    Ok(Report { findings, damaged_files: damaged.chain(removed).collect(), repairs })
-}
-
-/// A line for each path that a repair has removed, and for each other inode that it has put into lost+found.
-fn losses(Repairs { removed, lost_and_found, .. }: &Repairs) -> impl Iterator<Item = String> {
-    let named = BTreeSet::from_iter(removed.values());
-    let removed = removed.iter().map(|(path, file)| match lost_and_found.contains(file) {
-        true => format!("{} has lost data; the rest is /lost+found/{file}", escaped(path)),
-        false => format!("{} is lost", escaped(path)),
-    });
-    let unreachable = lost_and_found.iter().filter(move |file| !named.contains(file));
-    removed.chain(unreachable.map(|file| format!("no path led to what is now /lost+found/{file}")))
+    let paths_to = |files: &BTreeSet<FileId>| {
+        let paths = paths.iter().filter(|(_, link)| files.contains(&link.file));
+        BTreeMap::from_iter(paths.map(|(path, link)| (path.clone(), link.file)))
+    };
+    let [mut damaged_files, written_off_files] = [damaged_inodes, written_off_inodes].map(paths_to);
+    if let Some(repairs) = &repairs {
+        // An earlier repair may have been killed before it could list what it wrote off.
+        damaged_files.extend(written_off_files.clone());
+        damaged_files.extend(repairs.removed.clone());
+    }
+    Ok(Report { findings, repairs, damaged_files, written_off_files })
 }
 
 #[derive(Serialize)]
@@ -106,6 +107,8 @@ struct Report {
     /// From the file system's root.
     #[serde(serialize_with = "as_paths")]
     damaged_files: BTreeMap<PathBuf, FileId>,
+    #[serde(serialize_with = "as_paths")]
+    written_off_files: BTreeMap<PathBuf, FileId>,
 }
 
 /// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
@@ -113,6 +116,22 @@ fn as_paths<S: Serializer>(files: &BTreeMap<PathBuf, FileId>, out: S) -> Result<
     out.collect_seq(
         files.keys().map(|path| path.to_str().map_or_else(|| escaped(path), Into::into)),
     )
+}
+
+/// A line for each path of the `files`, and for each of them that has none.
+fn list(
+    f: &mut fmt::Formatter<'_>,
+    files: &BTreeSet<FileId>,
+    paths: &BTreeMap<PathBuf, FileId>,
+    state: &str,
+) -> fmt::Result {
+    for (path, _) in paths.iter().filter(|(_, file)| files.contains(file)) {
+        writeln!(f, "{} {state}", escaped(path))?;
+    }
+    for file in files.difference(&paths.values().copied().collect()) {
+        writeln!(f, "inode {file} {state}, and no path to it was found")?;
+    }
+    Ok(())
 }
 
 impl fmt::Display for Report {
@@ -126,6 +145,11 @@ impl fmt::Display for Report {
             (tree.miscounted_inodes, "miscounted inodes"),
             (objects.objects, "objects"),
             (objects.missing_objects, "missing objects"),
+            (objects.written_off_objects, "objects written off"),
+            (
+                objects.returned_objects,
+                "written-off objects that are back, for a repair to reinstate",
+            ),
             (objects.degraded_objects, "objects that lack a fragment"),
             (objects.mended_objects, "objects mended during the check"),
             (objects.exposed_objects, "objects that survive less than is promised"),
@@ -138,17 +162,19 @@ impl fmt::Display for Report {
         if let Some(repairs) = &self.repairs {
             writeln!(f, "{:>12}  flaws mended", repairs.mended_flaws)?;
             writeln!(f, "{:>12}  quota records corrected", repairs.corrected_quotas)?;
-            losses(repairs).try_for_each(|loss| writeln!(f, "{loss}"))?;
+            writeln!(f, "{:>12}  objects reinstated", repairs.reinstated_objects)?;
+            repairs.removed.keys().try_for_each(|path| writeln!(f, "{} is lost", escaped(path)))?;
+            for file in &repairs.lost_and_found {
+                writeln!(f, "no path led to what is now /lost+found/{file}")?;
+            }
         }
-        for (path, _) in
-            self.damaged_files.iter().filter(|it| objects.damaged_inodes.contains(it.1))
-        {
-            writeln!(f, "{} has lost data", escaped(path))?;
-        }
-        let named = BTreeSet::from_iter(self.damaged_files.values().copied());
-        for file in objects.damaged_inodes.difference(&named) {
-            writeln!(f, "inode {file} has lost data, and no path to it was found")?;
-        }
+        list(f, &objects.damaged_inodes, &self.damaged_files, "has lost data")?;
+        list(
+            f,
+            &objects.written_off_inodes,
+            &self.written_off_files,
+            "has lost data (written off)",
+        )?;
         for file in &objects.exposed_files {
             writeln!(f, "inode {file} survives less than is promised, for now")?;
         }

@@ -1,3 +1,5 @@
+use nix::libc;
+
 use crate::serve::Serve;
 
 /// Run a metadata server, which holds replicas of the namespace's shards.
@@ -10,6 +12,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     keep_freed_memory();
+    share_arenas();
     Ok(shoal_meta::run(&args.serve.prepare(shoal_proto::map::Role::Meta)?)?)
 }
 
@@ -21,4 +24,11 @@ fn keep_freed_memory() {
     const NEVER: std::ffi::c_long = -1;
     // SAFETY: it only must not race with other threads' use of the option, and there are none yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
+}
+
+/// RocksDB allocates through glibc, which would give each thread an arena of its own. Many threads
+/// take turns to fill memtables, and every arena would keep what its thread once needed.
+fn share_arenas() {
+    // SAFETY: it only must not race with other threads' allocations, and there are none yet.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, 4) };
 }

@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -99,12 +99,21 @@ fn migrate(tree: &Held, item: &Item, pool: PoolName) -> io::Result<u64> {
     let Some(file) = tree.reach(item)? else { return Ok(0) };
     let (mut moved, mut next, mut answer) = (0, Some(0), [0; 32]);
     while let Some(segment) = next {
+        prove_writable(&path_of(&file))?;
         let name = shoal_vfs::migrate_xattr(pool, segment);
         let len = rustix::fs::getxattr(path_of(&file), name, &mut answer)?;
         let step: Migrated = codec::decode(&answer[..len]).map_err(io::Error::other)?;
         (moved, next) = (moved + step.bytes, step.next);
     }
     Ok(moved)
+}
+
+/// Shows the daemon that this thread reaches `path` through a writable mount.
+pub fn prove_writable(path: &Path) -> io::Result<()> {
+    match rustix::fs::removexattr(path, shoal_vfs::WRITABLE_XATTR) {
+        Ok(()) | Err(rustix::io::Errno::NODATA) => Ok(()),
+        Err(errno) => Err(errno.into()),
+    }
 }
 
 impl fmt::Display for Report {

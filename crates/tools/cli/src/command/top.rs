@@ -1,7 +1,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fmt;
 use std::io::{IsTerminal, stdout};
+use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -19,7 +21,7 @@ use crate::reach::{self, Reach};
 
 /// Show, live, the load on each server and of each job, and where requests wait.
 ///
-/// A job is a SLURM_JOB_ID or, for a process without one, a user's program.
+/// A job is one of Slurm, PBS, LSF or Flux, or else a user's program.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal top\n  shoal top --delay 10 --json")]
 pub struct Args {
@@ -180,7 +182,7 @@ impl Sample {
         let jobs = busiest(jobs.into_iter().filter(|(_, rate)| *rate > 0), rows, |(_, rate)| *rate);
         let jobs = jobs.into_iter().map(|((uid, job), requests)| JobLoad {
             user: User::from_uid(uid.into()).ok().flatten().map_or(uid.to_string(), |it| it.name),
-            job: job.escape_ascii().to_string(),
+            job: crate::output::escaped(OsStr::from_bytes(job).as_ref()),
             requests,
         });
         let waits = WaitKind::ALL.map(|stage| {

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nix::libc;
-use nix::sys::statvfs::{FsFlags, statvfs};
 use serde::Serialize;
 use shoal_proto::{Errno, Name};
 use shoal_scan::ioctl::Frames;
 use shoal_scan::undelete::{Outcome, Wanted};
 
+use super::migrate::prove_writable;
 use crate::output::{Output, escaped, printed, progress_to};
 use crate::reach;
+use crate::tree::path_of;
 
 /// Bring back what was deleted or replaced at or below a path, in a project that keeps deleted files.
 ///
@@ -61,7 +62,8 @@ impl std::fmt::Display for Summary {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let shown = escaped(&args.path);
     let (top, dir, path) = starting_point(&args.path).context(shown.clone())?;
-    let outcomes = Frames::undelete(dir, &Wanted { path, since: args.since });
+    let wanted = Wanted { path, since: args.since };
+    let outcomes = prove_writable(&path_of(&dir)).and_then(|()| Frames::undelete(dir, &wanted));
     let mut outcomes = outcomes.map_err(explain).context(shown.clone())?;
 
     let (mut summary, progress) = (Summary::default(), progress_to(None, "restored"));
@@ -108,7 +110,7 @@ fn starting_point(path: &Path) -> anyhow::Result<(PathBuf, File, Vec<Name>)> {
         "`..` follows a deleted name"
     );
     reach::locate(existing)?;
-    ensure!(!statvfs(existing)?.flags().contains(FsFlags::ST_RDONLY), "the mount is read-only");
+    prove_writable(existing).map_err(explain)?;
 
     let (existing, device) = (existing.canonicalize()?, existing.metadata()?.dev());
     let is_on_mount = |it: &&Path| it.metadata().is_ok_and(|it| it.dev() == device);
@@ -126,6 +128,7 @@ fn explain(error: io::Error) -> anyhow::Error {
         Some(libc::EACCES) => {
             "undelete does not work where a part of the file system is mounted read-only"
         }
+        Some(libc::EROFS) => "the mount is read-only",
         Some(libc::EPERM) => "root needs CAP_SYS_ADMIN to undelete",
         _ => "the mount cannot undelete",
     };

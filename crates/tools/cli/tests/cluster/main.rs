@@ -17,3 +17,12 @@ mod posix;
 mod preload;
 mod promises;
 mod security;
+
+use std::path::{Path, PathBuf};
+
+/// The program of the release before this one.
+fn previous_release() -> PathBuf {
+    let previous = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug/shoal");
+    assert!(previous.exists(), "run `make previous`, which builds {previous:?}");
+    previous
+}

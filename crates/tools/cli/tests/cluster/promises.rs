@@ -118,6 +118,11 @@ fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
 }
 
 #[test]
+fn undelete_quotas_and_rarer_calls_hold_while_servers_and_a_network_fail() {
+    check("features --count 2");
+}
+
+#[test]
 fn permissions_replaced_names_and_awaited_locks_hold_while_servers_stop() {
     check("system-calls --count 2");
 }
@@ -156,8 +161,7 @@ fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
 
 #[test]
 fn an_upgrade_and_a_roll_back_cost_only_time_and_old_mounts_work_on() {
-    let previous = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug/shoal");
-    assert!(previous.exists(), "run `make previous`, which builds {previous:?}");
+    let previous = crate::previous_release();
     let verdict = check(&format!("upgrade --previous {}", previous.display()));
     assert_at_least(&verdict, "calls on names", 2000);
     assert_at_least(&verdict, "checkpoint files verified", 1000);

@@ -36,7 +36,7 @@ fn pids(cluster: &TestCluster) -> Vec<Option<impl PartialEq + std::fmt::Debug + 
     cluster.local().nodes().iter().map(|node| cluster.local().pid(node)).collect()
 }
 
-fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
+pub fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
     for node in cluster.local().nodes().iter().filter(|it| it.role != shoal_testkit::Role::Mount) {
         let mut config = NodeConfig::load(&node.config).unwrap();
         change(&mut config);
@@ -46,7 +46,7 @@ fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
     cluster.up();
 }
 
-async fn expect_service(client: &Client, path: &str) {
+pub async fn expect_service(client: &Client, path: &str) {
     write_new(client, path, &[7; LARGE]).await;
     assert!(read(client, path).await == [7; LARGE]);
 }

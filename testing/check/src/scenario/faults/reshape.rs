@@ -7,6 +7,7 @@ use crate::Error;
 use crate::history::Excuse;
 use crate::rig::disk::Disk;
 use crate::rig::{Rig, run};
+use crate::topic::large_listings;
 
 /// Gives a running cluster two more servers, and does not start them.
 pub fn plan_newcomers(rig: &mut Rig) -> Result<(), Error> {
@@ -15,6 +16,16 @@ pub fn plan_newcomers(rig: &mut Rig) -> Result<(), Error> {
     rig.cluster = Cluster::create(rig.cluster.program(), rig.cluster.dir(), grown)?;
     let mut newcomers = rig.servers().filter(|node| rig.cluster.pid(node).is_none());
     newcomers.try_for_each(|node| Disk(node.place.path()).insert())
+}
+
+/// How many stripes the directory has that all clients list, and rename in. It widens onto the newcomer's shards.
+pub fn listed_stripes(rig: &Rig) -> Result<u64, Error> {
+    #[derive(serde::Deserialize)]
+    struct Spread {
+        stripes: Vec<serde::de::IgnoredAny>,
+    }
+    let spread: Spread = rig.json(&format!("getdirstripe {}", large_listings::directory()))?;
+    Ok(spread.stripes.len() as u64)
 }
 
 /// First the newcomers start. From then on two servers are drained in one turn, and refilled in the next.

@@ -11,8 +11,8 @@ use std::sync::LazyLock;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_client::{Client, File, OpenFlags, Paths};
+use shoal_proto::Caller;
 use shoal_proto::meta::{Answer, Query, Report};
-use shoal_proto::{Caller, ShardId};
 use shoal_testkit::TestCluster;
 
 pub static ROOT: LazyLock<Caller> = LazyLock::new(Caller::root);
@@ -64,7 +64,7 @@ async fn for_each<F: Future<Output = ()>>(count: usize, job: impl FnMut(usize) -
 }
 
 pub async fn reports(observer: &Client) -> Vec<Report> {
-    let shards = (0..observer.map().shards.len() as u16).map(ShardId);
+    let shards = observer.map().shard_ids();
     let answers = join_all(shards.map(|shard| observer.query(shard, &ROOT, Query::Report))).await;
     let unpack = |answer| match answer {
         Ok(Answer::Report(report)) => *report,

@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 
 use serde_json::json;
+use shoal_local::Cluster;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_testkit::{cluster, run};
+use shoal_testkit::{Shape, cluster, open, path_of, run};
 
 use super::packs::{FILE_BYTES, FILES, write_together};
 use super::*;
@@ -110,6 +110,7 @@ fn every_file_that_has_not_changed_since_the_backup_outlives_all_metadata_disks(
     assert_eq!(repaired["damaged_files"], json!(["/105"]));
     assert!(repaired["mended_flaws"] == 0 && repaired["corrected_quotas"] == 0, "{repaired}");
     assert_eq!(cluster.json("fsck")["damaged_files"], json!([]));
+    assert_eq!(cluster.json("fsck")["written_off_files"], json!(["/105"]));
     assert_eq!(cluster.json("status")["collection_is_off"], true);
     assert_eq!(cluster.json("fsck")["orphan_objects"], later + 1, "with the survivors' new pack");
 
@@ -165,18 +166,20 @@ fn a_damaged_or_foreign_backup_is_refused_with_the_cause_and_no_disk_is_written(
     check_files(&cluster, 0..2);
 }
 
+/// Returns once no object that is stored so far can be read.
+fn lose_all_objects(cluster: &TestCluster) {
+    cluster.names(Role::Object).iter().for_each(|server| _ = rot(cluster, server));
+}
+
 #[test]
-fn a_repair_waits_for_every_server_and_lets_only_root_into_lost_and_found() {
-    let cluster = cluster!(mounts: 1);
-    let (file, lost) = (cluster.mount(0).join("0"), cluster.mount(0).join("lost+found"));
+fn a_repair_waits_for_every_server_and_lists_what_an_earlier_one_has_written_off() {
+    let cluster = cluster!();
     write_files(&cluster, 0..1);
-    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
-    let end = size_of_file(0);
-    fs::File::options().write(true).open(&file).unwrap().write_all_at(b"rest", end).unwrap();
-    let rest = lost.join(fs::metadata(&file).unwrap().ino().to_string());
+    lose_all_objects(&cluster);
 
     cluster.kill("object0");
     assert_refused(&mut cluster.shoal("fsck --repair"), "object0 is out of reach");
+    assert_eq!(cluster.json("fsck --repair --without object0")["damaged_files"], json!(["/0"]));
     cluster.restart("object0");
     eventually("it is back", TIMEOUT, || {
         outcome(&cluster, "status").0["servers"]
@@ -185,14 +188,9 @@ fn a_repair_waits_for_every_server_and_lets_only_root_into_lost_and_found() {
             .iter()
             .all(|it| it["state"] == "up")
     });
-    fs::create_dir(&lost).unwrap();
-    assert_refused(&mut cluster.shoal("fsck --repair"), "only root may enter");
-    assert!(file.exists());
-
-    fs::remove_dir(&lost).unwrap();
-    assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!(["/0"]));
-    assert!(!file.exists() && fs::read(&rest).unwrap()[end as usize..] == *b"rest");
-    assert_refused(Command::new("cat").arg(rest).uid(1000).gid(1000), "Permission denied");
+    for _later_repair in 0..2 {
+        assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!(["/0"]));
+    }
     eventually("healthy", TIMEOUT, || is_healthy(&cluster));
 }
 
@@ -227,41 +225,149 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     files.for_each(|it| user.check(it, it, bytes).unwrap());
 }
 
+/// The first mount stays at the release before.
 #[test]
-fn a_descriptor_from_before_a_repair_never_reads_zeros_for_lost_bytes() {
-    let cluster = cluster!(mounts: 1);
-    let paths = [b"\xfe", b"\xff"].map(|name| cluster.mount(0).join(OsStr::from_bytes(name)));
-    write_files(&cluster, 0..2);
-    for (number, path) in paths.iter().enumerate() {
-        fs::rename(cluster.mount(0).join(number.to_string()), path).unwrap();
+fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mounts() {
+    let previous = crate::previous_release();
+    let cluster = TestCluster::start(&previous, Shape { meta: 3, object: 3, mounts: 2 });
+    let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
+    let shoal = |arguments: &str| {
+        run(Command::new(program).args(arguments.split(' ')).arg("--config").arg(cluster.config()))
+    };
+    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
+    for node in upgraded.nodes().iter().filter(|node| node.name != "mount0") {
+        upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
+        upgraded.wait_until_healthy().unwrap();
     }
-    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
-    let writer = fs::File::options().read(true).write(true).open(&paths[0]).unwrap();
-    writer.write_all_at(b"rest", size_of_file(0)).and_then(|()| writer.sync_all()).unwrap();
-    let [partly_lost, all_lost] = paths.map(|path| fs::File::open(path).unwrap());
+    shoal("upgrade --level 4");
 
-    let listed = json!([r#""/\xFE""#, r#""/\xFF""#]);
-    assert_eq!(cluster.json("fsck --repair")["damaged_files"], listed);
-    let rest = cluster.mount(0).join(format!("lost+found/{}", writer.metadata().unwrap().ino()));
-    for _before_and_after_root_has_read_it in 0..2 {
-        for file in [&writer, &partly_lost, &all_lost] {
-            let read = file.read_at(&mut [0; 100], 0).map_err(|error| error.raw_os_error());
-            assert_eq!(read, Err(Some(libc::EIO)));
-        }
-        assert!(fs::read(&rest).unwrap().ends_with(b"\0rest"));
+    let path = |mount, name: &[u8]| cluster.mount(mount).join(OsStr::from_bytes(name));
+    let (partly_lost, all_lost) = (b"\xfe", b"\xff");
+    write_files(&cluster, 0..2);
+    fs::rename(path(1, b"0"), path(1, partly_lost)).unwrap();
+    fs::rename(path(1, b"1"), path(1, all_lost)).unwrap();
+    lose_all_objects(&cluster);
+    let writer = open(path(1, partly_lost));
+    writer.write_all_at(b"rest", MIB).and_then(|()| writer.sync_all()).unwrap();
+    let paths = [0, 1].map(|mount| [partly_lost, all_lost].map(|name| path(mount, name))).concat();
+    let earlier = Vec::from_iter(paths.iter().map(|path| fs::File::open(path).unwrap()));
+
+    let repaired: Value = serde_json::from_str(&shoal("fsck --repair --json")).unwrap();
+    assert_eq!(repaired["damaged_files"], json!([r#""/\xFE""#, r#""/\xFF""#]));
+    let assert_fails = |file: &fs::File| {
+        let read = file.read_at(&mut [0; 100], 0).map_err(|error| error.raw_os_error());
+        assert_eq!(read, Err(Some(libc::EIO)));
+        // This goes through the kernel's cache of pages.
+        let copied = std::io::copy(&mut &*file, &mut open(cluster.scratch("copy")));
+        assert_eq!(copied.map_err(|error| error.raw_os_error()), Err(Some(libc::EIO)));
+    };
+    for (file, path) in earlier.iter().zip(&paths) {
+        assert_fails(file);
+        assert_fails(&fs::File::open(path_of(file)).unwrap());
+        assert_fails(&fs::File::open(path).unwrap());
     }
+    assert_fails(&writer);
+    for mount in [0, 1] {
+        let mut rest = [0; 4];
+        open(path(mount, partly_lost)).read_exact_at(&mut rest, MIB).unwrap();
+        assert_eq!(&rest, b"rest");
+    }
+    drop((writer, earlier));
+    upgraded.down().unwrap();
 }
 
 #[test]
-fn a_repair_passes_over_an_immutable_file() {
-    let cluster = cluster!();
-    write_files(&cluster, 0..2);
+fn a_repair_ends_the_alarm_for_immutable_kept_and_nameless_files_too() {
+    let cluster = cluster!(mounts: 1);
+    let root = cluster.mount(0);
+    write_files(&cluster, 0..3);
+    let _nameless = fs::File::open(root.join("2")).unwrap();
+    fs::remove_file(root.join("2")).unwrap();
+    run(cluster.tool("project -p 7 --keep-deleted 1h").arg(&root));
+    fs::remove_file(root.join("1")).unwrap();
     let User { client, caller, runtime } = &User::of(&cluster);
-    let stat = |path| runtime.block_on(client.paths(caller).stat(path));
+    let frozen = runtime.block_on(client.paths(caller).stat("/0")).unwrap().file;
     let freeze = shoal_proto::meta::SetAttr { is_immutable: Some(true), ..Default::default() };
-    runtime.block_on(client.set_attr(caller, stat("/0").unwrap().file, freeze)).unwrap();
-    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
-    let (found, is_sound) = outcome(&cluster, "fsck --repair");
-    assert!(!is_sound && found["damaged_files"] == json!(["/0", "/1"]), "{found}");
-    assert_eq!([stat("/0").err(), stat("/1").err()], [None, Some(Errno::NotFound)]);
+    runtime.block_on(client.set_attr(caller, frozen, freeze)).unwrap();
+    lose_all_objects(&cluster);
+
+    let repaired = cluster.json("fsck --repair");
+    assert_eq!(repaired["damaged_files"], json!(["/0"]));
+    assert_eq!(cluster.json("fsck")["written_off_inodes"].as_array().unwrap().len(), 3);
+    cluster.up();
+    run(cluster.tool("undelete --since 1h").arg(root.join("1")));
+    assert_eq!(fs::read(root.join("1")).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(cluster.json("fsck")["written_off_files"], json!(["/0", "/1"]));
+}
+
+#[test]
+fn rotten_fragments_of_written_off_objects_hold_up_no_growth() {
+    let cluster = cluster!(object: 3);
+    let user = User::of(&cluster);
+    (0..20).for_each(|it| user.write(it, it, SIZES[1]).unwrap());
+    lose_all_objects(&cluster);
+    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], 20);
+    run(cluster.tool("local up --object 5 --dir").arg(cluster.local().dir()));
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+    assert_eq!(User::of(&cluster).check(0, 0, SIZES[1]), Err(Errno::Io));
+    run(cluster.tool("local down --dir").arg(cluster.local().dir()));
+}
+
+#[test]
+fn the_good_blocks_of_written_off_objects_outlive_a_growth_and_a_restart() {
+    const PIECE: u64 = 8 << 10;
+    let cluster = cluster!(object: 3);
+    let (user, files, bytes) = (User::of(&cluster), 0..12, SIZES[1]);
+    files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
+    // Every fragment loses a few blocks, and seldom the same ones as its fellows.
+    for (server, kib) in cluster.names(Role::Object).iter().zip([100, 128, 170]) {
+        rot_every(&cluster, server, kib << 10);
+    }
+    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], files.end);
+    let readable = || {
+        let User { client, caller, runtime } = &User::of(&cluster);
+        let flags = OpenFlags { caching: Caching::Direct, ..OpenFlags::READ };
+        let is_readable = |&(number, offset): &(u64, u64)| {
+            runtime.block_on(async {
+                let file = client.paths(caller).open(format!("/{number}"), flags).await.unwrap();
+                let (_, written) = pattern::chunks(number, offset..offset + 8).next().unwrap();
+                file.read(offset, 8).await.inspect(|read| assert!(*read == written)).is_ok()
+            })
+        };
+        let pieces = |number| (0..bytes / PIECE).map(move |nth| (number, nth * PIECE));
+        Vec::from_iter(files.clone().flat_map(pieces).filter(is_readable))
+    };
+    let before = readable();
+    assert!(before.len() as u64 > files.end * bytes / PIECE / 2, "{}", before.len());
+
+    run(cluster.tool("local up --object 5 --dir").arg(cluster.local().dir()));
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+    let grown = Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap();
+    for heir in ["object3", "object4"] {
+        grown.kill(heir).and_then(|()| grown.start(heir)).unwrap();
+    }
+    grown.wait_until_healthy().unwrap();
+    assert_eq!(readable().len(), before.len());
+    grown.down().unwrap();
+}
+
+#[test]
+fn a_repair_ends_the_alarm_for_a_rotten_pack_with_a_manifest_left() {
+    let cluster = cluster!(object: 7);
+    write_together(&cluster);
+    lose_all_objects(&cluster);
+    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], 1);
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+}
+
+#[test]
+fn a_repair_reinstates_the_objects_of_servers_that_have_returned() {
+    let (cluster, stopped) = (cluster!(object: 3), ["object0", "object1"]);
+    write_files(&cluster, 1..2);
+    stopped.iter().for_each(|server| cluster.kill(server));
+    assert_eq!(cluster.json("fsck --repair --without object0,object1")["written_off_objects"], 1);
+    stopped.iter().for_each(|server| cluster.restart(server));
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+    assert_eq!(cluster.json("fsck --repair")["reinstated_objects"], 1);
+    check_files(&cluster, 1..2);
 }

@@ -139,10 +139,14 @@ fn all_used_bytes(cluster: &TestCluster) -> u64 {
 
 /// Flips a byte in every 16 KiB that a server stores, which spares no fragment of these tests.
 fn rot(cluster: &TestCluster, server: &str) -> Vec<Flip> {
+    rot_every(cluster, server, 16 << 10)
+}
+
+fn rot_every(cluster: &TestCluster, server: &str, bytes: usize) -> Vec<Flip> {
     let mut flips = Vec::new();
     for path in log_files(cluster, server) {
         let file = fs::File::options().read(true).write(true).open(&path).unwrap();
-        for offset in (2000..file.metadata().unwrap().len()).step_by(16 << 10) {
+        for offset in (2000..file.metadata().unwrap().len()).step_by(bytes) {
             let mut byte = [0];
             // The server may be mending, and have deleted the end already.
             if file.read_exact_at(&mut byte, offset).is_ok() {

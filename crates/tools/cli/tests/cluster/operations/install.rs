@@ -28,6 +28,11 @@ fn the_packages_helper_mounts_and_remounts_and_its_units_and_pages_are_there() {
     let completions = root.join("usr/share/bash-completion/completions/shoal");
     assert!(fs::read_to_string(completions).unwrap().contains("getdirstripe"));
 
+    let mut job = Command::new(root.join("usr/bin/shoal"));
+    job.args("bench checkpoint --clients 4 --ranks 80 --bytes 4096 --json --config".split(' '));
+    let report = run(job.arg(cluster.config()).env_clear().current_dir(&root));
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["verified"], 80);
+
     let helper = |config: PathBuf, options: &str| {
         let log = cluster.scratch("mount.log");
         let mut command = Command::new(root.join("sbin/mount.shoal"));

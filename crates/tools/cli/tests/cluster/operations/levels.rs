@@ -12,6 +12,82 @@ use shoal_testkit::{Role, Shape, TestCluster, chmod, cluster, run};
 
 const SERVERS: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
 
+/// The program or a library of the release before.
+fn previous(name: &str) -> PathBuf {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug").join(name);
+    assert!(path.exists(), "run `make previous`, which builds {path:?}");
+    path
+}
+
+/// Mounts `mount0` again, by the release before.
+fn mount_previous(cluster: &TestCluster) {
+    let old = Cluster::open(&previous("shoal"), cluster.local().dir()).unwrap();
+    old.kill("mount0").and_then(|()| old.start("mount0")).unwrap();
+}
+
+#[test]
+fn the_preload_library_of_the_release_before_shows_no_device_number_for_a_new_file() {
+    let cluster = cluster!(mounts: 2);
+    mount_previous(&cluster);
+    let shell = |script: &str, mount: usize| {
+        let mut command = Command::new("sh");
+        command.args(["-ec", script]).arg(cluster.mount(mount));
+        command
+    };
+    run(&mut shell("touch $0/new; mknod $0/device c 0 127", 1));
+
+    let stat = "touch $0/old; stat -c %r $0/new $0/old $0/device";
+    let shown = run(shell(stat, 0).env("LD_PRELOAD", previous("libshoal_preload.so")));
+
+    assert!(shown.lines().eq(["0", "0", "127"]), "{shown}");
+}
+
+#[test]
+fn a_mount_of_the_release_before_writes_as_safely_as_the_safest_pool_though_a_weak_one_came_first()
+{
+    let cluster = cluster!(object: 3, mounts: 2);
+    run(cluster.tool("local up --object 9 --pools disk=6 --dir").arg(cluster.local().dir()));
+    let grown = Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap();
+    shoal_testkit::eventually("the mount knows the new pool", super::TIMEOUT, || {
+        cluster.tool("setstripe -p disk").arg(cluster.mount(1)).output().unwrap().status.success()
+    });
+    mount_previous(&cluster);
+
+    let copy = cluster.scratch("copy");
+    for root in [&copy, &cluster.mount(0)] {
+        fs::create_dir_all(root).unwrap();
+        for number in 1..=24 {
+            fs::write(root.join(number.to_string()), vec![number; 100_000 * usize::from(number)])
+                .unwrap();
+        }
+    }
+
+    for entry in fs::read_dir(cluster.mount(1)).unwrap() {
+        let shown = run(cluster.tool("getstripe --json").arg(entry.unwrap().path()));
+        assert!(!shown.contains("default"), "{shown}");
+    }
+    ["object3", "object4"].into_iter().for_each(|name| grown.kill(name).unwrap());
+    run(Command::new("diff").arg("-r").args([&copy, &cluster.mount(1)]));
+}
+
+#[test]
+fn a_server_that_names_a_pool_too_early_serves_on_under_managers_of_the_release_before() {
+    let cluster = TestCluster::start(&previous("shoal"), Shape { meta: 1, object: 3, mounts: 0 });
+    let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
+    cluster.kill("object0");
+    let config = cluster.scratch("object0.toml");
+    let text = fs::read_to_string(&cluster.node("object0").config).unwrap();
+    fs::write(&config, format!("pool = \"flash\"\n{text}")).unwrap();
+
+    let mut server =
+        Command::new(program).args(["object", "--config"]).arg(&config).spawn().unwrap();
+    let mut status = Command::new(program);
+    let status = status.args(["status", "--wait", "60", "--config"]).arg(cluster.config()).output();
+    server.kill().and_then(|()| server.wait()).unwrap();
+
+    assert!(status.as_ref().unwrap().status.success(), "{status:?}");
+}
+
 /// Stops a server, and leaves its disk with the version marker of release 0.2.
 fn mark_as_level_2(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.kill(name);
@@ -85,9 +161,7 @@ fn attributes(dir: &Path) -> BTreeMap<PathBuf, String> {
 
 #[test]
 fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_under_its_mounts() {
-    let previous = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug/shoal");
-    assert!(previous.exists(), "run `make previous`, which builds {previous:?}");
-    let cluster = TestCluster::start(&previous, Shape { meta: 4, object: 6, mounts: 2 });
+    let cluster = TestCluster::start(&previous("shoal"), Shape { meta: 4, object: 6, mounts: 2 });
     let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
     let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
     let upgrade = |name: &str| {

@@ -1,9 +1,11 @@
 //! What an operator does and sees: `docs/admin/`, on real processes.
 
 mod install;
+mod kept_files;
 mod levels;
 mod managers;
 mod monitoring;
+mod networks;
 mod old_disks;
 mod pools;
 mod removal;

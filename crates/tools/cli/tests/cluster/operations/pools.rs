@@ -3,9 +3,12 @@
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::{fs, thread};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use serde_json::{Value, json};
+use shoal_scan::ioctl::Frames;
+use shoal_scan::undelete::Wanted;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, run};
 
 use super::complaint;
@@ -90,10 +93,38 @@ fn migrations_of_one_file_on_one_mount_copy_it_once() {
     let (objects, name) = (count("objects"), shoal_vfs::migrate_xattr("flash".parse().unwrap(), 0));
     thread::scope(|scope| {
         for _ in 0..16 {
-            scope.spawn(|| rustix::fs::getxattr(&path, &name, &mut [0; 32]).unwrap());
+            scope.spawn(|| {
+                rustix::fs::removexattr(&path, shoal_vfs::WRITABLE_XATTR).unwrap_err();
+                rustix::fs::getxattr(&path, &name, &mut [0; 32]).unwrap()
+            });
         }
     });
     assert_eq!(pools_of(&cluster, "file"), json!({"flash": 32 * MIB}));
     // The old objects, and some that went round a slow server.
     assert!(count("orphan_objects") <= 3 * objects);
+}
+
+#[test]
+fn the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount() {
+    let cluster = cluster!(object: 3, mounts: 1);
+    let (dir, bound) = (cluster.mount(0).join("run"), cluster.scratch("bound"));
+    fs::create_dir(&dir).and(fs::create_dir(&bound)).unwrap();
+    fs::write(dir.join("file"), vec![1; MIB]).unwrap();
+    let in_own_namespace = || {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+        let script = "mount --make-rslave / && mount --bind -o ro $0 $1";
+        run(Command::new("sh").args(["-c", script]).args([&dir, &bound]));
+
+        run(cluster.tool("migrate -p default").arg(&dir));
+        assert!(complaint(cluster.tool("migrate -p default").arg(&bound)).contains("Read-only"));
+        let name = shoal_vfs::migrate_xattr(Default::default(), 0);
+        let wanted = Wanted { path: Vec::new(), since: Duration::from_secs(60) };
+        let outcomes = [
+            xattr::get(bound.join("file"), name).map(drop),
+            Frames::undelete(fs::File::open(&bound).unwrap(), &wanted).map(drop),
+        ];
+        let refused = Err(io::ErrorKind::PermissionDenied);
+        assert_eq!(outcomes.map(|it| it.map_err(|error| error.kind())), [refused; 2]);
+    };
+    thread::scope(|scope| scope.spawn(in_own_namespace).join().unwrap());
 }

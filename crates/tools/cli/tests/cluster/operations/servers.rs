@@ -100,3 +100,14 @@ fn every_server_is_restarted_in_turn_and_no_program_sees_an_error() {
         }
     });
 }
+
+/// Each arena keeps the memory that is freed in it, so with one for each thread a server grows for hours.
+#[test]
+fn a_metadata_servers_threads_share_a_few_of_glibcs_arenas() {
+    const ARENA_ALIGNMENT: u64 = 64 << 20;
+    let cluster = cluster!(meta: 3);
+    let server = cluster.local().pid(cluster.node("meta0")).unwrap();
+    let maps = procfs::process::Process::new(server as i32).unwrap().maps().unwrap();
+    let arenas = maps.iter().filter(|map| map.address.0 % ARENA_ALIGNMENT == 0).count();
+    assert!(arenas < 16, "{arenas} mappings are aligned as arenas are");
+}

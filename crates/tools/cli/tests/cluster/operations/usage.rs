@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use serde_json::json;
 use shoal_client::Client;
 use shoal_config::ClientConfig;
+use shoal_proto::Caller;
 use shoal_proto::meta::{Answer, Query};
-use shoal_proto::{Caller, ShardId};
 use shoal_testkit::{chmod, cluster, run};
 
 use super::verbs::as_nobody;
@@ -58,7 +58,7 @@ fn du_sums_by_directory_owner_and_age_what_its_caller_may_list() {
 async fn listings_so_far(cluster: &TestCluster) -> u64 {
     let client = Client::connect(&ClientConfig::load(&cluster.config()).unwrap()).await.unwrap();
     let mut listings = 0;
-    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+    for shard in client.map().shard_ids() {
         let report = client.query(shard, &Caller::root(), Query::Report).await;
         let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
         listings += report.requests.get("list").unwrap_or(&0);

@@ -250,6 +250,16 @@ fn a_reader_sees_its_mounts_changes_by_a_name_that_the_kernel_takes_for_another_
     }
 }
 
+/// Each of the `calls` must make the reader see what has just been written to the file `there`.
+fn assert_each_refreshes(reader: &Reader, there: &Path, calls: &[&dyn Fn()]) {
+    assert_eq!(reader.number(), 0);
+    for (round, call) in (1..).zip(calls) {
+        overwrite(there, round);
+        call();
+        assert_eq!(reader.number(), round);
+    }
+}
+
 #[test]
 fn a_sync_or_lock_through_a_writers_descriptor_drops_a_readers_old_pages() {
     let cluster = cluster!(mounts: 2);
@@ -262,12 +272,7 @@ fn a_sync_or_lock_through_a_writers_descriptor_drops_a_readers_old_pages() {
         &|| writer.lock().unwrap(),
         &|| writer.sync_all().unwrap(),
     ];
-    assert_eq!(reader.number(), 0);
-    for (round, call) in (1..).zip(calls) {
-        overwrite(&there, round);
-        call();
-        assert_eq!(reader.number(), round);
-    }
+    assert_each_refreshes(&reader, &there, &calls);
 }
 
 #[test]
@@ -286,12 +291,7 @@ fn calls_by_a_name_that_the_kernel_takes_for_another_file_drop_a_readers_old_pag
         [&|| drop(twin(OFlag::O_RDONLY)), &|| _ = old.metadata().unwrap(), &|| {
             old.lock_shared().unwrap()
         }];
-    assert_eq!(reader.number(), 0);
-    for (round, call) in (1..).zip(calls) {
-        overwrite(&there, round);
-        call();
-        assert_eq!(reader.number(), round);
-    }
+    assert_each_refreshes(&reader, &there, &calls);
 }
 
 #[test]

@@ -139,21 +139,40 @@ async fn a_thread_that_answers_by_itself_has_its_leases_renewed() {
 
 #[test]
 fn the_names_of_a_listing_come_with_the_first_stat_of_one() {
+    a_long_listing_seldom_asks_the_daemon(false);
+}
+
+/// The daemon fetches their attributes only after a `stat` has shown that they are wanted.
+#[test]
+fn the_names_of_a_split_directory_come_with_the_first_stats() {
+    a_long_listing_seldom_asks_the_daemon(true);
+}
+
+fn a_long_listing_seldom_asks_the_daemon(is_split: bool) {
     const NAMES: i64 = 300;
-    let cluster = with_a_file();
-    (1..NAMES)
-        .for_each(|it| fs::write(cluster.mount(1).join(format!("dir/{it}")), "text").unwrap());
+    let (cluster, mut trials) = (with_a_file(), 0..);
     eventually("a listing fits into a lease", Duration::from_secs(60), || {
+        // The daemon must have nothing of the directory cached.
+        let name = format!("trial{}", trials.next().unwrap());
+        let there = cluster.mount(1).join(&name);
+        fs::create_dir(&there).unwrap();
+        if is_split {
+            cluster.json(&format!("setdirstripe -c 3 /{name}"));
+        }
+        (0..NAMES).for_each(|it| fs::write(there.join(it.to_string()), "text").unwrap());
         let starvation = Starvation::watch(&cluster);
+        // The library forgets its answers whenever another test mounts something.
+        let mounts = || fs::read("/proc/self/mountinfo").unwrap();
+        let mounts_before = mounts();
         // A new thread knows nothing.
-        let (dir, began) = (cluster.mount(0).join("dir"), Instant::now());
+        let (dir, began) = (cluster.mount(0).join(name), Instant::now());
         let long_listing = thread::spawn(move || {
             size(&dir);
             let paths = Vec::from_iter(fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path()));
             waits(|| assert!(paths.iter().all(|path| size(path) == Some(Ok(4)))))
         });
         let (waits, is_in_time) = (long_listing.join().unwrap(), began.elapsed() < LEASE / 2);
-        if is_in_time && waits >= NAMES / 10 {
+        if is_in_time && waits >= NAMES / 10 && mounts() == mounts_before {
             starvation.must_explain(&format!("it waited {waits} times"));
         }
         is_in_time && waits < NAMES / 10

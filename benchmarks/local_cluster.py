@@ -1,0 +1,30 @@
+"""What the scripts share whose first two arguments are the program and the folder of a `shoal local` cluster."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+SHOAL, DIR = sys.argv[1], Path(sys.argv[2])
+Json = dict[str, Any]
+
+
+def setting(name: str, default: int) -> int:
+    return int(os.environ.get(name, default))
+
+
+def shoal(*words: object) -> Json:
+    place = ("--dir", DIR) if words[0] == "local" else ("--config", DIR / "client.toml")
+    output: Json = json.loads(subprocess.check_output([SHOAL, *map(str, words + place), "--json"]))
+    return output
+
+
+def metas() -> list[Json]:
+    return [node for node in shoal("local", "status")["nodes"] if node["role"] == "meta"]
+
+
+def cpu_s(nodes: list[Json]) -> float:
+    fields = (Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split() for node in nodes)
+    return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,83 @@
+//! What a writer sends to make its bytes part of a file.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+use crate::data::Extent;
+use crate::lock::Generation;
+
+/// Makes a session's writes to one file visible, all or none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Commit {
+    pub mode: CommitMode,
+    /// Ranges of offsets to make holes of, before the extents are laid down. In order, and disjoint.
+    pub holes: Vec<Range<u64>>,
+    /// Later ones cover earlier ones. Their objects are synced, and in no other commit.
+    pub extents: Vec<Extent>,
+    /// The file grows to this size, and to the end of the last extent, if it is smaller.
+    pub min_size: u64,
+    /// The session gives up every object of this file with a serial below this that is not
+    /// committed by now. A later commit that names one is refused, so they can be collected.
+    pub abandon_below: u64,
+    /// For how long the shard may keep it back, so that others share its entry in the log.
+    pub linger_ms: u8,
+    /// From level 4 on. Without it the file is modified at the time of the commit's log entry.
+    #[serde(skip)]
+    pub last_write: Option<LastWrite>,
+    /// From level 4 on. Its success also returns this delegation.
+    #[serde(skip)]
+    pub returns: Option<Generation>,
+}
+
+crate::optional_fields!(Commit { last_write, returns });
+
+/// When the last of a commit's writes was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LastWrite {
+    /// So long before the request was first sent. Clients tell this, so that no client's clock is stored.
+    Ago(Duration),
+    /// By the leader's clock. The leader logs this, so that its own waits do not count.
+    At(Timestamp),
+}
+
+impl Commit {
+    /// The file data that it carries itself.
+    pub fn inline_bytes(&self) -> u64 {
+        self.extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum()
+    }
+
+    /// Whether it changes what a read shows, and so must have been made under write locks.
+    pub fn writes(&self) -> bool {
+        let is_empty = self.holes.is_empty() && self.extents.is_empty() && self.min_size == 0;
+        self.mode == CommitMode::Write && !is_empty
+    }
+}
+
+/// How a commit's extents relate to the file as it then is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitMode {
+    #[default]
+    Write,
+    /// The same bytes in fewer extents: times and size stay. Refused with `EAGAIN` unless the
+    /// segment is still at this version.
+    Compact { segment: u64, version: u64 },
+    /// The same, begun under the map of `epoch`. Refused with `ESTALE` if that is
+    /// [barred](super::Change::BarCompactions).
+    CompactSince { segment: u64, version: u64, epoch: u64 },
+}
+
+impl CommitMode {
+    /// The segment and the version of a compaction.
+    pub fn compacted(self) -> Option<(u64, u64)> {
+        match self {
+            Self::Write => None,
+            Self::Compact { segment, version } | Self::CompactSince { segment, version, .. } => {
+                Some((segment, version))
+            }
+        }
+    }
+}

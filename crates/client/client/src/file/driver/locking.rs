@@ -1,0 +1,266 @@
+//! Gets the write lock on an open file, and gives the lock up.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use shoal_file_data::Link;
+use shoal_proto::lock::{Ahead, Generation, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::meta::{Answer, Node, Query, Rewrite};
+use shoal_proto::{Errno, level3};
+use tokio::sync::SemaphorePermit;
+
+use super::{ALONE, OpenInode, ShardLink, UnderWay};
+use crate::file::locker::Asking;
+use crate::file::state::Grant;
+
+/// Which bytes a write needs the lock on.
+#[derive(Clone)]
+pub enum Span {
+    Bytes(Range<u64>, Ahead),
+    /// From the end of the file on. Whoever has those knows where the end is.
+    Tail,
+}
+
+impl OpenInode {
+    pub fn bytes_of(&self, span: &Span) -> Range<u64> {
+        match span {
+            Span::Bytes(bytes, _) => bytes.clone(),
+            Span::Tail => self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end,
+        }
+    }
+
+    /// Waits until the session has the write lock on `span`, and keeps it while the result lives.
+    pub async fn hold(
+        &self,
+        by: ShardLink<'_>,
+        span: &Span,
+        shares: u32,
+        awaits_long_writes: bool,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
+        let mut gate = self.enter(shares).await;
+        loop {
+            let bytes = self.bytes_of(span);
+            if awaits_long_writes && self.state.lock().long_writes.overlaps(&bytes) {
+                drop(gate);
+                gate = Box::pin(self.enter_in_a_lull(shares)).await;
+                continue;
+            }
+            if self.state.lock().write_lock.covers(&bytes) {
+                return Ok(gate);
+            }
+            drop(gate);
+            let ahead = if let Span::Bytes(_, ahead) = span { *ahead } else { Ahead::default() };
+            gate = Box::pin(self.request_lock(by, bytes, ahead, shares)).await?;
+        }
+    }
+
+    /// As [`Self::hold`], for a write.
+    pub async fn begin_write(
+        &self,
+        by: ShardLink<'_>,
+        span: &Span,
+        is_alone: bool,
+        awaits_long_writes: bool,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
+        let shares = if is_alone || matches!(span, Span::Tail) { ALONE } else { 1 };
+        let gate = self.hold(by, span, shares, awaits_long_writes).await?;
+        // Only now, since the wait may have been as long as an eviction.
+        let mut state = self.state.lock();
+        let is_first = self.gate.available_permits() + gate.num_permits() == ALONE as usize
+            && !state.is_committing()
+            && !self.data.is_dirty();
+        let now = self.connection().now();
+        state.on_write(now, by.permit, is_first);
+        if let Span::Tail = span {
+            state.append_turn.on_append(now);
+        }
+        Ok(gate)
+    }
+
+    /// Passes the gate before it counts the grant, so that no recall comes before its use.
+    async fn request_lock(
+        &self,
+        by: ShardLink<'_>,
+        bytes: Range<u64>,
+        ahead: Ahead,
+        shares: u32,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
+        let (ended, _request) = {
+            let mut state = self.state.lock();
+            (state.requests().start, UnderWay(self, state.want(bytes.clone())))
+        };
+        tokio::task::yield_now().await;
+        let Some((run, generation)) = self.state.lock().take_wanted(&bytes) else {
+            self.briefly_until(|it| it.requests().start != ended).await;
+            return Ok(self.enter(shares).await);
+        };
+        let (ahead, bytes) = (if run == bytes { ahead } else { Ahead::default() }, run);
+        let query = Query::Write { capability: by.capability(), generation, bytes, ahead };
+        let answer = by.query(query).await;
+        let gate = self.enter(shares).await;
+        if answer != Err(Errno::WouldBlock) {
+            let Answer::Locked { attr, token, lock, ahead, has_mappers } =
+                level3::lift_locked(answer?)
+            else {
+                return Err(Errno::Io);
+            };
+            self.data.follow(&attr).await;
+            let grant = Grant { version: attr.version, token, lock, ahead, has_mappers };
+            self.state.lock().on_grant(generation, grant);
+        }
+        Ok(gate)
+    }
+
+    /// Has `send` empty the file, and ask for what the creator of a new one gets. Its answer is passed on as a
+    /// plain truncation's. Ranks that share the file on this node would share one of those, and so ask for nothing.
+    pub async fn rewrite<F: Future<Output = Result<Answer, Errno>>>(
+        &self,
+        send: impl FnOnce(Option<Rewrite>) -> F,
+    ) -> Result<Answer, Errno> {
+        let generation = {
+            let mut state = self.state.lock();
+            state.has_lone_writer().then(|| {
+                state.write_lock.expect_registration();
+                state.write_lock.generation()
+            })
+        };
+        let Some(generation) = generation else { return send(None).await };
+        let will_lock = self.connection().with_cache(|cache, _| cache.habits.locks_new_files);
+        let asking = will_lock.filter(|it| *it).and_then(|_| self.locks.begin_asking());
+        self.locks.note_new();
+        let delegation = asking.as_ref().map(|it| it.generation);
+        let answer = send(Some(Rewrite { generation, delegation })).await;
+        let Ok(Answer::Emptied { attr, lock, has_mappers, delegated }) = answer else {
+            // The answer to a repeat does not tell whether the first copy got the delegation.
+            delegation.inspect(|it| self.release(Releases::Delegations(vec![(self.file, *it)])));
+            return answer;
+        };
+        asking.filter(|_| delegated.is_some()).into_iter().for_each(Asking::grant);
+        if let Some((token, lock)) = lock {
+            let _gate = self.enter(ALONE).await;
+            self.data.follow(&attr).await;
+            let grant =
+                Grant { version: attr.version, token, lock, ahead: Ahead::default(), has_mappers };
+            self.state.lock().on_grant(generation, grant);
+        }
+        Ok(Answer::Node(Node::new(attr, Default::default())))
+    }
+
+    /// Answers a recall of the write lock in the background. Until then it acknowledges the recall and
+    /// each repeat at once, or the shard would count the time that it works as silence.
+    pub fn answer(self: Arc<Self>, recall: WriteLock) {
+        self.connection().session.hurry();
+        if !self.state.lock().on_recall() {
+            shoal_proto::mark!("a recall was repeated while its writer committed");
+            return self.release(Releases::Pending);
+        }
+        self.connection().runtime.clone().spawn(async move {
+            let mut answer = pin!(self.give_way(recall));
+            let releases = match answer.as_mut().now_or_never() {
+                Some(releases) => releases,
+                None => {
+                    self.release(Releases::Pending);
+                    answer.await
+                }
+            };
+            releases.into_iter().for_each(|it| self.release(it));
+        });
+    }
+
+    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.
+    async fn give_way(&self, WriteLock { file, bytes, stamp }: WriteLock) -> Vec<Releases> {
+        // Were the recall answered first, clients that contend for some bytes could pass the lock round for
+        // ever without using it.
+        if self.state.lock().expects_grant(stamp) {
+            shoal_proto::mark!("a recall overtook the grant that it was to end");
+            self.briefly_until(|it| !it.expects_grant(stamp)).await;
+        }
+        self.finish_append_turn().await;
+        let _gate = self.enter_in_a_lull(ALONE).await;
+        let free = match self.data.clean_around(&bytes) {
+            Some(clean) => Some(clean),
+            None => self.commit_now(None).await.ok().map(|()| WHOLE_FILE),
+        };
+        let gaps = |rest: &Range<u64>| self.data.clean_within(rest, u8::MAX.into());
+        self.state.lock().give_way((file, stamp), free, gaps, self.connection().new_generation())
+    }
+
+    async fn finish_append_turn(&self) {
+        let (recalled, mut is_first) = (self.connection().now(), true);
+        let mut pause = self.state.lock().append_turn.on_recall(recalled);
+        while let Some(span) = pause {
+            tokio::time::sleep(span).await;
+            let (now, is_first) = (self.connection().now(), std::mem::take(&mut is_first));
+            pause = self.state.lock().append_turn.on_wake(recalled, now, is_first);
+        }
+    }
+
+    /// Gives up the pieces of a shared file once they are committed, so that they do not pile up.
+    pub fn release_committed(&self) {
+        let is_at_rest = |_: &_| !self.data.is_dirty() && !self.has_long_writes();
+        if let Some(_gate) = self.gate.try_acquire_many(ALONE).ok().filter(is_at_rest)
+            && let Some(stamp) = self.state.lock().write_lock.release_parts()
+        {
+            self.release(Releases::WriteLock(WriteLock {
+                file: self.file,
+                bytes: WHOLE_FILE,
+                stamp,
+            }));
+        }
+    }
+
+    /// Gives up the write lock, and tells the shard.
+    pub(super) fn leave(&self) {
+        self.release(Releases::Files(vec![(self.file, self.deregister())]));
+    }
+
+    /// Gives up the write lock, and returns the generation that ends.
+    pub(super) fn deregister(&self) -> Generation {
+        self.state.lock().write_lock.deregister(self.connection().new_generation())
+    }
+
+    /// Returns the generation that the shard is to hear the end of, if that was the last handle open to write.
+    pub fn close_writer(&self) -> Option<Generation> {
+        self.state.lock().close_writer().then(|| self.drop_writes())?;
+        let is_registered = self.state.lock().write_lock.may_be_registered();
+        is_registered.then(|| self.deregister())
+    }
+
+    /// Has `look` see `bytes` as of one instant, with every write that has returned on any client.
+    ///
+    /// Others commit what they have written there. But a write of ours or another's commit that comes
+    /// after that may follow another's next write, and must not show without it. Then we take the lock on them.
+    pub async fn look_past_writers<T, F: Future<Output = Result<T, Errno>>>(
+        &self,
+        by: ShardLink<'_>,
+        bytes: Range<u64>,
+        look: impl Fn() -> F,
+    ) -> Result<T, Errno> {
+        let progress = |bytes: &Range<u64>| {
+            let state = self.state.lock();
+            (state.writes(), state.write_lock.tenure(bytes))
+        };
+        // Past the end, any later write decides whether these bytes are a hole or not there at all.
+        let end = if bytes.end > self.data.size() { WHOLE_FILE.end } else { bytes.end };
+        let shown = bytes.start..end;
+        let ((writes, tenure), known) = (progress(&shown), *self.data.versions().end());
+        let flushed = by.flushed(bytes).await?.attr;
+        self.data.refresh(&flushed, None);
+        let found = look().await?;
+        let (writes_now, tenure_now) = progress(&shown);
+        let was_ours = tenure.is_some() && tenure == tenure_now;
+        if was_ours
+            || (writes_now == writes && *self.data.versions().start() <= known.max(flushed.version))
+        {
+            return Ok(found);
+        }
+        shoal_proto::mark!("a read that writes had overtaken took the write lock");
+        let again = async {
+            let _gate = self.hold(by, &Span::Bytes(shown, Ahead::default()), 1, false).await?;
+            look().await
+        };
+        Box::pin(again).await
+    }
+}

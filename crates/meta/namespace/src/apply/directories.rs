@@ -1,0 +1,55 @@
+//! Applies changes to a directory's names, and keeps each stripe's counts of them.
+
+use shoal_proto::{Attr, Entry, FileId, Kind, Name, Stripes};
+
+use super::Writer;
+use crate::Inode;
+use crate::tables::*;
+
+impl Writer<'_> {
+    pub(super) fn bind(&mut self, dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry>) {
+        match to {
+            Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
+            None => NAMES.delete(self.store, &(dir, name)),
+        }
+        self.edit(dir, |writer, Inode { attr, .. }| {
+            count_name(attr, from, -1);
+            count_name(attr, to, 1);
+            attr.version += 1;
+            (attr.modified, attr.is_mtime_set) = (writer.now, false);
+        });
+    }
+
+    /// Takes in names from a directory's other stripes.
+    pub(super) fn adopt(&mut self, stripe: &mut Attr, names: Vec<(Name, Entry)>) {
+        for (name, entry) in names {
+            count_name(stripe, Some(entry), 1);
+            NAMES.put(self.store, &(stripe.file, name), &entry);
+        }
+    }
+
+    pub(super) fn restripe(&mut self, dir: FileId, stripes: Stripes, arriving: Vec<(Name, Entry)>) {
+        let mut inode = self.existing(dir);
+        assert!(inode.attr.stripes.count() < stripes.count(), "{dir:?} gets no wider");
+        for (name, entry) in self.view().names(dir, None, usize::MAX) {
+            if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
+                count_name(&mut inode.attr, Some(entry), -1);
+                NAMES.delete(self.store, &(dir, name));
+            }
+        }
+        self.adopt(&mut inode.attr, arriving);
+        inode.attr.stripes = stripes;
+        inode.attr.version += 1;
+        INODES.put(self.store, &dir, &inode);
+    }
+}
+
+/// Counts an entry into its stripe's size and links, or with a `sign` of -1 out of them.
+pub(super) fn count_name(stripe: &mut Attr, entry: Option<Entry>, sign: i8) {
+    if let Some(entry) = entry {
+        stripe.size = stripe.size.strict_add_signed(sign.into());
+        if entry.kind == Kind::Directory {
+            stripe.links = stripe.links.strict_add_signed(sign.into());
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Applies the steps of `fsck --repair`.
+
+use std::ops::ControlFlow;
+
+use super::Writer;
+use super::directories::count_name;
+use crate::ledger::Charge;
+use crate::tables::*;
+use crate::{Inode, Repair};
+
+impl Writer<'_> {
+    pub(super) fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Links(file, links) => drop(self.edit(file, |_, it| it.attr.links = links)),
+            Repair::CountNames(dir) => drop(self.edit(dir, |writer, Inode { attr, .. }| {
+                (attr.size, attr.links) = (0, 2);
+                NAMES.scan(writer.store, &dir, &(), |_, entry| {
+                    count_name(attr, Some(entry), 1);
+                    ControlFlow::Continue(())
+                });
+            })),
+            Repair::WriteOff { objects, is_lost } => {
+                for id in objects {
+                    if let Some((object, mut usage)) = OBJECTS.get(self.store, &id) {
+                        usage.is_written_off = is_lost;
+                        OBJECTS.put(self.store, &id, &(object, usage));
+                    }
+                }
+            }
+            Repair::Widen(dir, stripes) => self.restripe(dir, stripes, Vec::new()),
+            Repair::DropName(dir, name) => NAMES.delete(self.store, &(dir, name)),
+            Repair::Usage(drift) => drift.into_iter().for_each(|(accounts, amount)| {
+                let charge = Charge(accounts, amount);
+                self.shard.ledger.recharge(charge.ended(), charge);
+            }),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Applies commits to a file, and registers the sessions that may make them.
+
+use shoal_proto::data::Extent;
+use shoal_proto::lock::Generation;
+use shoal_proto::meta::{Commit, Committed, Scattered};
+use shoal_proto::{FileId, SessionId};
+
+use super::Writer;
+use crate::content::Editor;
+use crate::ledger::adds_bytes;
+use crate::modified;
+use crate::step::Author;
+use crate::tables::*;
+use crate::{Inode, Registration, WriterChange, writers};
+
+impl Writer<'_> {
+    pub(super) fn commit(
+        &mut self,
+        file: FileId,
+        session: SessionId,
+        commit: Commit,
+        author: Author,
+        is_last: bool,
+    ) -> Committed {
+        let mut inode = self.existing(file);
+        let before = self.charge_of(&inode);
+        inode.counts_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
+        let attr = &mut inode.attr;
+        let old_size = attr.size;
+        let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
+        let alters = commit.writes() || !commit.extents.is_empty() || !commit.holes.is_empty();
+        if commit.writes() {
+            attr.size = old_size.max(end);
+            modified::stamp(attr, commit.last_write, self.now);
+            attr.access.mode = author.leaves(attr.access.mode);
+        }
+        attr.version += u64::from(alters);
+
+        self.abandon(&mut inode, session, commit.abandon_below);
+        let earlier_garbage = self.discards.overwritten.len();
+        let scattered = self.edit_content(&mut inode, |editor| {
+            for hole in commit.holes {
+                editor.punch(hole.start..hole.end.min(old_size));
+            }
+            commit.extents.iter().for_each(|extent| editor.lay(extent));
+        });
+        if commit.mode.compacted().is_some() && !commit.extents.is_empty() {
+            let retain = |object: &mut _| self.shard.backups.retain(self.store, object);
+            self.discards.overwritten.extract_if(earlier_garbage.., retain).for_each(drop);
+        }
+
+        let writer = Registration { file, session, generation: Generation::LAST };
+        if is_last && writers::deregister(self.store, &mut inode, writer) {
+            self.discards.writers.push(WriterChange::Deregistered(file, session));
+        }
+        self.restate(before, &inode);
+        Committed { room: self.shard.ledger.room(&inode.attr.access), attr: inode.attr, scattered }
+    }
+
+    fn abandon(&mut self, inode: &mut Inode, session: SessionId, below: u64) {
+        if below == 0 {
+            return;
+        }
+        let key = (inode.attr.file, session);
+        let (first, known) = inode.abandoned.get_or_insert((session, below));
+        if *first == session {
+            *known = below.max(*known);
+        } else if ABANDONED.get(self.store, &key) < Some(below) {
+            ABANDONED.put(self.store, &key, &below);
+            inode.has_extras = true;
+        }
+    }
+
+    pub(super) fn register(&mut self, writer @ Registration { file, session, .. }: Registration) {
+        if let Some(mut inode) = self.view().inode(file)
+            && !self.shard.fences.has_ended(session)
+            && writers::register(self.store, &mut inode, writer)
+        {
+            INODES.put(self.store, &file, &inode);
+            self.discards.writers.push(WriterChange::Registered(file, session));
+        }
+    }
+
+    pub(super) fn deregister(&mut self, writer @ Registration { file, session, .. }: Registration) {
+        // The leader's table may still have the writers of a file that has been reaped.
+        if let Some(mut inode) = self.view().inode(file) {
+            if !writers::deregister(self.store, &mut inode, writer) {
+                return;
+            }
+            INODES.put(self.store, &file, &inode);
+        }
+        self.discards.writers.push(WriterChange::Deregistered(file, session));
+    }
+
+    /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.
+    pub(super) fn edit_content(
+        &mut self,
+        inode: &mut Inode,
+        edit: impl FnOnce(&mut Editor<'_>),
+    ) -> Vec<Scattered> {
+        let (file, had_backlog) = (inode.attr.file, !inode.dropped.is_empty());
+        let mut editor = Editor::new(self.store, inode, &mut self.budget);
+        edit(&mut editor);
+        let scattered = editor.finish(&mut self.discards.overwritten);
+        if !inode.dropped.is_empty() {
+            self.defer(file, &Backlog::Dropped);
+        } else if had_backlog {
+            BACKLOGS.delete(self.store, &file);
+        }
+        scattered
+    }
+}
