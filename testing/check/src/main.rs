@@ -56,7 +56,7 @@ enum Check {
         #[command(flatten)]
         series: Series,
     },
-    /// Undelete, quotas, the rarer system calls and a second network are used amid faults.
+    /// Undelete, quotas and the rarer system calls are used amid faults.
     #[command(mut_arg("count", |it| it.default_value("16")))]
     Features {
         #[command(flatten)]

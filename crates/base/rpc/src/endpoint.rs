@@ -130,15 +130,14 @@ impl Endpoint {
     pub fn for_node(config: &NodeConfig) -> Result<Self, shoal_config::Error> {
         let keys = Keys::Server(config.id, config.keys()?);
         let keyring = Keyring::new(keys, Some(config.key_file.clone()));
-        let endpoint =
-            Self::new(Env::system(config.source, &config.networks), config.cluster, keyring);
+        let endpoint = Self::new(Env::system(config.source), config.cluster, keyring);
         let pledge = Arc::new(Pledge::of(config.data_dir.clone()));
         Ok(Self { requires_tls: config.tls, pledge, ..endpoint })
     }
 
     pub fn for_client(config: &ClientConfig) -> Result<Self, shoal_config::Error> {
         let keyring = Keyring::new(Keys::Client(config.keys()?), Some(config.key_file.clone()));
-        Ok(Self::new(Env::system(config.source, &config.networks), config.cluster, keyring))
+        Ok(Self::new(Env::system(config.source), config.cluster, keyring))
     }
 
     pub fn server(env: Env, cluster: ClusterId, id: NodeId, keys: ServerKeys) -> Self {

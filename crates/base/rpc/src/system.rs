@@ -1,22 +1,15 @@
 //! The real world: the kernel's clocks, and TCP.
 
-use std::collections::BTreeSet;
-use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
-use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::{setsockopt, sockopt};
 use nix::time::ClockId;
-use shoal_config::Network;
 use shoal_proto::{Time, Timestamp};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
 
 use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, heartbeat_thread};
 
@@ -24,18 +17,13 @@ use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, heartbeat_thread};
 const RESERVED_FILES: u64 = 700;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
-/// How long a network has to itself, before a connection is also tried on the next.
-const HEAD_START: Duration = Duration::from_millis(100);
 
 impl Env {
-    /// Connections are made from `source`, if there is one, on the first of `networks` that answers.
-    pub fn system(source: Option<IpAddr>, networks: &[Network]) -> Self {
+    /// Connections are made from `source`, if there is one.
+    pub fn system(source: Option<IpAddr>) -> Self {
         let files = allowed_files();
         let connection_limit = (files - reserved_files()) as usize;
-        let networks =
-            if networks.is_empty() { vec![Network::Advertised] } else { networks.into() };
-        let (net, seed) =
-            (Tcp { source, networks, connection_limit }, shoal_config::random_bytes());
+        let (net, seed) = (Tcp { source, connection_limit }, shoal_config::random_bytes());
         Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), heartbeat_thread::handle, seed)
     }
 }
@@ -67,53 +55,15 @@ impl Clock for KernelClock {
 
 struct Tcp {
     source: Option<IpAddr>,
-    networks: Vec<Network>,
     connection_limit: usize,
 }
 
 impl Tcp {
-    /// Prefers the earlier of `networks`, of which there must be one.
-    async fn connect_on_any(
-        &self,
-        networks: &[Network],
-        address: &str,
-    ) -> io::Result<Box<dyn Stream>> {
-        let (mut first, rest) = (pin!(self.connect_on(&networks[0], address)), &networks[1..]);
-        if rest.is_empty() {
-            return first.await;
-        }
-        let others = Box::pin(self.connect_on_any(rest, address));
-        match timeout(HEAD_START, &mut first).await {
-            Ok(Ok(stream)) => Ok(stream),
-            Ok(Err(_)) => others.await,
-            Err(_) => tokio::select! {
-                biased;
-                Ok(stream) = first => Ok(stream),
-                Ok(stream) = others => Ok(stream),
-                else => Err(io::Error::other("none of the `networks` reaches it")),
-            },
-        }
-    }
-
-    async fn connect_on(&self, network: &Network, address: &str) -> io::Result<Box<dyn Stream>> {
-        let mut failure = io::Error::other("the name has no address");
-        for address in tokio::net::lookup_host(network.address(address)).await? {
-            match Self::connect_from(self.source.map(|it| network.ip(it)), address).await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
-    }
-
-    async fn connect_from(
-        source: Option<IpAddr>,
-        address: SocketAddr,
-    ) -> io::Result<Box<dyn Stream>> {
+    async fn connect_to(&self, address: SocketAddr) -> io::Result<Box<dyn Stream>> {
         let socket = socket_for(address)?;
         // What is unsent when we give a connection up would only crowd the one that replaces it.
         socket.set_zero_linger()?;
-        if let Some(source) = source {
+        if let Some(source) = self.source {
             // Else each connection takes a port for itself, whatever its destination, and a
             // process with thousands of clients runs out.
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
@@ -125,24 +75,23 @@ impl Tcp {
 
 impl Net for Tcp {
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Accept>> {
-        let listen = |address| {
-            let socket = socket_for(address)?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(BACKLOG)
-        };
-        let mut listeners = vec![listen(address)?];
-        let others = self.networks.iter().map(|it| it.socket(address)).filter(|it| *it != address);
-        for other in BTreeSet::from_iter(others) {
-            let name =
-                |cause| io::Error::other(format!("{other}, its address by `networks`: {cause}"));
-            listeners.push(listen(other).map_err(name)?);
-        }
-        Ok(Box::new(listeners))
+        let socket = socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Box::new(socket.listen(BACKLOG)?))
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
-        Box::pin(self.connect_on_any(&self.networks, address))
+        Box::pin(async move {
+            let mut failure = io::Error::other("the name has no address");
+            for address in tokio::net::lookup_host(address).await? {
+                match self.connect_to(address).await {
+                    Ok(stream) => return Ok(stream),
+                    Err(error) => failure = error,
+                }
+            }
+            Err(failure)
+        })
     }
 
     fn connection_limit(&self) -> usize {
@@ -150,14 +99,9 @@ impl Net for Tcp {
     }
 }
 
-impl Accept for Vec<TcpListener> {
+impl Accept for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
-        // A crowd on one network must not shut out the others.
-        self.rotate_left(1);
-        Box::pin(poll_fn(|cx| {
-            let ready = self.iter().map(|it| it.poll_accept(cx)).find(Poll::is_ready);
-            ready.unwrap_or(Poll::Pending).map(|accepted| undelayed(accepted?.0))
-        }))
+        Box::pin(async { undelayed(TcpListener::accept(self).await?.0) })
     }
 }
 

@@ -43,14 +43,12 @@ pub struct Options {
     /// How many threads take requests from the kernel.
     pub threads: usize,
     pub flags: Vec<MountOption>,
-    /// The loop device to mount on. That fixes the device number, which NFS-Ganesha puts into its handles.
-    pub fsid: Option<u16>,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (config, vfs, flags) = Default::default();
-        Self { config, allow_other: true, vfs, threads: 1, flags, fsid: None }
+        Self { config, allow_other: true, vfs, threads: 1, flags }
     }
 }
 
@@ -125,12 +123,7 @@ pub struct Mount {
 impl Mount {
     pub fn new(runtimes: Runtimes, mountpoint: &Path, mut options: Options) -> io::Result<Self> {
         let mountpoint = mountpoint.canonicalize()?;
-        let passed = options.pass_self_test()?;
-        if passed.is_none() && options.fsid.is_some() {
-            return Err(io::Error::other("`fsid` takes root, and does not go with `kernel_cache`"));
-        }
-        let needs_block_device =
-            passed.is_some_and(|it| it.needs_block_device || options.fsid.is_some());
+        let needs_block_device = options.pass_self_test()?.is_some_and(|it| it.needs_block_device);
         options.vfs.leaves_atimes = options.flags.contains(&MountOption::NoAtime);
         let (source, vfs, bypass) =
             (options.config.canonicalize()?, Slot::default(), Arc::<OnceLock<_>>::default());
@@ -139,8 +132,7 @@ impl Mount {
         let on = |runtime| Dispatcher::new(&vfs, runtime, &affinity);
         let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), options.is_cached());
         let (block, session) = if needs_block_device {
-            let (block, channel) =
-                BlockMount::new(&vfs, &names, &source, &mountpoint, &config, options.fsid)?;
+            let (block, channel) = BlockMount::new(&vfs, &names, &source, &mountpoint, &config)?;
             // The kernel sends no `FUSE_DESTROY` before this handshake.
             let session = Session::from_fd(requests, channel, config.acl, config)?;
             (Some(block), session)

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
 use shoal_bypass::message::user_namespace;
-use shoal_proto::flow::JOB_VARIABLES;
 use shoal_proto::{Caller, Errno, HashMap};
 use shoal_vfs::Thread;
 use shoal_vfs::ports::Capability;
@@ -195,10 +194,7 @@ fn batch_job(thread: Thread) -> Option<Bytes> {
     let (file, mut environment) =
         (File::open(format!("/proc/{}/environ", thread.id)).ok()?, vec![]);
     file.take(MOST_ENVIRONMENT_BYTES).read_to_end(&mut environment).ok()?;
-    let variables = Vec::from_iter(environment.split(|&byte| byte == 0));
-    let value = |name: &str| {
-        variables.iter().find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
-    };
-    let job = JOB_VARIABLES.into_iter().find_map(value)?;
+    let mut variables = environment.split(|&byte| byte == 0);
+    let job = variables.find_map(|variable| variable.strip_prefix(b"SLURM_JOB_ID="))?;
     Some(job.iter().copied().take(MOST_JOB_BYTES).collect())
 }

@@ -65,12 +65,7 @@ impl Reach {
 fn as_server(config: &ClientConfig) -> anyhow::Result<Endpoint> {
     let keys = ServerKeys::load(&config.key_file.with_file_name("server.key"))
         .context("this takes the servers' key, so run it as root on a server")?;
-    Ok(Endpoint::server(
-        Env::system(config.source, &config.networks),
-        config.cluster,
-        OPERATOR,
-        keys,
-    ))
+    Ok(Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys))
 }
 
 /// A client's configuration, if this user may read its key.

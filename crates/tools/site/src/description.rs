@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::Deserialize;
-use shoal_config::{Network, NodeConfig};
+use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
 use shoal_proto::group::losses_to_survive;
 use shoal_proto::map::Role;
@@ -26,8 +26,6 @@ pub struct Description {
     #[serde(default)]
     pub replicas: ReplicaCount,
     pub mount_metrics_port: Option<u16>,
-    #[serde(default)]
-    pub networks: Vec<Network>,
     manager: Vec<Section>,
     meta: Vec<Section>,
     object: Vec<Section>,

@@ -125,8 +125,7 @@ impl Site {
         written(dir, |dir| fs::create_dir_all(dir))?;
         self.keys.client().save(&dir.join(CLIENT_KEY))?;
         let metrics = self.description.mount_metrics_port.map(on_all_interfaces);
-        let networks = self.description.networks.clone();
-        let config = ClientConfig { metrics, networks, ..self.roster.client(CLIENT_KEY.into()) };
+        let config = ClientConfig { metrics, ..self.roster.client(CLIENT_KEY.into()) };
         config.save(&dir.join("client.toml"))
     }
 
@@ -155,8 +154,7 @@ impl Site {
         let (member, listen) = (self.register.member(server), on_all_interfaces(server.port));
         let metrics = Some(on_all_interfaces(server.metrics_port));
         let plain = self.roster.node(member, listen, server.disk.clone(), SERVER_KEY.into());
-        let (pool, networks) = (server.pool, self.description.networks.clone());
-        NodeConfig { squash_root, tls, shards_per_server, metrics, pool, networks, ..plain }
+        NodeConfig { squash_root, tls, shards_per_server, metrics, pool: server.pool, ..plain }
     }
 
     /// In the format of Prometheus's file-based discovery.

@@ -15,18 +15,6 @@ fn config(out: &Path, host: &str, name: &str) -> NodeConfig {
 }
 
 #[test]
-fn servers_and_clients_get_the_networks() {
-    let dir = TempDir::new().unwrap();
-    let out = init_with(&dir, &EXAMPLE.replace("# networks =", "networks =")).unwrap();
-    let client = ClientConfig::load(&out.join("client/client.toml")).unwrap();
-    assert_eq!(config(&out, "oss3", "object-oss3.1").networks, client.networks);
-    assert_eq!(
-        Vec::from_iter(client.networks.into_iter().map(String::from)),
-        ["-ib", "advertised"]
-    );
-}
-
-#[test]
 fn each_host_gets_its_servers_and_clients_get_no_server_key() {
     let dir = TempDir::new().unwrap();
     let out = init_with(&dir, EXAMPLE).unwrap();

@@ -74,7 +74,7 @@ impl Native {
         let folder = Arc::new(await_room(path, || Folder::open(path, cluster, node))?);
         let mark = Arc::new(folder.open_mark(marks, role));
         let disk = Arc::new(NativeDisk::open(folder, mark)?);
-        let env = Env::system(None, &[]);
+        let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
         spawn("tidy".into(), move || tidy::run(&clock, &weak));
         let weak = Arc::downgrade(&disk);

@@ -4,10 +4,9 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use linux_raw_sys::loop_device::{
-    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_ADD, LOOP_CTL_GET_FREE, loop_config,
+    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config,
 };
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags, makedev, memfd_create, mknodat, openat};
 
@@ -16,21 +15,11 @@ const CONTROL: (u32, u32) = (10, 237);
 const MAJOR: u32 = 7;
 /// A try fails only if another program gets its device in that instant.
 const MOST_TRIES: usize = 10_000;
-/// The kernel frees the device of an earlier mount only some time after that mount's end.
-const RELEASE_TIME: Duration = Duration::from_secs(5);
 
 /// The kernel frees it when it is neither open nor mounted, so a killed daemon leaks none.
 pub struct LoopDevice {
     minor: u32,
     open: File,
-}
-
-/// Which [`LoopDevice`] to take.
-pub struct Wanted {
-    /// Without one, any free device does.
-    pub index: Option<u16>,
-    /// Without this file the device is empty.
-    pub backing: Option<OwnedFd>,
 }
 
 /// What it takes to get a [`LoopDevice`] where neither `/dev` nor `/sys` is in sight.
@@ -59,16 +48,15 @@ impl Control {
         Ok(Self { control, devices: File::open("/sys/block").map_err(about("/sys/block"))?.into() })
     }
 
-    /// Takes a device, and makes its node at `node`. A container's `/dev` gets no new nodes.
-    pub fn take(&self, node: &Path, Wanted { index, backing }: Wanted) -> io::Result<LoopDevice> {
+    /// Takes a free device, and makes its node at `node`. A container's `/dev` gets no new nodes.
+    /// Without a `backing` file the device is empty.
+    pub fn take(&self, node: &Path, backing: Option<OwnedFd>) -> io::Result<LoopDevice> {
         let backing = backing.map_or_else(|| memfd_create(label(), MemfdFlags::CLOEXEC), Ok)?;
         // SAFETY: it consists of integers.
         let mut config: loop_config = unsafe { std::mem::zeroed() };
         (config.fd, config.info.lo_flags) = (backing.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
-        let began = Instant::now();
         for _ in 0..MOST_TRIES {
-            let minor =
-                self.minor_of(index.map_or_else(|| self.find_free(), |it| self.add(it))?)?;
+            let minor = self.free_minor()?;
             let mode = Mode::RUSR | Mode::WUSR;
             mknodat(CWD, node, FileType::BlockDevice, mode, makedev(MAJOR, minor))?;
             let taken = File::options().read(true).write(true).open(node).and_then(|device| {
@@ -76,41 +64,20 @@ impl Control {
                 checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) })?;
                 Ok(LoopDevice { minor, open: device })
             });
-            match (taken.as_ref().map_err(io::Error::raw_os_error), index) {
-                (Err(Some(libc::EBUSY)), Some(index)) if began.elapsed() > RELEASE_TIME => {
-                    return Err(io::Error::other(format!(
-                        "fsid={index} needs the device loop{index}, which is in use"
-                    )));
-                }
+            match taken.as_ref().map_err(io::Error::raw_os_error) {
                 // Another program has just taken the device, or has just removed it.
-                (Err(Some(libc::EBUSY | libc::ENXIO)), _) => std::fs::remove_file(node)?,
+                Err(Some(libc::EBUSY | libc::ENXIO)) => std::fs::remove_file(node)?,
                 _ => return taken,
-            }
-            if index.is_some() {
-                std::thread::sleep(RELEASE_TIME / 100);
             }
         }
         Err(io::Error::other("every loop device that the kernel calls free is busy"))
     }
 
-    /// The index of a free device. The kernel adds one if there is none.
-    fn find_free(&self) -> io::Result<u32> {
+    /// The kernel adds a device if none is free. Its minor is not its index if loops can have partitions.
+    fn free_minor(&self) -> io::Result<u32> {
         // SAFETY: this request has no argument.
-        checked(unsafe { libc::ioctl(self.control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })
-    }
-
-    /// Adds the device with this index, unless it is there.
-    fn add(&self, index: u16) -> io::Result<u32> {
-        let (control, argument) = (self.control.as_raw_fd(), libc::c_ulong::from(index));
-        // SAFETY: this request takes a number.
-        match checked(unsafe { libc::ioctl(control, LOOP_CTL_ADD as _, argument) }) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(index.into()),
-            added => added,
-        }
-    }
-
-    /// A device's minor is not its index if loops can have partitions.
-    fn minor_of(&self, index: u32) -> io::Result<u32> {
+        let index =
+            checked(unsafe { libc::ioctl(self.control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })?;
         let file =
             openat(&self.devices, format!("loop{index}/dev"), OFlags::CLOEXEC, Mode::empty())?;
         let number = io::read_to_string(File::from(file))?;

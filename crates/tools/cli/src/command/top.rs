@@ -21,7 +21,7 @@ use crate::reach::{self, Reach};
 
 /// Show, live, the load on each server and of each job, and where requests wait.
 ///
-/// A job is one of Slurm, PBS, LSF or Flux, or else a user's program.
+/// A job is a SLURM_JOB_ID or, for a process without one, a user's program.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal top\n  shoal top --delay 10 --json")]
 pub struct Args {

@@ -118,7 +118,7 @@ fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
 }
 
 #[test]
-fn undelete_quotas_and_rarer_calls_hold_while_servers_and_a_network_fail() {
+fn undelete_quotas_and_rarer_calls_hold_while_servers_fail() {
     check("features --count 2");
 }
 

@@ -224,12 +224,10 @@ fn project_room(round: &Round) -> Result<()> {
 }
 
 fn batch_job(round: &Round) -> Result<()> {
-    let variables = shoal_proto::flow::JOB_VARIABLES;
-    let (variable, id) =
-        (variables[round.number as usize % variables.len()], round.account().to_string());
+    let id = round.account().to_string();
     let mut job = Command::new("sh");
     job.args(["-ec", "while [ -e file ]; do mkdir dir; rmdir dir; sleep 0.1; done"]);
-    let mut job = job.env(variable, &id).current_dir(&round.here).spawn()?;
+    let mut job = job.env("SLURM_JOB_ID", &id).current_dir(&round.here).spawn()?;
     let seen = eventually("`shoal top` to show the job", || {
         let load: Value = round.rig.json("top --delay 1").unwrap_or_default();
         Ok(load["jobs"].as_array().is_some_and(|all| all.iter().any(|it| it["job"] == *id)))

@@ -5,7 +5,6 @@ mod kept_files;
 mod levels;
 mod managers;
 mod monitoring;
-mod networks;
 mod old_disks;
 mod pools;
 mod removal;

@@ -185,27 +185,6 @@ fn find_agrees_with_the_systems_own_with_a_key_and_without() {
 }
 
 #[test]
-fn top_tells_the_jobs_of_pbs_lsf_and_flux_apart() {
-    let cluster = cluster!(mounts: 1);
-    let jobs = [("PBS_JOBID", "17[3].pbs1"), ("LSB_JOBID", "4712"), ("FLUX_JOB_ID", "ƒ2Gx7ab")];
-    let running = jobs.map(|(variable, id)| {
-        let mut job = Command::new("sh");
-        job.args(["-c", "while [ ! -e stop ]; do : >$$ || exit; rm $$; done"])
-            .current_dir(cluster.mount(0));
-        job.env("FLUX_JOB_ID", "nested").env(variable, id).spawn().unwrap()
-    });
-    eventually("each job has a line", TIMEOUT, || {
-        let load = cluster.json("top --delay 1");
-        let shown = column(&load["jobs"], "job");
-        jobs.iter().all(|(_, id)| shown.iter().any(|job| job == id))
-    });
-    File::create(cluster.mount(0).join("stop")).unwrap();
-    for mut job in running {
-        assert!(job.wait().unwrap().success());
-    }
-}
-
-#[test]
 fn top_shows_the_busy_job_and_the_servers_it_loads() {
     let cluster = cluster!(mounts: 1);
     let script = "n=0; while [ ! -e stop ]; do n=$((n + 1)); head -c 100000 /dev/zero >$n; done";
