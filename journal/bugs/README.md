@@ -201,7 +201,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
 | [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) † | P2, P24 | fixed |
 | [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) † | P43, P48 | **partly fixed** |
-| [A node's readers outgrew their delegation](delegation-overflows.md) † | P41 | fixed |
+| [A node's readers outgrew their delegation](delegation-overflows.md) † | P53 | **open** |
 | [An `open` to write can wait for a dead writer's eviction](open-waits-behind-a-fault.md) † | P48 | **open** |
 | [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) † | P14 | fixed |
 | [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |

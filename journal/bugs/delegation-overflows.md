@@ -1,6 +1,6 @@
 # A node's readers outgrew their delegation
 
-Rank 3. Fixed before any release had it.
+Rank 4. Open. The cure below was speed work, and was [taken out again](../after-release-0.4.md) with its tests.
 
 **How it showed.** With 72,000 shared `flock`s on a file, one more may cost twice what it does on a quiet file. It cost 1.4 to 3.1 times as much, in six runs.
 

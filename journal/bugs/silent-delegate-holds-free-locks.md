@@ -11,22 +11,16 @@ Rank 3. Breaks P43, P48. Partly fixed.
 | A `flock`, for any length of time, and the rival wants an `fcntl` lock; or the reverse | **Fixed.** A delegation covers one family. That of a new file covers `flock`. |
 | Left the file open without a lock, and the return was lost with a server | **Fixed.** That return is a request, which is repeated until it is logged. |
 | Closed the file, and the return was lost with a server | **Narrowed** from 30 s to the time that the client takes to lose the server or to get a new map, which was under 10 s in the simulator. The client then repeats its last 256 returns. A loss with neither sign still waits for the shard's reminder. |
-| Taken only shared `flock`s since an exclusive one long ago, and the rival wants a shared one | **Fixed.** Shared `flock`s leave an exclusive delegation idle, so it goes back after a second. |
-| Made an `fcntl` lock call in its last second, and the rival wants another range or mode | Left |
+| Made a lock call in its last second, and the rival wants another range or mode | Left |
 | Made or emptied the file in its last second, and has yet to take its `flock` | Left |
 
 **Why two cases are left.** In each, take a second client that did take the wanted lock just before its silence. It sends the very same messages, so no shard can tell the two apart, and to grant the lock would break P41.
-The only cure is a request before the lock, which is what a delegation saves.
-
-- A new netCDF-4 file takes 2.3 requests, and would take 3.3. Its target is 1.5 times the benchmark's 2.0. So P41, that target and P48's present words cannot all hold.
-- An `fcntl` delegation could list its ranges and modes, and drop each after an idle second. SQLite would pay once for each of its few ranges, and a program that locks records once for each record. That would keep P48, and was not built.
-
-The silence must begin within a second of the create or the lock call. The lock then counts as held until the eviction.
+The only cure is a request before the lock, which is what a delegation saves: one for each range of SQLite's, and a fourth for each netCDF-4 file. Both cases last for one second of the client's life.
 
 **Not built.** A request for each return at a close would end the third case. It would cost every netCDF-4 rank on a mount a fourth request.
 
-**Test.** `a_silent_client_that_has_long_taken_only_shared_flocks_keeps_no_reader_out`. `a_delegate_excludes_others_through_a_failover_and_in_silence_only_from_its_own_family`. `a_return_is_repeated_whichever_server_fails_as_it_is_sent`, which failed with the repeats taken out. The load of locks under faults passed 24 seeds.
+**Test.** `a_delegate_excludes_others_through_a_failover_and_in_silence_only_from_its_own_family`. `a_return_is_repeated_whichever_server_fails_as_it_is_sent`, which failed with the repeats taken out. The load of locks under faults passed 24 seeds.
 
-**Cost,** by the servers' counters over 50 files. To take and end a `flock` and an `fcntl` lock at once took 5.0 requests, since they are set at the shard. An `fcntl` lock alone took 1.0, for its delegation. The idle return of an open file's delegation took 1.2, where it was a message.
+**Cost,** by counting. A program that uses both families on a file at once sets its locks at the shard. One that takes an `fcntl` lock on a new file pays a request for the delegation. An open file's idle delegation costs a request, where it cost a message.
 
 **An independent check.** Six processes on two mounts raised counters under `flock` and `fcntl` locks of the same new files, while two metadata servers were killed and one was paused. None of 2,808 steps was lost, in one run. No client was silent.

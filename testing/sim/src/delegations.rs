@@ -1,7 +1,5 @@
 //! Clients that decide their own file locks, and the faults that come while they do.
 
-mod contest;
-
 use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::ops::Range;
@@ -162,99 +160,6 @@ fn a_nodes_ranks_share_one_request_for_their_locks_on_a_common_input() {
 }
 
 #[test]
-fn a_nodes_thousands_of_readers_are_logged_by_the_page_and_each_keeps_writers_out() {
-    const READERS: Range<u64> = 10..1110;
-    // The shard has logged the first reader's lock, and does not know the last one's.
-    for (stays, converts) in [(READERS.start, READERS.end - 1), (READERS.end - 1, READERS.start)] {
-        tell(|cluster, node, rival| {
-            let file = node.run(cluster, async |client| {
-                let file = open(client, "/file").await;
-                for owner in READERS {
-                    file.try_lock(FileLock { owner, ..SHARED }).await.unwrap();
-                }
-                file
-            });
-            assert_eq!(requests(cluster, rival, ["lock"]), [3]);
-            let file = node.run(cluster, async move |_| {
-                let leavers = READERS.filter(|it| ![stays, converts].contains(it));
-                let left =
-                    join_all(leavers.map(|owner| file.try_lock(FileLock { owner, ..UNLOCK })));
-                assert!(left.await.iter().all(Result::is_ok));
-                let converted = file.try_lock(FileLock { owner: converts, ..FLOCK }).await;
-                assert_eq!(converted, Err(Errno::WouldBlock));
-                file
-            });
-            assert_eq!(try_lock(cluster, rival, FLOCK), Err(Errno::WouldBlock));
-            let _open = node.run(cluster, async move |_| {
-                file.try_lock(FileLock { owner: stays, ..UNLOCK }).await.and(Ok(file)).unwrap()
-            });
-            assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
-        });
-    }
-}
-
-#[test]
-fn calls_that_wait_together_put_no_more_under_a_delegation_than_it_can_hand_back() {
-    tell(|cluster, node, rival| {
-        let file = hold(cluster, node, SHARED);
-        // The shard's promise to keep the locks lapses, so each next call waits for a new one.
-        cluster.world.run_for(5000);
-        let _open = node.run(cluster, async move |_| {
-            let calls = (10..1110).map(|owner| file.try_lock(FileLock { owner, ..SHARED }));
-            assert!(join_all(calls).await.iter().all(Result::is_ok));
-            file.try_lock(UNLOCK).await.and(Ok(file)).unwrap()
-        });
-        assert_eq!(try_lock(cluster, rival, FLOCK), Err(Errno::WouldBlock));
-    });
-}
-
-#[test]
-fn a_reader_that_opens_a_file_over_and_over_asks_once_and_its_last_lock_counts_exactly() {
-    for (is_held, outcome) in [(true, Err(Errno::WouldBlock)), (false, Ok(()))] {
-        for is_silent in [false, true] {
-            tell(|cluster, reader, rival| {
-                let _open = reader.run(cluster, async move |client| {
-                    let lock = async || {
-                        let file = open(client, "/file").await;
-                        file.try_lock(SHARED).await.and(Ok(file)).unwrap()
-                    };
-                    for _ in 0..10 {
-                        drop(lock().await);
-                        sleep(Duration::from_millis(150)).await;
-                    }
-                    is_held.then_some(lock().await)
-                });
-                assert_eq!(requests(cluster, rival, ["lock"]), [1]);
-                if is_silent {
-                    cluster.world.run_for(1500);
-                    cluster.world.set_paused(reader.host, true);
-                }
-                assert_eq!(try_lock(cluster, rival, FLOCK), outcome);
-            });
-        }
-    }
-}
-
-#[test]
-fn a_reader_that_closes_its_file_and_then_its_session_holds_up_no_lock() {
-    // The delegation lingers, or its return has yet to be logged.
-    for pause in [300, 1020, 1120] {
-        tell(|cluster, reader, rival| {
-            let file = hold(cluster, reader, SHARED);
-            reader.run(cluster, async move |_| drop(file));
-            cluster.world.run_for(pause);
-            reader.run(cluster, async |client| client.close().await);
-            let began = cluster.world.now();
-            for _ in 0..10 {
-                cluster.world.run_for(100);
-                assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
-            }
-            assert!(cluster.world.now() - began < 2000, "after {pause} ms");
-        });
-    }
-}
-
-#[test]
 fn locks_under_a_delegation_exclude_others_exactly_whichever_server_fails() {
     tell(|cluster, holder, rival| {
         for (server, at) in cluster.hosts_of(Some(Role::Meta)).into_iter().zip(0..) {
@@ -291,22 +196,6 @@ fn a_silent_client_counts_as_holding_only_what_it_let_go_in_its_last_second() {
             assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
         });
     }
-}
-
-#[test]
-fn a_silent_client_that_has_long_taken_only_shared_flocks_keeps_no_reader_out() {
-    tell(|cluster, holder, rival| {
-        let file = hold(cluster, holder, FLOCK);
-        let _open = holder.run(cluster, async move |_| {
-            for _ in 0..15 {
-                file.try_lock(UNLOCK).await.and(file.try_lock(SHARED).await).unwrap();
-                sleep(Duration::from_millis(100)).await;
-            }
-            file
-        });
-        cluster.world.set_paused(holder.host, true);
-        assert_eq!(try_lock(cluster, rival, SHARED), Ok(()));
-    });
 }
 
 #[test]

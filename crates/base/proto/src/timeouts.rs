@@ -139,7 +139,7 @@ pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;
 /// It stays down, and tests what was slow, until its waits are shorter than this.
 pub const RECOVERED_WAIT: Duration = scale(SLOW_WAIT, 1, 2);
 /// A link is judged sooner, since the handovers must then cross it behind all that has queued.
-pub const SLOW_LINK_WAIT: Duration = scale(SLOW_WAIT, 7, 10);
+pub const SLOW_LINK_WAIT: Duration = RECOVERED_WAIT;
 
 // A server whose manager dies in silence finds that out, and tries another, before it is marked down.
 const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));

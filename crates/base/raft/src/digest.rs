@@ -73,30 +73,20 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// Adds its rows to `digest`.
-    pub fn hash(&self, mut digest: Digest, rows: &dyn Read) -> HashedSlice {
-        let (mut bytes, mut count, mut next) = (0, 0, Bytes::new());
+    /// Adds its rows to `digest`. Returns where the next slice begins: after the last, at the first.
+    pub fn add_to(&self, digest: &mut Digest, rows: &dyn Read) -> Bytes {
+        let (mut bytes, mut next) = (0, Bytes::new());
         rows.scan(&self.from, END_OF_KEYS, &mut |key, value| {
             if bytes >= self.bytes {
                 next = Bytes::copy_from_slice(key);
                 return ControlFlow::Break(());
             }
             bytes += key.len() + value.len();
-            count += 1;
             digest.add(0, key, Some(value));
             ControlFlow::Continue(())
         });
-        HashedSlice { digest, next, row_bytes: bytes / count.max(1) }
+        next
     }
-}
-
-#[derive(Clone)]
-pub struct HashedSlice {
-    pub digest: Digest,
-    /// Where the next slice begins: after the last, at the first.
-    pub next: Bytes,
-    /// The mean size of its rows.
-    pub row_bytes: usize,
 }
 
 #[test]

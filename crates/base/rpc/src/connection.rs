@@ -72,9 +72,6 @@ pub(crate) struct Wire {
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
-    /// A ping goes with the first message after a rest. The acceptor then answers while it is awake, and not
-    /// two ticks later. That counts on a lane where every server announces itself to every other.
-    pings_after_rest: bool,
     seat: Option<Seat>,
     _counted: Counted,
 }
@@ -118,13 +115,7 @@ impl Endpoint {
         let peer = Identity::Server(server);
         let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
         let liveness = Liveness::dialer(patience, lane == Lane::Session);
-        let pings_after_rest = lane == Lane::Control;
-        let wire = Wire {
-            liveness,
-            gathering,
-            pings_after_rest,
-            ..Wire::new(stream, outbox.clone(), counted)
-        };
+        let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted) };
         let connection = Connection::new(peer, wire);
         if lane.lets_senders_write() {
             connection.let_senders_write();
@@ -240,7 +231,6 @@ impl Wire {
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
-            pings_after_rest: false,
             seat: None,
             _counted: counted,
         }
@@ -250,19 +240,12 @@ impl Wire {
     /// it then goes on where this stopped, or meets the same error.
     ///
     /// Only while a tick is due, since that is what has the task judge the silence that follows.
-    /// A connection that gathers leaves all but the first message of a burst to its task.
     pub(crate) fn write_at_once(&mut self) -> bool {
-        let is_burst = self.gathering != Gathering::Never && self.liveness.has_spoken();
-        if !self.is_ticking || !self.writing.is_empty() || is_burst {
+        if !self.is_ticking || !self.writing.is_empty() {
             return false;
         }
-        (self.writing, self.cork) = (self.outbox.take(), None);
+        self.writing = self.outbox.take();
         matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
-    }
-
-    /// Whether the task will look at its outbox at the next tick, unwoken.
-    pub(crate) fn is_ticking(&self) -> bool {
-        self.is_ticking
     }
 
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
@@ -291,9 +274,6 @@ impl Wire {
             let is_due = orders.is_due || orders.is_corked && self.is_uncorked(cx);
             if is_due && self.writing.is_empty() && self.has_gathered(cx) {
                 (self.writing, self.cork) = (self.outbox.take(), None);
-                if self.pings_after_rest && !self.is_ticking {
-                    self.append_signal(PING);
-                }
             }
             let had_work = !self.writing.is_empty();
             if self.poll_write(cx)?.is_ready() && had_work {
@@ -372,13 +352,9 @@ impl Wire {
     /// Bytes that are already on their way say as much as any signal.
     fn signal(&mut self, signal: u32) {
         if self.writing.is_empty() {
-            self.append_signal(signal);
+            let header = Header { length: signal, checksum: 0 };
+            self.writing.push_back(Bytes::copy_from_slice(&header.encode()));
         }
-    }
-
-    fn append_signal(&mut self, signal: u32) {
-        let header = Header { length: signal, checksum: 0 };
-        self.writing.push_back(Bytes::copy_from_slice(&header.encode()));
     }
 
     fn note_use(&self) {

@@ -56,9 +56,9 @@ impl Lane {
     }
 
     /// Whether a dialer's other threads may write to its socket, and spare its task a wake-up. Not if
-    /// that task must be prompt: a writer may lose its core in the act.
+    /// that task gathers messages, nor if it must be prompt: a writer may lose its core in the act.
     pub(crate) fn lets_senders_write(self) -> bool {
-        self != Self::Consensus
+        !matches!(self, Self::Session | Self::Consensus)
     }
 
     /// Whether it carries the messages of Raft groups.

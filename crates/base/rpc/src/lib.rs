@@ -39,6 +39,6 @@ pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};
 #[cfg(feature = "fakes")]
 pub use memory::MemoryNet;
-pub use outbox::{Outbox, Unsent, mark_guest_thread};
+pub use outbox::{Outbox, Unsent};
 pub use pledge::Pledge;
 pub use system::reserved_files;

@@ -11,7 +11,6 @@ use serde::Serialize;
 use shoal_proto::Time;
 use shoal_proto::codec::Malformed;
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, LINK_PROBE_PERIOD, scale};
-use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, Target, Unsent};
@@ -34,7 +33,6 @@ struct Health {
     is_up: AtomicBool,
     /// When a connection last fell silent.
     stalled: Mutex<Option<Time>>,
-    reset: Notify,
 }
 
 /// What the owner of a two-way [`Link`] is told.
@@ -86,11 +84,6 @@ impl Link {
         self.outbox.send(message, &payload)
     }
 
-    /// Dials again, and so discards what has queued here and in the kernel.
-    pub fn reset(&self) {
-        self.health.reset.notify_waiters();
-    }
-
     pub fn is_up(&self) -> bool {
         self.health.is_up.load(Relaxed)
     }
@@ -120,11 +113,7 @@ async fn maintain(
         match endpoint.dial(&target, lane, &outbox, CONNECTION_TIMEOUT).await {
             Ok(connection) => {
                 health.is_up.store(true, Relaxed);
-                let error = tokio::select! {
-                    biased;
-                    () = health.reset.notified() => Closed::Dismissed,
-                    Err(error) = attend(connection, ping_period, &mut handle) => error,
-                };
+                let Err(error) = attend(connection, ping_period, &mut handle).await;
                 health.is_up.store(false, Relaxed);
                 if matches!(error, Closed::Silent) {
                     *health.stalled.lock() = Some(endpoint.env().now());

@@ -78,11 +78,6 @@ impl Liveness {
         matches!(*self, Self::Dialer { is_watchful: true, unheard, .. } if unheard >= PING_TICKS + DOUBT_TICKS)
     }
 
-    /// Whether a dialer has sent something since it last heard anything.
-    pub fn has_spoken(&self) -> bool {
-        matches!(self, Self::Dialer { has_spoken: true, .. })
-    }
-
     pub fn acceptor() -> Self {
         Self::Acceptor { unheard: 0, unanswered: None }
     }

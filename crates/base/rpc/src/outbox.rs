@@ -1,6 +1,5 @@
 //! The bounded queue of frames that wait for a connection.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::task::Waker;
@@ -23,15 +22,6 @@ const COPIED_BYTES: usize = 2048;
 const SUMMED_IN_PLACE_BYTES: usize = 8 << 10;
 /// More than this is a batch, whose sender is busy and has better things to do than write it.
 const AT_ONCE_BYTES: usize = 6 << 10;
-
-thread_local! {
-    static IS_GUEST: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Says that this thread runs no runtime's tasks, though it enters a runtime. It then writes small messages itself.
-pub fn mark_guest_thread() {
-    IS_GUEST.set(true);
-}
 
 /// Why a frame was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -214,7 +204,7 @@ impl Outbox {
     /// For a thread outside the runtime, such as a replica's, waking the connection's task costs
     /// about as much as a small write, and delays it by more.
     fn write_at_once(&self) -> bool {
-        if is_runtime_thread() {
+        if Handle::try_current().is_ok() {
             return false;
         }
         let queue = self.0.queue.lock();
@@ -231,14 +221,9 @@ impl Outbox {
     /// Says whether the peer owes us something. While it does, its silence is probed.
     pub fn set_expecting(&self, is_expecting: bool) {
         let was_expecting = mem::replace(&mut self.0.queue.lock().is_expecting, is_expecting);
-        if is_expecting && !was_expecting && (is_runtime_thread() || !self.is_ticking()) {
+        if is_expecting && !was_expecting {
             self.tell_connection(|_| ());
         }
-    }
-
-    fn is_ticking(&self) -> bool {
-        let wire = self.0.queue.lock().wire.upgrade();
-        wire.is_some_and(|wire| wire.try_lock().is_some_and(|wire| wire.is_ticking()))
     }
 
     /// Whether both are handles on one queue.
@@ -308,8 +293,4 @@ impl Outbox {
             changed.await;
         }
     }
-}
-
-fn is_runtime_thread() -> bool {
-    !IS_GUEST.get() && Handle::try_current().is_ok()
 }

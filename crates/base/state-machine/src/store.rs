@@ -43,15 +43,6 @@ pub trait Store: Read {
         true
     }
 
-    /// As [`Store::prefetch`], for a page of rows whose rate matters more than their latency.
-    fn prefetch_for_scan(
-        &self,
-        keys: &mut dyn Iterator<Item = &[u8]>,
-        waiter: Option<Waiter>,
-    ) -> bool {
-        keys.filter(|key| !self.prefetch(key, waiter)).count() == 0
-    }
-
     /// The waiters whose reads have all ended. The machine gets a turn whenever there are any.
     fn take_served(&mut self) -> Vec<Waiter> {
         Vec::new()

@@ -181,7 +181,6 @@ impl Client {
     pub async fn close(&self) {
         for client in [self].into_iter().chain(self.0.migrator.get().map(|it| &it.client)) {
             *client.0.is_closed.lock().await = true;
-            client.current().files.return_lingering().await;
             client.session().close().await;
         }
     }

@@ -9,10 +9,10 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use fuser::{
-    BsdFileFlags, FileHandle, Filesystem, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
-    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
-    ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
-    RequestId, TimeOrNow, WriteFlags,
+    BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig,
+    LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, TimeOrNow, WriteFlags,
 };
 use shoal_bypass::message::XATTR as BYPASS_XATTR;
 use shoal_bypass_server::Server;
@@ -20,7 +20,7 @@ use shoal_client::Sought;
 use shoal_proto::lock::{FileLock, LockFamily};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Entry, Errno, Kind, codec};
-use shoal_vfs::{Dentry, Handle, Ino, LOCK_END, OpenReply, Through, WriteRequest};
+use shoal_vfs::{Dentry, Handle, Ino, LOCK_END, Through, WriteRequest, Xattrs};
 
 use crate::backlog::Payload;
 use crate::connection::{FUSE_HAS_SYNCFS, agree};
@@ -460,9 +460,12 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        serve!(self.names, request, reply, |vfs, thread| {
-            let handle = vfs.directories.open(thread, Ino(dir.0)).await?;
-            Ok(OpenReply { handle, is_direct: false, twin: None })
+        let (vfs, thread) = (self.names.vfs().clone(), thread(request));
+        self.names.run(async move {
+            match vfs.directories.open(thread, Ino(dir.0)).await {
+                Ok(handle) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
+                Err(error) => reply.error(errno(error)),
+            }
         });
     }
 
@@ -522,18 +525,16 @@ impl Filesystem for Requests {
     ) {
         let (vfs, bypass, thread) =
             (self.names.vfs().clone(), self.bypass.get().cloned(), thread(request));
-        let affinity = self.names.affinity().clone();
         self.names.run(async move {
             let add = |name: &[u8], Entry { file, kind }, next| {
                 bypass.iter().for_each(|it| it.note_listed(thread, Ino(dir.0), name));
                 page.add(INodeNo(file.0), next, convert::file_type(kind), OsStr::from_bytes(name))
             };
             match vfs.directories.read(Handle(handle.0), position, add).await {
-                Ok(()) => affinity.reply(|| page.ok()),
+                Ok(()) => page.ok(),
                 Err(error) => page.error(errno(error)),
             }
         });
-        self.names.affinity().after_request(Some(thread.id));
     }
 
     /// Every change to a directory was synced before it was acknowledged.
@@ -562,6 +563,9 @@ impl Filesystem for Requests {
         if name == BYPASS_XATTR {
             let address = self.bypass.get().and_then(|it| it.address());
             return reply.send(address.map(|it| (it, buffer)).ok_or(Errno::NoAttribute));
+        }
+        if let Err(unknown) = Xattrs::check_name(name.as_bytes()) {
+            return reply.send(Err(unknown));
         }
         let name = Vec::from(name.as_bytes());
         serve!(self.names, request, reply, |vfs, thread| {

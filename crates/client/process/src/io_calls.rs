@@ -32,16 +32,6 @@ pub fn has_one_buffer((number, _): Registers) -> bool {
     matches!(number, libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64)
 }
 
-/// Whether [`write()`] can tell of `call` without its thread's memory, and so does not block.
-pub fn needs_no_memory(call: Registers) -> bool {
-    has_one_buffer(call) || is_from_a_pipe(call.0)
-}
-
-/// These write what their pipe holds at a time, and have no flag to append.
-fn is_from_a_pipe(number: i64) -> bool {
-    matches!(number, libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range)
-}
-
 /// The bytes of `call`, if it is a read of which `request` is only a part.
 pub fn long_read(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
     bytes_of(thread, call, request)
@@ -56,7 +46,8 @@ pub fn write(thread: u32, call: Registers, first: Range<u64>, flags: i32) -> Opt
         libc::SYS_writev | libc::SYS_pwritev => (vector_bytes(thread, address, count)?, flags),
         libc::SYS_pwritev2 => (vector_bytes(thread, address, count)?, apply(own_flags, flags)),
         libc::SYS_io_submit => submitted_write(thread, arguments, first.start, flags)?,
-        _ if is_from_a_pipe(number) => (0, flags),
+        // These write what their pipe holds at a time, and have no flag to append.
+        libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range => (0, flags),
         _ => return None,
     };
     let mut end = first.start + len.min(MOST_CALL_BYTES);

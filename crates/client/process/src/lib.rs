@@ -78,21 +78,6 @@ impl Procfs {
         let (callers, working_directories) = Default::default();
         Self { device, workers, callers, working_directories, lock_records }
     }
-
-    /// Has `look` see the read or write in which `thread` waits. It takes another thread only if it may block.
-    async fn look_at_call<T: Send + 'static>(
-        &self,
-        thread: Thread,
-        look: impl FnOnce(syscall::Registers) -> Option<T> + Send + 'static,
-    ) -> Option<T> {
-        match syscall::in_progress(thread.id).ok()? {
-            Some(call) if io_calls::needs_no_memory(call) => look(call),
-            _ => {
-                let look = move || look(syscall::awaited(thread.id)?);
-                self.workers.within(LONG_LOOK, thread.uid, look).await
-            }
-        }
-    }
 }
 
 impl Processes for Procfs {
@@ -184,8 +169,19 @@ impl Processes for Procfs {
     }
 
     fn long_read(&self, thread: Thread, request: Range<u64>) -> BoxFuture<'_, Option<Range<u64>>> {
-        let look = move |call| io_calls::long_read(thread.id, call, &request);
-        Box::pin(self.look_at_call(thread, look))
+        Box::pin(async move {
+            match syscall::in_progress(thread.id).ok()? {
+                Some(call) if io_calls::has_one_buffer(call) => {
+                    io_calls::long_read(thread.id, call, &request)
+                }
+                _ => {
+                    let look = move || {
+                        io_calls::long_read(thread.id, syscall::awaited(thread.id)?, &request)
+                    };
+                    self.workers.within(LONG_LOOK, thread.uid, look).await
+                }
+            }
+        })
     }
 
     fn writes_one_buffer(&self, thread: u32) -> bool {
@@ -199,7 +195,8 @@ impl Processes for Procfs {
         flags: i32,
     ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
         let workers = self.workers.clone();
-        Box::pin(self.look_at_call(thread, move |registers| {
+        Box::pin(self.workers.within(LONG_LOOK, thread.uid, move || {
+            let registers = syscall::awaited(thread.id)?;
             let call = io_calls::write(thread.id, registers, first, flags)?;
             Some((call, writers::by_registers(workers, thread, registers)))
         }))

@@ -23,9 +23,6 @@ const BURST_GAP: Duration = Duration::from_millis(1);
 /// With so many calls under way, and an answer this slow, the servers are saturated. The relay then
 /// gathers the replies, and so the next calls, into a few packets. A hop is nothing beside that.
 const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
-/// An answer that takes so long may have waited for a dead server. A call on a shortcut to that server would wait
-/// as long again, where the relay knows its successor. So for as long again, all calls go through the relay.
-const STALL: Duration = Duration::from_millis(500);
 
 pub struct Routes {
     policy: RoutePolicy,
@@ -35,7 +32,6 @@ pub struct Routes {
     last_call: Time,
     calls_in_a_row: u32,
     has_backlog: bool,
-    wary_until: Time,
 }
 
 /// The round trips to one leader.
@@ -47,16 +43,8 @@ struct Streak {
 
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
-        let (leaders, streaks, last_call, wary_until) = Default::default();
-        Self {
-            policy,
-            leaders,
-            streaks,
-            last_call,
-            calls_in_a_row: 0,
-            has_backlog: false,
-            wary_until,
-        }
+        let (leaders, streaks, last_call) = Default::default();
+        Self { policy, leaders, streaks, last_call, calls_in_a_row: 0, has_backlog: false }
     }
 
     pub fn is_always_direct(&self) -> bool {
@@ -67,8 +55,7 @@ impl Routes {
     pub fn called(&mut self, now: Time) -> bool {
         let follows_closely = now - std::mem::replace(&mut self.last_call, now) < BURST_GAP;
         self.calls_in_a_row = if follows_closely { self.calls_in_a_row + 1 } else { 1 };
-        let is_crowded = self.calls_in_a_row > LONE_CALLS || self.has_backlog;
-        is_crowded && !self.is_always_direct() || now < self.wary_until
+        (self.calls_in_a_row > LONE_CALLS || self.has_backlog) && !self.is_always_direct()
     }
 
     /// The server to send to instead of the relay, if there is a connection to it.
@@ -82,9 +69,6 @@ impl Routes {
     pub fn answered(&mut self, now: Time, call: &Call, leader: NodeId, open: usize) -> bool {
         let Call { shard, first_sent, .. } = *call;
         self.calls_in_a_row = 0;
-        if now - first_sent >= STALL {
-            self.wary_until = now + STALL;
-        }
         self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
         let streak = self.streaks.entry(leader).or_default();
         let is_steady = streak.extend(now, first_sent) && !self.has_backlog;

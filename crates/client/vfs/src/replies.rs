@@ -114,10 +114,6 @@ async fn await_landing(
     ino: Ino,
     reply: InFlight,
 ) {
-    // A thread does not end before it has taken its reply. Most files were last changed by such a one, as by `tar`.
-    if reply.thread != 0 && sb.processes.has_ended(reply.thread) {
-        return;
-    }
     let openers = sb.open_inode(ino).map_or_else(Vec::new, |it| it.oldest_openers());
     let Some(inode) = sb.kernel.reference(sb.file(ino), thread, openers).await else { return };
     let began = Instant::now();

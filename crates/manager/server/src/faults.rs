@@ -155,12 +155,12 @@ mod tests {
         assert_eq!(slow(&[], &[[0; 3], [0; 3], [1100; 3]]), [(2, cpu)]);
         assert_eq!(slow(&[], &[[0; 3], [0, 1100, 2000], [0; 3]]), [(1, disk)]);
         assert_eq!(slow(&[], &[[0, 1000, 0], [0, 1100, 2000], [0, 900, 0]]), [(1, link)]);
-        assert_eq!(slow(&[], &[[0; 3], [0; 3], [800; 3]]), [(2, link)]);
+        assert_eq!(slow(&[], &[[0; 3], [0; 3], [600; 3]]), [(2, link)]);
     }
 
     #[test]
     fn waits_that_are_short_or_that_half_of_all_have_make_no_server_slow() {
-        assert_eq!(slow(&[], &[[0; 3], [0; 3], [1000, 1000, 700]]), []);
+        assert_eq!(slow(&[], &[[0; 3], [0; 3], [1000, 1000, 500]]), []);
         assert_eq!(slow(&[], &[[3000; 3], [0; 3], [9000; 3]]), []);
         assert_eq!(slow(&[], &[[0; 3], [0; 3], [1100; 3], [3000; 3]]), []);
     }

@@ -22,10 +22,6 @@ impl<'a> Prefetch<'a> {
         self.has_all &= INODES.prefetch(self.store, &file, self.waiter);
     }
 
-    pub fn inodes_for_scan(&mut self, files: impl Iterator<Item = FileId>) {
-        self.has_all &= INODES.prefetch_for_scan(self.store, files, self.waiter);
-    }
-
     pub fn xattrs(&mut self, file: FileId) {
         self.has_all &= XATTRS.prefetch(self.store, &file, self.waiter);
     }

@@ -217,17 +217,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         store.prefetch(&self.encode(key), waiter)
     }
 
-    /// See [`Store::prefetch_for_scan`].
-    pub fn prefetch_for_scan(
-        &self,
-        store: &dyn Store,
-        keys: impl Iterator<Item = K>,
-        waiter: Option<Waiter>,
-    ) -> bool {
-        let keys = Vec::from_iter(keys.map(|key| self.encode(&key)));
-        store.prefetch_for_scan(&mut keys.iter().map(|key| &key[..]), waiter)
-    }
-
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
         store.put(&self.encode(key), &codec::encode(value));
     }

@@ -19,7 +19,6 @@ mod leaders;
 mod linger;
 mod manager_contact;
 mod renewals;
-mod right_of_way;
 mod router;
 mod sharing;
 mod wiring;

@@ -27,7 +27,6 @@ use crate::leaders::Leaders;
 use crate::linger::Linger;
 use crate::manager_contact::ManagerContact;
 use crate::renewals::Renewals;
-use crate::right_of_way::RightOfWay;
 use crate::sharing::{MOST_SHARING, Question, Sharing};
 
 /// How often [`Router::tick`] is due.
@@ -67,9 +66,6 @@ pub trait Wires {
 
     /// Drops the links to the servers that are `chosen`, so that the map has them dialled anew.
     fn hang_up(&mut self, chosen: impl Fn(NodeId) -> bool);
-
-    /// Discards all that has queued on one link. [`Router::reconnected`] follows.
-    fn reset(&mut self, server: NodeId, lane: Lane);
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
@@ -155,7 +151,6 @@ pub struct Router<W> {
     stood_down: BTreeSet<NodeId>,
     /// It has acted on word of its own standing down since the last tick.
     has_stood_down: bool,
-    right_of_way: RightOfWay,
     fences: Arc<Fences>,
     manager_contact: ManagerContact,
     /// Until then a session that was of release 0.3, or at level 3, may still be so.
@@ -183,7 +178,6 @@ impl<W: Wires> Router<W> {
             map: None,
             stood_down: BTreeSet::new(),
             has_stood_down: false,
-            right_of_way: RightOfWay::default(),
             fences: Arc::default(),
             manager_contact: ManagerContact::default(),
             old_clients_until: Time::default(),
@@ -349,7 +343,6 @@ impl<W: Wires> Router<W> {
                 if epoch >= self.epoch() && !std::mem::replace(&mut self.has_stood_down, true) {
                     self.wires.tell_clients(|_| true, FromRelay::StoodDown);
                     self.wires.stand_down();
-                    self.make_way_for(now, self.me);
                 }
             }
         }
@@ -464,17 +457,8 @@ impl<W: Wires> Router<W> {
     /// Every server tells each that is stood down. Its link may lose much, but not all of these.
     fn tell_stood_down(&mut self, now: Time) {
         for server in self.stood_down.clone() {
-            self.make_way_for(now, server);
             let hop = Hop::StoodDown { epoch: self.epoch() };
             self.pass(now, Wire::Dialled(server, Lane::Control), hop, Bytes::new(), None);
-        }
-    }
-
-    fn make_way_for(&mut self, now: Time, stood_down: NodeId) {
-        if self.right_of_way.grant(now, stood_down) {
-            for (server, lane) in self.right_of_way.obstacles(now, self.me, &self.front) {
-                self.wires.reset(server, lane);
-            }
         }
     }
 
@@ -497,7 +481,6 @@ impl<W: Wires> Router<W> {
             self.map = Some(Updates::new(map.clone()));
             self.wires.hang_up(|server| map.has_recovered(&self.stood_down, [self.me, server]));
             self.stood_down.clone_from(&map.stood_down);
-            self.right_of_way.forget_all_but(&map.stood_down);
             self.tell_stood_down(now);
             self.manager_contact.set_map(map);
             let relays = map.nodes.values().filter(|it| it.role == Role::Meta && !it.gone).count();
@@ -580,11 +563,6 @@ impl<W: Wires> Router<W> {
         let Some(held) = self.front.get_mut(key) else { return };
         let (envelope @ Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane);
         let Some(leader) = self.leaders.of(shard) else { return };
-        if self.right_of_way.bars(now, [self.me, leader]) {
-            // A tick or the next leader sends it on, and its riders too.
-            held.place = Place::AwaitingLeader;
-            return;
-        }
         held.place = Place::With(leader);
         held.riders.extend(riders.iter().map(|rider| (rider.session, rider.seq)));
         let hop = Hop::Request { session, envelope, riders: riders.into() };

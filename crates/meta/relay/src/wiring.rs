@@ -14,8 +14,6 @@ use crate::hop::{Fate, Hop};
 use crate::linger::Linger;
 use crate::router::{Sender, Wire, Wires};
 
-const LANES: [Lane; 3] = [Lane::Control, Lane::Forward, Lane::Bulk];
-
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Port {
     Client(SessionId),
@@ -89,7 +87,7 @@ impl Wiring {
         });
         for (&server, &address) in wanted {
             self.peers.entry(server).or_insert_with(|| {
-                let links = LANES.map(|lane| {
+                let links = [Lane::Control, Lane::Forward, Lane::Bulk].map(|lane| {
                     let (link, port) = (dial(server, address, lane), Wire::Dialled(server, lane));
                     self.outboxes.insert(Port::Server(port), link.outbox().clone());
                     link
@@ -205,11 +203,6 @@ impl Wires for Wiring {
 
     fn hang_up(&mut self, chosen: impl Fn(NodeId) -> bool) {
         self.peers.retain(|server, _| !chosen(*server));
-    }
-
-    fn reset(&mut self, server: NodeId, lane: Lane) {
-        let links = self.peers.get(&server).into_iter().flat_map(|(_, links)| links);
-        links.zip(LANES).filter(|(_, it)| *it == lane).for_each(|(link, _)| link.reset());
     }
 
     fn stand_down(&mut self) {

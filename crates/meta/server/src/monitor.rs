@@ -134,13 +134,8 @@ impl Monitor {
 
     async fn test(&self, env: &Env, resource: Resource, carry: impl AsyncFn(Bytes)) {
         loop {
-            // The first test waits a whole pause too, or its load would hold up the handovers.
-            let was_stood_down = self.is_stood_down.get();
             sleep(TEST_PAUSE).await;
-            if was_stood_down
-                && self.is_stood_down.get()
-                && self.waits()[resource as usize].peak > RECOVERED_WAIT
-            {
+            if self.is_stood_down.get() && self.waits()[resource as usize].peak > RECOVERED_WAIT {
                 // Random, since a disk or a link may compress.
                 let mut load = vec![0; TEST_BYTES];
                 fastrand::Rng::with_seed(env.random()).fill(&mut load);

@@ -80,11 +80,8 @@ impl Rows<'_> {
             }
             Query::Inode { file, intent, .. } => self.file(file, intent),
             Query::ScanNames(ref scan) => self.scan(scan),
-            Query::Glance { dir, ref after } => self.page([(dir, after)].into_iter()),
-            Query::ScanInodes(ref files) => {
-                self.prefetch.inodes_for_scan(files.iter().take(PAGE_ITEMS).copied());
-            }
-            Query::Attrs(ref files) => {
+            Query::Glance { dir, ref after } => self.page(dir, after.as_ref()),
+            Query::Attrs(ref files) | Query::ScanInodes(ref files) => {
                 files.iter().take(PAGE_ITEMS).for_each(|file| self.prefetch.inode(*file));
             }
             Query::Segments { ref capability, first, .. } => {
@@ -129,17 +126,16 @@ impl Rows<'_> {
     fn scan(&mut self, scan: &ScanNames) {
         scan.cursors.iter().take(MOST_CURSORS).for_each(|cursor| self.prefetch.inode(cursor.dir));
         if self.prefetch.has_all && scan.with_attrs {
-            let cursors = one_page_of(self.view, &scan.cursors).into_iter();
-            self.page(cursors.map(|(cursor, _)| (cursor.dir, &cursor.after)));
+            for (cursor, _) in one_page_of(self.view, &scan.cursors) {
+                self.page(cursor.dir, cursor.after.as_ref());
+            }
         }
     }
 
-    /// The inodes of each directory's next names. The names themselves lie together, and are read here.
-    fn page<'a>(&mut self, cursors: impl Iterator<Item = (FileId, &'a Option<Name>)>) {
-        let names =
-            cursors.flat_map(|(dir, after)| self.view.names(dir, after.as_ref(), PAGE_ITEMS));
-        let files = names.map(|(_, entry)| entry.file);
-        self.prefetch.inodes_for_scan(files.filter(|file| file.shard() == self.shard));
+    /// The names themselves lie together, and are read here.
+    fn page(&mut self, dir: FileId, after: Option<&Name>) {
+        let files = self.view.names(dir, after, PAGE_ITEMS).into_iter().map(|(_, it)| it.file);
+        files.filter(|file| file.shard() == self.shard).for_each(|file| self.prefetch.inode(file));
     }
 
     fn name(&mut self, dir: FileId, name: &Name, intent: Intent) {

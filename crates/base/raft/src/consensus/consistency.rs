@@ -16,7 +16,7 @@ use bytes::Bytes;
 use shoal_proto::{NodeId, Time, codec};
 
 use super::{Consensus, timing};
-use crate::digest::{Digest, HashedSlice, Slice};
+use crate::digest::{Digest, Slice};
 use crate::disk::{Applied, Entry, Position};
 use crate::group::quorum;
 use crate::message::Body;
@@ -25,8 +25,6 @@ use crate::message::Body;
 /// the least. So a small table costs next to nothing, and a large one takes hours instead of days.
 const SLICE_GROWTH: usize = 256;
 const LARGEST_SLICE: usize = 16;
-/// Nor does a slice grow beyond about so many rows. Names and inodes cost by their number, not their bytes.
-const SLICE_ROWS: usize = 16 << 10;
 
 pub struct Consistency {
     next_check: Time,
@@ -38,8 +36,6 @@ pub struct Consistency {
     next_slice: Bytes,
     /// About how many bytes this pass has hashed here.
     passed_bytes: usize,
-    /// The mean size of a row in the last slice.
-    row_bytes: usize,
     /// The latest of each member, this one among them.
     digests: BTreeMap<NodeId, (Position, Digest)>,
     /// Those whose digest was not ours, the last time that both were of one position.
@@ -52,7 +48,8 @@ pub struct Consistency {
 struct Scan {
     position: Position,
     from: Bytes,
-    outcome: Arc<OnceLock<HashedSlice>>,
+    /// The digest, and where the next slice begins.
+    outcome: Arc<OnceLock<(Digest, Bytes)>>,
 }
 
 impl Consistency {
@@ -66,7 +63,6 @@ impl Consistency {
             last_slice: Bytes::new(),
             next_slice: Bytes::new(),
             passed_bytes: 0,
-            row_bytes: 0,
             digests: BTreeMap::new(),
             differing: BTreeSet::new(),
             pass_began: None,
@@ -105,8 +101,8 @@ impl Consistency {
     }
 }
 
-fn slice_bytes(least: usize, passed_bytes: usize, row_bytes: usize) -> usize {
-    (passed_bytes / SLICE_GROWTH).min(SLICE_ROWS * row_bytes).clamp(least, LARGEST_SLICE * least)
+fn slice_bytes(least: usize, passed_bytes: usize) -> usize {
+    (passed_bytes / SLICE_GROWTH).clamp(least, LARGEST_SLICE * least)
 }
 
 fn divergences() -> metrics::Counter {
@@ -146,7 +142,7 @@ impl Consensus {
         let Consistency { last_slice, next_slice, .. } = &self.consistency;
         let from = if self.differing().is_empty() { next_slice } else { last_slice };
         let passed_bytes = if from.is_empty() { 0 } else { self.consistency.passed_bytes };
-        let bytes = slice_bytes(self.limits.piece_bytes, passed_bytes, self.consistency.row_bytes);
+        let bytes = slice_bytes(self.limits.piece_bytes, passed_bytes);
         let slice = Slice { from: from.clone(), bytes };
         let context = codec::encode(&slice).into();
         self.append([Entry { context, ..Entry::default() }].into_iter());
@@ -158,7 +154,7 @@ impl Consensus {
         if self.consistency.scan.is_some() {
             return;
         }
-        let Applied { position, writes, .. } = self.applied;
+        let Applied { position, writes: mut digest, .. } = self.applied;
         let outcome = Arc::<OnceLock<_>>::default();
         let from = slice.from.clone();
         let before = if from.is_empty() { 0 } else { self.consistency.passed_bytes };
@@ -166,7 +162,8 @@ impl Consensus {
         self.consistency.scan = Some(Scan { position, from, outcome: outcome.clone() });
         let rows = self.table.whole_snapshot();
         self.disk.run_in_background(Box::new(move || {
-            outcome.get_or_init(|| slice.hash(writes, &*rows));
+            let next = slice.add_to(&mut digest, &*rows);
+            outcome.get_or_init(|| (digest, next));
         }));
     }
 
@@ -174,8 +171,7 @@ impl Consensus {
         let Some(scan) = self.consistency.scan.take_if(|scan| scan.outcome.get().is_some()) else {
             return;
         };
-        let HashedSlice { digest, next, row_bytes } = scan.outcome.wait().clone();
-        self.consistency.row_bytes = row_bytes;
+        let (digest, next) = scan.outcome.wait().clone();
         (self.consistency.last_slice, self.consistency.next_slice) = (scan.from, next);
         self.consistency.digests.insert(self.me, (scan.position, digest));
         let peers = self.applied.membership.members().filter(|node| *node != self.me);
@@ -234,14 +230,9 @@ impl Consensus {
 fn a_pass_over_64_gib_takes_under_three_hours_and_a_small_table_keeps_small_slices() {
     let (mut passed, mut checks) = (0, 0);
     while passed < 64 << 30 {
-        let bytes = slice_bytes(1 << 20, passed, 4096);
+        let bytes = slice_bytes(1 << 20, passed);
         assert!(bytes == 1 << 20 || passed > 256 << 20);
         (passed, checks) = (passed + bytes, checks + 1);
     }
     assert!((timing::CONSISTENCY_CHECK * checks).as_secs() < 3 * 3600);
-}
-
-#[test]
-fn a_slice_of_names_stays_small_however_large_the_table_is() {
-    assert_eq!(slice_bytes(1 << 20, 64 << 30, 60), 1 << 20);
 }

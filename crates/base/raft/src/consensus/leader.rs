@@ -341,8 +341,6 @@ impl Consensus {
             self.send_heartbeats(now, span);
             self.pace_catching_up(now);
             self.steer(now);
-        } else if leadership.is_stood_down {
-            self.steer(now);
         }
         self.send_snapshots(now);
     }

@@ -4,7 +4,6 @@
 //! change only by writes that the overlay still has, or by a snapshot. So all is [forgotten](Prefetcher::forget)
 //! whenever the overlay forgets anything, along with the reads that are under way.
 
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, LazyLock};
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -20,24 +19,17 @@ use super::layer::Key;
 
 /// As many reads as fill the queue of a flash disk. The threads end when they are idle.
 const READER_THREADS: usize = 48;
-/// Scans have readers of their own, so that no other request waits behind their pages.
-const SCAN_THREADS: usize = 16;
-/// How many of a scan's rows one reader takes at a time.
-const BATCH_ROWS: usize = 128;
 /// A group keeps between this much and twice as much of the rows that it asked for last.
 const GENERATION_BYTES: usize = 8 << 20;
 /// What it costs to have another thread read. The kernel's page cache answers sooner, and a disk later.
 const HANDOFF_TIME: Duration = Duration::from_micros(30);
 const ROW_OVERHEAD: usize = size_of::<(Key, Value)>();
 
-static READERS: LazyLock<Runtime> = LazyLock::new(|| pool("reader", READER_THREADS));
-static SCAN_READERS: LazyLock<Runtime> = LazyLock::new(|| pool("scan-reader", SCAN_THREADS));
-
-fn pool(name: &str, threads: usize) -> Runtime {
+static READERS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(threads).thread_name(name);
+    builder.max_blocking_threads(READER_THREADS).thread_name("reader");
     builder.build().expect("a runtime without drivers needs nothing of the system")
-}
+});
 
 /// `None` if there is no such row.
 pub type Value = Option<Bytes>;
@@ -60,16 +52,9 @@ pub struct Prefetcher {
 
 #[derive(Default)]
 struct Inbox {
-    arrivals: Vec<Arrival>,
+    /// Each with the epoch in which its read began, and how long that took.
+    arrivals: Vec<(u64, Key, Value, Duration)>,
     waker: Option<Waker>,
-}
-
-/// What a reader brings back.
-struct Arrival {
-    /// That in which its read began.
-    epoch: u64,
-    rows: Vec<(Key, Value)>,
-    took: Duration,
 }
 
 impl Prefetcher {
@@ -108,50 +93,21 @@ impl Prefetcher {
             self.keep(Key::from_slice(key), value);
             return true;
         }
-        let key = Key::from_slice(key);
-        if self.await_row(&key, waiter) {
-            self.start(&READERS, move || vec![(key, read())]);
-        }
-        false
-    }
-
-    /// Has other threads call `read` on sorted batches of these keys, but for those that are being read already.
-    pub fn fetch_for_scan(
-        &mut self,
-        mut keys: Vec<Key>,
-        waiter: Option<Waiter>,
-        read: impl Fn(&[Key]) -> Vec<Value> + Clone + Send + 'static,
-    ) {
-        keys.retain(|key| self.await_row(key, waiter));
-        keys.sort_unstable();
-        for batch in keys.chunks(BATCH_ROWS) {
-            let (batch, read) = (batch.to_vec(), read.clone());
-            self.start(&SCAN_READERS, move || {
-                let values = read(&batch);
-                batch.into_iter().zip(values).collect()
-            });
-        }
-    }
-
-    /// Says whether the row's read has yet to be started.
-    fn await_row(&mut self, key: &Key, waiter: Option<Waiter>) -> bool {
         waiter.into_iter().for_each(|waiter| *self.lacking.entry(waiter).or_default() += 1);
-        let waiters = self.reading.entry(key.clone());
-        let is_first = matches!(waiters, Entry::Vacant(_));
-        waiters.or_default().extend(waiter);
-        is_first
-    }
-
-    fn start(&self, pool: &Runtime, read: impl FnOnce() -> Vec<(Key, Value)> + Send + 'static) {
-        let (epoch, inbox) = (self.epoch, self.inbox.clone());
-        pool.spawn_blocking(move || {
-            let (rows, took) = timed(read);
-            let mut inbox = inbox.lock();
-            inbox.arrivals.push(Arrival { epoch, rows, took });
-            let waker = inbox.waker.clone().filter(|_| inbox.arrivals.len() == 1);
-            drop(inbox);
-            waker.into_iter().for_each(Waker::wake);
-        });
+        let start = || {
+            let (epoch, key, inbox) = (self.epoch, Key::from_slice(key), self.inbox.clone());
+            READERS.spawn_blocking(move || {
+                let (value, took) = timed(read);
+                let mut inbox = inbox.lock();
+                inbox.arrivals.push((epoch, key, value, took));
+                let waker = inbox.waker.clone().filter(|_| inbox.arrivals.len() == 1);
+                drop(inbox);
+                waker.into_iter().for_each(Waker::wake);
+            });
+            SmallVec::new()
+        };
+        self.reading.entry(Key::from_slice(key)).or_insert_with(start).extend(waiter);
+        false
     }
 
     /// Those for whom all reads have ended.
@@ -175,33 +131,24 @@ impl Prefetcher {
 
     fn collect(&mut self) {
         let arrivals = std::mem::take(&mut self.inbox.lock().arrivals);
-        for Arrival { epoch, rows, took } in arrivals {
-            // The rows of a batch share blocks, so they say nothing of what a lone read takes.
-            if rows.len() == 1 {
-                self.note_read(took);
-            }
-            for (key, value) in rows {
-                self.end_read(&key);
-                if epoch == self.epoch {
-                    self.keep(key, value);
+        for (epoch, key, value, took) in arrivals {
+            self.note_read(took);
+            for waiter in self.reading.remove(&key).into_iter().flatten() {
+                let lacking = self.lacking.get_mut(&waiter).expect("each waiter is counted");
+                *lacking -= 1;
+                if *lacking == 0 {
+                    self.lacking.remove(&waiter);
+                    self.served.push(waiter);
                 }
             }
-        }
-    }
-
-    fn end_read(&mut self, key: &Key) {
-        for waiter in self.reading.remove(key).into_iter().flatten() {
-            let lacking = self.lacking.get_mut(&waiter).expect("each waiter is counted");
-            *lacking -= 1;
-            if *lacking == 0 {
-                self.lacking.remove(&waiter);
-                self.served.push(waiter);
+            if epoch == self.epoch {
+                self.keep(key, value);
             }
         }
     }
 }
 
-fn timed<T>(read: impl FnOnce() -> T) -> (T, Duration) {
+fn timed(read: impl FnOnce() -> Value) -> (Value, Duration) {
     let began = Instant::now();
     (read(), began.elapsed())
 }
@@ -232,23 +179,6 @@ mod tests {
         }
         assert_eq!(served(&mut prefetcher), [Waiter(7)]);
         assert!((0..8).all(|key| prefetcher.get(&[key]) == Some(&Some(vec![key].into()))));
-    }
-
-    #[test]
-    fn a_scans_page_is_read_in_sorted_batches_on_other_threads_however_quick_reads_are() {
-        let mut prefetcher =
-            Prefetcher { read_time: Some(Duration::ZERO), ..Prefetcher::default() };
-        let keys = Vec::from_iter((0..1024u16).map(|it| Key::from_slice(&it.to_le_bytes())));
-        let (all_begun, asker) = (Arc::new(Barrier::new(8)), std::thread::current().id());
-        let read = move |batch: &[Key]| {
-            all_begun.wait();
-            let is_right = batch.is_sorted() && std::thread::current().id() != asker;
-            Vec::from_iter(batch.iter().map(|key| is_right.then(|| key.to_vec().into())))
-        };
-        // A file with two links comes twice.
-        prefetcher.fetch_for_scan([&keys[..], &keys[..9]].concat(), Some(Waiter(7)), read);
-        assert_eq!(served(&mut prefetcher), [Waiter(7)]);
-        assert!(keys.iter().all(|key| prefetcher.get(key) == Some(&Some(key.to_vec().into()))));
     }
 
     #[test]

@@ -21,8 +21,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
-    DB, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, IteratorMode, ReadOptions, ReadTier,
-    Snapshot, WriteBatch, WriteOptions,
+    DB, ErrorKind, FlushOptions, IteratorMode, ReadOptions, ReadTier, Snapshot, WriteBatch,
+    WriteOptions,
 };
 use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
@@ -35,7 +35,7 @@ use super::folder::{
 };
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
-use super::prefetch::{Prefetcher, Value};
+use super::prefetch::Prefetcher;
 use super::surge::{Logged, Surge};
 use super::tuning::{BlobCollector, options, property};
 use crate::GroupId;
@@ -165,12 +165,6 @@ impl SharedTable {
         self.trust(self.db.get_opt(key, options))
     }
 
-    fn get_sorted(&self, keys: &[Key]) -> Vec<Value> {
-        let family = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened by name");
-        let rows = self.db.batched_multi_get_cf(&family, keys, true).into_iter();
-        rows.map(|row| self.trust(row).as_deref().map(Bytes::copy_from_slice)).collect()
-    }
-
     fn record(&self, group: GroupId, tier: ReadTier) -> Record {
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);
@@ -249,8 +243,7 @@ fn open(folder: &Folder, dir: &Path) -> Result<DB, OpenError> {
     let mut options = options(folder.room.total_bytes());
     // Without its file `CURRENT`, RocksDB would begin anew, and delete all the others.
     options.create_if_missing(files_in(dir).all(|it| it.extension() != Some("sst".as_ref())));
-    // Batched reads need a handle, which only a named column family has.
-    Ok(DB::open_cf_with_opts(&options, dir, [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())])?)
+    Ok(DB::open(&options, dir)?)
 }
 
 impl From<rocksdb::Error> for OpenError {
@@ -565,23 +558,6 @@ impl Store for GroupTable {
         prefetcher.fetch(key, waiter, move || {
             shared.get(&stored_key, &ReadOptions::default()).map(Bytes::from)
         })
-    }
-
-    fn prefetch_for_scan(
-        &self,
-        keys: &mut dyn Iterator<Item = &[u8]>,
-        waiter: Option<Waiter>,
-    ) -> bool {
-        let View { ref overlay, ref shared, group, side, .. } = self.view;
-        let (mut prefetcher, shared) = (self.prefetcher.borrow_mut(), shared.clone());
-        let lacking =
-            keys.filter(|key| prefetcher.get(key).is_none() && overlay.get(key).is_none());
-        let lacking = Vec::from_iter(lacking.map(Key::from_slice));
-        let has_all = lacking.is_empty();
-        prefetcher.fetch_for_scan(lacking, waiter, move |batch| {
-            shared.get_sorted(&Vec::from_iter(batch.iter().map(|it| key(group, side.into(), it))))
-        });
-        has_all
     }
 
     fn take_served(&mut self) -> Vec<Waiter> {

@@ -218,7 +218,6 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
         let applied = Applied { position: Position { term: 1, index }, ..Applied::default() };
         // A row that was read ahead must not hide a later write.
         table.prefetch(&until, None);
-        table.prefetch_for_scan(&mut [&key[..], &until[..]].into_iter(), None);
         table.take_served();
         match rng.u16(..1000) {
             0 => {

@@ -1,7 +1,6 @@
 //! Real endpoints, on a network and a clock that the test controls.
 
 mod attacks;
-mod control;
 mod corruption;
 mod traffic;
 

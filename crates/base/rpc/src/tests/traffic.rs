@@ -141,8 +141,8 @@ async fn written_by_an_outsider(lane: Lane) -> u64 {
     let world = World::new();
     let (_server, mut arrivals) = world.collect_numbers(lane);
     let outbox = Outbox::new(64 << 20);
-    let dialer = if lane == Lane::Session { world.session(2) } else { world.server(2) };
-    let mut near = dialer.dial(&target(SERVER), lane, &outbox, CONNECTION_TIMEOUT).await.unwrap();
+    let (dialer, server) = (world.server(2), target(SERVER));
+    let mut near = dialer.dial(&server, lane, &outbox, CONNECTION_TIMEOUT).await.unwrap();
     outbox.set_expecting(true);
     tokio::spawn(async move { while near.receive().await.is_ok() {} });
     sleep(Duration::from_millis(1)).await;
@@ -162,11 +162,6 @@ async fn written_by_an_outsider(lane: Lane) -> u64 {
 #[tokio::test(start_paused = true)]
 async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order() {
     assert!((1..5000).contains(&written_by_an_outsider(Lane::Receipt).await));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_sessions_burst_is_gathered_but_for_its_first_message() {
-    assert_eq!(written_by_an_outsider(Lane::Session).await, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,12 +1,12 @@
 //! Who decides a session's locks on one file. Nothing here waits, sends or reads a clock.
 //!
-//! Invariant: the shard has logged all of an owner's locks on the file, or else all are held under the session's
-//! delegation. Only a shared delegation has logged locks beside it, and they conflict with none that it covers.
+//! Invariant: while the session has a delegation, all of its locks on the file are held under that, and the shard
+//! knows none of them. Otherwise the shard knows them all.
 
 use std::time::Duration;
 
 use shoal_proto::Time;
-use shoal_proto::lock::{Delegation, FileLock, Generation, LockFamily, LockMode};
+use shoal_proto::lock::{Delegation, FileLock, Generation, LockMode};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
 
@@ -24,8 +24,6 @@ pub struct Authority {
     asks_from: Time,
     /// The session has made or emptied the file, and has yet to take an exclusive `flock` on it.
     pub is_new: bool,
-    /// The file is closed, so a message will do for the return.
-    pub is_lingering: bool,
 }
 
 struct Held {
@@ -37,21 +35,6 @@ struct Held {
     kept_until: Time,
     /// Its return may have been sent, so nothing more is decided under it.
     is_leaving: bool,
-}
-
-/// A session's locks on the file.
-#[derive(Clone, Copy)]
-pub struct Counts {
-    pub delegated: usize,
-    pub logged: usize,
-    /// Whether the caller has any of the logged ones.
-    pub is_owner_logged: bool,
-}
-
-impl Counts {
-    pub fn fill_a_delegation(self) -> bool {
-        self.delegated > MOST_LOCKS
-    }
 }
 
 /// What a lock call does next.
@@ -67,23 +50,16 @@ pub enum Route {
 }
 
 impl Authority {
-    /// For a call that sets `lock`, while the session has these `locks` on the file.
-    pub fn route(&self, now: Time, lock: FileLock, locks: Counts, may_ask: bool) -> Route {
-        // Readers that have filled one delegation go on under the next, so the shard logs their locks by the page.
-        let is_new_reader = !locks.is_owner_logged
-            && (lock.family, lock.mode) == (LockFamily::Flock, LockMode::Shared);
+    /// For a call that sets `lock`, while the session has so many `locks` on the file.
+    pub fn route(&self, now: Time, lock: FileLock, locks: usize, may_ask: bool) -> Route {
         match &self.held {
-            Some(held) if held.is_leaving || locks.fill_a_delegation() => Route::HandBack,
-            Some(Held { delegation, .. }) if locks.is_owner_logged => {
-                let is_harmless = !delegation.is_exclusive && delegation.covers(lock);
-                if is_harmless { Route::Shard } else { Route::HandBack }
-            }
+            Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
             Some(held) if held.delegation.covers(lock) => Route::Local,
             Some(held) if held.delegation.family != lock.family => Route::HandBack,
             Some(held) => Route::Upgrade(held.delegation.generation),
             None if may_ask
                 && lock.mode != LockMode::Unlocked
-                && (locks.logged == 0 || is_new_reader)
+                && locks == 0
                 && self.asks_from <= now =>
             {
                 Route::Ask
@@ -135,15 +111,8 @@ impl Authority {
         self.held.iter_mut().for_each(|it| it.kept_until = it.kept_until.max(sent + FENCE_LEASE));
     }
 
-    /// Before `lock` is set. Shared `flock`s leave an exclusive delegation idle, or this session's silence would
-    /// keep readers out long after its last exclusive one.
-    pub fn on_use(&mut self, now: Time, lock: FileLock, is_held: impl FnOnce(LockMode) -> bool) {
-        let Some(held) = &mut self.held else { return };
-        let strongest = held.delegation.mode();
-        if lock.family == LockFamily::Fcntl || lock.mode == strongest || is_held(strongest) {
-            held.used_at = now;
-        }
-        held.is_used = true;
+    pub fn on_use(&mut self, now: Time) {
+        self.held.iter_mut().for_each(|it| (it.used_at, it.is_used) = (now, true));
     }
 
     pub fn idle_at(&self) -> Option<Time> {

@@ -14,7 +14,6 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::{Errno, FileId, HashMap};
 use tokio::sync::OwnedMutexGuard;
 
-use super::delegation::Counts;
 use crate::budget::{Budget, Charge};
 use crate::connection::{Connection, LockInUse};
 
@@ -48,12 +47,8 @@ struct Table {
     owners: HashMap<HandleId, BTreeSet<Owner>>,
     /// The handles whose locks were unlocked only after the session had ended.
     forfeited: BTreeSet<HandleId>,
-    /// The owners whose locks are held under a delegation. The shard knows all the others' locks.
-    delegated: BTreeSet<Owner>,
     /// How many ranges all `holdings` have.
     count: usize,
-    /// How many of those the `delegated` owners have.
-    delegated_count: usize,
     /// While there are any `holdings`.
     in_use: Option<LockInUse>,
 }
@@ -100,23 +95,14 @@ impl HeldLocks {
         self.table.lock().count
     }
 
-    /// What a call by `owner` goes by.
-    pub fn counts(&self, owner: Owner) -> Counts {
-        let table = self.table.lock();
-        let delegated = table.delegated_count;
-        let is_owner_logged = table.holdings.get(&owner).is_some_and(|it| !it.bytes.is_empty())
-            && !table.delegated.contains(&owner);
-        Counts { delegated, logged: table.count - delegated, is_owner_logged }
-    }
-
-    /// This and the next two look only at the locks under a delegation, which are few.
-    pub fn delegated(&self) -> Vec<FileLock> {
-        self.table.lock().delegated_in(0..=u64::MAX).collect()
+    /// This and the next four look at every owner. They are for a delegation, under which locks are few.
+    pub fn all(&self) -> Vec<FileLock> {
+        self.table.lock().overlapping(0..=u64::MAX).collect()
     }
 
     /// Another owner's lock that stands in the way of `wanted`.
     pub fn conflict(&self, wanted: FileLock) -> Option<FileLock> {
-        self.table.lock().delegated_in(wanted.first..=wanted.last).find(|it| {
+        self.table.lock().overlapping(wanted.first..=wanted.last).find(|it| {
             it.family == wanted.family
                 && it.owner != wanted.owner
                 && it.mode.conflicts_with(wanted.mode)
@@ -124,26 +110,14 @@ impl HeldLocks {
     }
 
     pub fn has_whole_file(&self, mode: LockMode) -> bool {
-        self.table
-            .lock()
-            .delegated_in(0..=0)
-            .any(|it| it.mode == mode && it.last >= i64::MAX as u64)
+        self.table.lock().overlapping(0..=0).any(|it| it.mode == mode && it.last >= i64::MAX as u64)
     }
 
-    /// Whether nobody has or awaits a turn, and every lock is held under the delegation and through this handle.
+    /// Whether nobody has or awaits a turn, and no lock is held through another handle than this.
     pub fn is_only_through(&self, handle: Option<HandleId>) -> bool {
-        let table = self.table.lock();
-        table.holdings.iter().all(|(owner, it)| {
-            it.users == 0
-                && table.delegated.contains(owner)
-                && it.bytes.iter().all(|it| Some(it.1.handle) == handle)
-        })
-    }
-
-    /// The delegation has ended, and the shard has been given its locks.
-    pub fn mark_logged(&self) {
-        let table = &mut *self.table.lock();
-        (table.delegated, table.delegated_count) = Default::default();
+        let is_own =
+            |it: &Holding| it.users == 0 && it.bytes.iter().all(|it| Some(it.1.handle) == handle);
+        self.table.lock().holdings.values().all(is_own)
     }
 
     /// Ends every lock.
@@ -184,9 +158,8 @@ impl HeldLocks {
 }
 
 impl Table {
-    fn delegated_in(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = FileLock> {
-        self.delegated.iter().flat_map(move |&(family, owner)| {
-            let holding = &self.holdings[&(family, owner)];
+    fn overlapping(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = FileLock> {
+        self.holdings.iter().flat_map(move |(&(family, owner), holding)| {
             holding.bytes.overlapping(range.clone()).map(move |(bytes, &Hold { mode, pid, .. })| {
                 FileLock { family, mode, owner, pid, first: *bytes.start(), last: *bytes.end() }
             })
@@ -201,9 +174,6 @@ impl Table {
         let bytes = &mut self.holding(owner).bytes;
         let (before, result, after) = (bytes.len(), act(bytes), bytes.len());
         self.count = self.count + after - before;
-        if self.delegated.contains(&owner) {
-            self.delegated_count = self.delegated_count + after - before;
-        }
         result
     }
 
@@ -211,7 +181,6 @@ impl Table {
     fn tidy(&mut self, owner: Owner) {
         let holding = self.holding(owner);
         if holding.users == 0 && holding.bytes.is_empty() {
-            self.delegated.remove(&owner);
             for handle in self.holdings.remove(&owner).into_iter().flat_map(|it| it.handles) {
                 let owners = self.owners.get_mut(&handle).expect("the two indexes agree");
                 owners.remove(&owner);
@@ -274,14 +243,6 @@ impl Turn<'_> {
         table.owners.entry(hold.handle).or_default().insert(self.owner);
         table.holding(self.owner).handles.insert(hold.handle);
         table.change(self.owner, |bytes| bytes.insert(range, hold));
-    }
-
-    /// The owner's locks are held under the delegation from now on.
-    pub fn mark_delegated(&self) {
-        let mut table = self.locks.table.lock();
-        if table.delegated.insert(self.owner) {
-            table.delegated_count += table.holding(self.owner).bytes.len();
-        }
     }
 
     /// Returns what was there.

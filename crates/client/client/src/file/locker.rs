@@ -71,15 +71,12 @@ impl Locker {
         }
         loop {
             let share = self.transition.read().await;
-            let attempt = match self.route(lock) {
-                Route::Local => self.set_here(asker, turn, lock).await,
+            match self.route(lock) {
+                Route::Local => return self.set_here(asker, turn, lock).await,
                 Route::Shard => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
-                Route::Ask | Route::Upgrade(_) | Route::HandBack => {
-                    drop(share);
-                    Box::pin(self.negotiate(asker, turn, lock)).await
-                }
-            };
-            if let Some(outcome) = attempt.transpose() {
+                Route::Ask | Route::Upgrade(_) | Route::HandBack => drop(share),
+            }
+            if let Some(outcome) = Box::pin(self.negotiate(asker, turn, lock)).await.transpose() {
                 return outcome;
             }
         }
@@ -102,17 +99,15 @@ impl Locker {
             return Route::Shard;
         }
         let may_ask = session.map().has_level(Level::FOUR);
-        let locks = self.held.counts((lock.family, lock.owner));
-        authority.route(self.connection.now(), lock, locks, may_ask)
+        authority.route(self.connection.now(), lock, self.held.count(), may_ask)
     }
 
-    /// `None` if other calls have filled the delegation meanwhile.
     async fn set_here(
         &self,
         asker: Asker<'_>,
         turn: &Turn<'_>,
         lock: FileLock,
-    ) -> Result<Option<()>, Errno> {
+    ) -> Result<(), Errno> {
         let now = self.connection.now();
         let is_kept = self.authority.lock().is_kept(now) && !self.connection.is_challenged();
         if asker.is_awaited && !is_kept {
@@ -121,23 +116,18 @@ impl Locker {
             match kept.await {
                 Ok(_) => self.authority.lock().on_kept(now),
                 // The session has ended, and the shard's way tells of that.
-                Err(_) => return Box::pin(self.set_at_shard(asker, turn, lock)).await.map(Some),
+                Err(_) => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
             }
         }
         let mut authority = self.authority.lock();
-        if self.held.counts(turn.owner).fill_a_delegation() {
-            return Ok(None);
-        }
-        authority.on_use(self.connection.now(), lock, |mode| self.held.has_whole_file(mode));
-        let may_conflict = authority.delegation().is_none_or(|it| it.is_exclusive);
-        if may_conflict && self.held.conflict(lock).is_some() {
+        authority.on_use(self.connection.now());
+        if self.held.conflict(lock).is_some() {
             return Err(Errno::WouldBlock);
         }
         mark!("a client decided a file lock under its delegation");
-        turn.mark_delegated();
         record(asker, turn, lock);
         self.changed.notify_waiters();
-        Ok(Some(()))
+        Ok(())
     }
 
     async fn set_at_shard(
@@ -188,7 +178,7 @@ impl Locker {
         if let Ok(Answer::Delegated(_)) = answer {
             self.on_granted(sent, delegation);
             // Before any recall, or nodes that contend could pass the delegation round without using it.
-            return self.set_here(asker, turn, lock).await;
+            return self.set_here(asker, turn, lock).await.map(Some);
         }
         self.authority.lock().on_refused(self.connection.now());
         match or_else {
@@ -295,23 +285,9 @@ impl Locker {
         if is_due() { Box::pin(self.hand_back(&alone, true)).await } else { Ok(()) }
     }
 
-    /// At the last close. Returns whether the delegation stays: HDF5's readers open and lock a file over and over.
-    pub fn begin_lingering(&self) -> bool {
-        let mut authority = self.authority.lock();
-        let is_readers = |it: Delegation| it.family == LockFamily::Flock && !it.is_exclusive;
-        authority.is_lingering =
-            authority.delegation().is_some_and(is_readers) && self.held.is_empty();
-        authority.is_lingering
-    }
-
-    pub fn on_reopened(&self) {
-        self.authority.lock().is_lingering = false;
-    }
-
     /// For when no lock is left under the delegation. The shard is told if `must_tell`.
     pub fn end_delegation(&self, must_tell: bool) {
         let Some(generation) = self.authority.lock().end() else { return };
-        self.held.mark_logged();
         self.note_habit(false);
         self.changed.notify_waiters();
         if must_tell {
@@ -323,7 +299,7 @@ impl Locker {
     /// Gives the shard the locks. If there are none, it waits for the shard only if it `must_be_logged`.
     async fn hand_back(&self, _: &Alone<'_>, must_be_logged: bool) -> Result<(), Errno> {
         let Some(generation) = self.authority.lock().begin_leaving() else { return Ok(()) };
-        let locks = self.held.delegated();
+        let locks = self.held.all();
         let is_request = must_be_logged || !locks.is_empty();
         if is_request {
             let change = Change::Undelegate { file: self.file, generation, locks };
@@ -348,15 +324,14 @@ impl Locker {
             };
             let (Some(delegation), Some(idle_at)) = (delegation, idle_at) else { return };
             let now = self.connection.now();
-            if now < idle_at {
-                sleep(idle_at - now).await;
-            } else if self.held.has_whole_file(delegation.mode()) {
+            if self.held.has_whole_file(delegation.mode()) {
                 changed.await;
+            } else if now < idle_at {
+                sleep(idle_at - now).await;
             } else {
                 let alone = self.transition.write().await;
                 let is_idle = self.authority.lock().idle_at() == Some(idle_at);
-                let is_open = !self.authority.lock().is_lingering;
-                if is_idle && Box::pin(self.hand_back(&alone, is_open)).await.is_err() {
+                if is_idle && Box::pin(self.hand_back(&alone, true)).await.is_err() {
                     drop(alone);
                     if self.connection.session.is_ended() {
                         return;

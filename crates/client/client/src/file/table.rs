@@ -1,23 +1,19 @@
 //! Which files a session has open, and what it has to do for them by the clock.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Delegation, Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS};
 use shoal_proto::quota::BytesLeft;
 use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::closed::Closed;
-use super::delegation::IDLE;
 use super::driver::{Common, OpenInode, ShardLink};
 use super::held::HandleId;
-use super::locker::Locker;
 use super::loss::Losses;
 use super::permit::Permit;
 use super::sightings::Sightings;
@@ -44,8 +40,6 @@ struct Table {
     is_ticking: bool,
     last_handle: HandleId,
     closed: Closed,
-    /// The closed files that keep their delegation for a next open, and the last handle of each.
-    lingering: HashMap<FileId, (Arc<Locker>, HandleId)>,
     /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
     /// Up to that one, we may have given away a create's write lock or delegation before its reply came.
     met: HashMap<ShardId, FileId>,
@@ -167,19 +161,11 @@ impl OpenFiles {
 
     pub fn answer_delegation_recall(&self, file: FileId, generation: Generation, is_wanted: bool) {
         let mut table = self.table.lock();
-        let open = table.rows.get(&file).map(|it| &it.inode.locks);
-        let locker = open.or(table.lingering.get(&file).map(|(locker, _)| locker));
-        if !locker.is_some_and(|it| it.on_recall(generation, is_wanted)) {
+        if !table.rows.get(&file).is_some_and(|it| it.inode.locks.on_recall(generation, is_wanted))
+        {
             table.meet(file);
             self.return_delegation(file, generation);
         }
-    }
-
-    /// Before the session ends, or the shard would count these closed files as locked for seconds more.
-    pub async fn return_lingering(&self) {
-        let lockers = Vec::from_iter(self.table.lock().lingering.values().map(|it| it.0.clone()));
-        let returns = join_all(lockers.iter().map(|it| it.return_if_unlocked()));
-        let _or_they_end_with_the_session = timeout(IDLE, returns).await;
     }
 
     fn return_delegation(&self, file: FileId, generation: Generation) {
@@ -275,15 +261,12 @@ impl Binding {
         if !is_locked {
             table.meet(file);
         }
-        let lingering = table.lingering.remove(&file);
-        lingering.iter().for_each(|(locker, _)| locker.on_reopened());
         let row = table.rows.entry(file).or_insert_with(|| {
             let held = match is_locked {
                 true => HeldBytes::of_creator(),
                 false => HeldBytes::none(common.connection.new_generation()),
             };
-            let mut inode = OpenInode::new(common, attr, held, files.losses.of(file));
-            inode.locks = lingering.map_or(inode.locks, |(locker, _)| locker);
+            let inode = OpenInode::new(common, attr, held, files.losses.of(file));
             Row { inode: Arc::new(inode), handles: 0 }
         });
         row.handles += 1;
@@ -330,21 +313,6 @@ impl Binding {
     pub fn has_ended(&self) -> bool {
         self.inode.connection().session.is_ended()
     }
-
-    /// Keeps the delegation of a file that this handle has closed, until that is idle.
-    fn linger(&self, table: &mut Table) {
-        let (files, file, handle) = (Arc::downgrade(&self.files), self.inode.file, self.handle);
-        table.lingering.insert(file, (self.inode.locks.clone(), handle));
-        self.inode.connection().runtime.spawn(async move {
-            sleep(IDLE).await;
-            if let Some(files) = files.upgrade()
-                && let Entry::Occupied(entry) = files.table.lock().lingering.entry(file)
-                && entry.get().1 == handle
-            {
-                entry.remove().0.end_delegation(true);
-            }
-        });
-    }
 }
 
 impl Drop for Binding {
@@ -363,10 +331,7 @@ impl Drop for Binding {
         row.handles -= 1;
         if row.handles == 0 {
             table.rows.remove(&file);
-            match self.inode.locks.begin_lingering() {
-                true => self.linger(&mut table),
-                false => self.inode.locks.end_delegation(true),
-            }
+            self.inode.locks.end_delegation(true);
         }
     }
 }

@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_config::RoutePolicy;
+use shoal_proto::NodeId;
 use shoal_proto::manager::Request;
 use shoal_proto::meta::Answer;
-use shoal_proto::{Caller, NodeId, Term};
-use shoal_relay::Outbound;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{CLIENTS, SERVERS, World, ip};
-use crate::{MOMENT, SHARD, arrivals, change, change_of};
+use crate::{SHARD, arrivals, change};
 
 #[tokio::test(start_paused = true)]
 async fn a_statfs_that_the_managers_cannot_yet_answer_holds_up_no_opening() {
@@ -52,26 +51,6 @@ async fn a_relay_that_is_stood_down_sends_its_sessions_away_though_the_map_does_
     sleep(Duration::from_secs(2)).await;
     assert_eq!(world.clients_of(0), 0);
     assert_eq!((1..SERVERS).map(|server| world.clients_of(server)).sum::<usize>(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backlog_for_a_server_that_is_stood_down_awaits_its_successor_but_not_for_long() {
-    for has_successor in [true, false] {
-        let mut world = World::start().await;
-        let (session, _) = world.open(RoutePolicy::Relay).await;
-        let changed = session.change(SHARD, Caller::root(), Vec::new(), change_of(40 << 10));
-        assert_eq!(world.next().await.server, 1);
-        world.manager.lock().change_map(|map| map.stood_down = [NodeId(1)].into());
-        assert_eq!(arrivals(&mut world, Duration::from_millis(900)).await.len(), 0);
-        let (leader, within) = if has_successor { (2, MOMENT) } else { (1, 100 * MOMENT) };
-        if has_successor {
-            world.emit(leader, SHARD, Outbound::Leading(Term(2)));
-        }
-        let repeats = arrivals(&mut world, within).await;
-        assert_eq!(Vec::from_iter(repeats.iter().map(|it| it.server)), [leader]);
-        world.reply(&repeats[0], Ok(Answer::Done));
-        assert_eq!(changed.await.result, Ok(Answer::Done));
-    }
 }
 
 /// A relay repeats what it holds over a new connection, which is how the test sees one.
