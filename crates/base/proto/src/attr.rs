@@ -76,13 +76,7 @@ pub struct Attr {
     pub is_immutable: bool,
 }
 
-crate::optional_fields!(Attr {
-    is_mtime_set,
-    has_automatic_width,
-    orphan,
-    born,
-    is_immutable
-} without unmark_birth);
+crate::optional_fields!(Attr { is_mtime_set, has_automatic_width, orphan, born, is_immutable });
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -140,11 +134,6 @@ impl Attr {
     /// What `st_rdev` shows.
     pub fn device_number(&self) -> u32 {
         if self.kind == Kind::File { 0 } else { self.device }
-    }
-
-    /// Release 0.3 would show the mark as a device number.
-    fn unmark_birth(&self) -> Self {
-        Self { device: self.device_number(), ..self.clone() }
     }
 
     /// Moves the access time, and keeps the birth time.

@@ -35,7 +35,6 @@ pub struct Groups {
 
 /// The servers over which one object's fragments may be spread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Group {
     /// The map's epoch when an owner last changed, restarted or came back. Puts from before it
     /// are refused, so that one who catches up cannot miss an object that is still on its way.
@@ -54,13 +53,7 @@ pub struct Group {
     /// Invariant: while a position is [exiled](crate::spread::Spread::is_exiled) its server stays
     /// here, and is not forgotten. Nothing else tells that objects survive less than they did.
     pub displaced: Vec<(u8, NodeId)>,
-    /// Release 0.3 takes every object's parity from the width of the first group. If that group's pool
-    /// is [weak](Standing::is_in_weak_pool), this is the width of the safest pool.
-    #[serde(skip)]
-    pub width_at_level_3: u8,
 }
-
-crate::optional_fields!(Group { width_at_level_3 } without pad);
 
 /// What the managers know of an object server, beyond its [`Node`](crate::map::Node).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,19 +67,9 @@ pub struct Standing {
     pub is_full: bool,
     #[serde(skip)]
     pub pool: PoolName,
-    /// Objects in another pool survive more.
-    #[serde(skip)]
-    pub is_in_weak_pool: bool,
 }
 
-crate::optional_fields!(Standing { pool, is_in_weak_pool } without shun_if_weak);
-
-impl Standing {
-    /// Release 0.3 knows no pools, and goes round full servers.
-    fn shun_if_weak(&self) -> Self {
-        Self { is_full: self.is_full || self.is_in_weak_pool, ..*self }
-    }
-}
+crate::optional_fields!(Standing { pool });
 
 /// Drawn at random each time that an object server starts. Its disk may have been swapped for an
 /// older one in between, and nothing on the disk can tell.
@@ -114,13 +97,6 @@ impl Groups {
 }
 
 impl Group {
-    /// Adds owners that do not exist, and so count as down. No server stores an object that has such a position.
-    fn pad(&self) -> Self {
-        let mut padded = self.clone();
-        padded.owners.resize(self.owners.len().max(self.width_at_level_3.into()), NodeId(u32::MAX));
-        padded
-    }
-
     /// The positions that the group has given up for a drain, and who holds their fragments. They have no
     /// owners, so no writer uses them. The servers write their objects again, with a narrower code.
     pub fn retired(&self) -> impl Iterator<Item = (u8, NodeId)> {

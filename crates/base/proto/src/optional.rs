@@ -34,9 +34,6 @@ thread_local! {
 /// The struct must derive with `remote = "Self"`, and skip those fields. Its first field must not
 /// begin with a `u8`, a signed number, a tuple, an array or a map.
 ///
-/// If a required field can stand in for an optional one, `without` names the method that gives the
-/// value for [`Without`].
-///
 /// ```
 /// #[derive(serde::Serialize, serde::Deserialize)]
 /// #[serde(remote = "Self")]
@@ -51,14 +48,11 @@ thread_local! {
 /// ```
 #[macro_export]
 macro_rules! optional_fields {
-    ($name:ty { $($field:ident),+ $(,)? } $(without $lower:ident)?) => {
+    ($name:ty { $($field:ident),+ $(,)? }) => {
         impl $crate::optional::OptionalFields for $name {
             const FIELDS: &[&str] = &[$(stringify!($field)),+];
 
             fn serialize_required<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                $(if $crate::optional::are_left_out() {
-                    return Self::serialize(&self.$lower(), to);
-                })?
                 Self::serialize(self, to)
             }
 
@@ -99,11 +93,6 @@ macro_rules! optional_fields {
     };
 }
 
-/// Whether this thread is encoding a [`Without`].
-pub fn are_left_out() -> bool {
-    ARE_LEFT_OUT.get()
-}
-
 /// What [`optional_fields!`] implements.
 pub trait OptionalFields: Sized {
     const FIELDS: &[&str];
@@ -128,7 +117,7 @@ pub struct Encoded {
 impl Encoded {
     #[inline]
     pub fn push<T: Serialize + Default + PartialEq>(&mut self, field: &T) {
-        if *field != T::default() && !are_left_out() {
+        if *field != T::default() && !ARE_LEFT_OUT.get() {
             let length = codec::encoded_len(field);
             codec::encode_into(&(self.next_number, length, field), &mut self.bytes);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
-use shoal_proto::level::{Level, Release};
+use shoal_proto::level::Release;
 use shoal_proto::manager::{
     Ages, Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Resource, Seen,
     Space,
@@ -106,22 +106,6 @@ impl Reporter {
     /// Whether a later process at another address has taken this server's place.
     pub fn is_displaced(&self) -> bool {
         self.is_displaced
-    }
-
-    /// Whether an object server may name its pool. A manager of release 0.3 cannot decode that. So below
-    /// level 4 only a newcomer does, which must stay out of the default pool.
-    pub async fn may_name_pool(&self) -> bool {
-        let may = |map: &ClusterMap| {
-            map.has_level(Level::FOUR) || !map.groups.servers.contains_key(&self.id)
-        };
-        match (&self.map, self.pledge.level()) {
-            (Some(map), _) => may(map),
-            (None, Some(level)) if level >= Level::FOUR => true,
-            _ => match self.uplink.call_within(REPORT_TIMEOUT, &Request::Map { known: 0 }).await {
-                Ok(Answer::Map(map)) => may(&map),
-                _ => true,
-            },
-        }
     }
 
     /// Waits until the next heartbeat is due.

@@ -66,7 +66,6 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
                 weight: weight(*space, before.map(|standing| standing.weight)),
                 is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
                 pool: pools::admit(map, id, report.pool)?,
-                ..before.unwrap_or_default()
             })
         });
         let Some(mut standing) = reported.or(before) else { continue };

@@ -31,7 +31,7 @@ pub fn arrange(map: &ClusterMap, groups: &mut Groups) {
     for (_, standing) in groups.servers.iter().filter(|(id, _)| map.nodes[id].stays()) {
         *sizes.entry(standing.pool).or_default() += 1;
     }
-    // The first pool of all may have a single server.
+    // A client of release 0.3 knows no pools, and takes its parity from the first group of all.
     let mut sizes = Vec::from_iter(sizes);
     sizes.sort_by_key(|&(_, servers)| Reverse(servers));
 
@@ -50,21 +50,6 @@ pub fn arrange(map: &ClusterMap, groups: &mut Groups) {
             ids.iter().for_each(|&id| groups.list[id].epoch = map.epoch + 1);
         }
     }
-    steer_old_clients(map, groups);
-}
-
-/// A client of release 0.3 cannot tell which pool a file is meant for, so it writes as for the safest.
-fn steer_old_clients(map: &ClusterMap, groups: &mut Groups) {
-    let widths = groups.list.iter().map(|group| (groups.pool_of(group), group.owners.len() as u8));
-    let with_promise = |(pool, width)| (pool, (Promise::of(&map.nodes, groups, pool), width));
-    let pools = BTreeMap::from_iter(BTreeMap::from_iter(widths).into_iter().map(with_promise));
-    let Some(&(safest, width)) = pools.values().max() else { return };
-    let is_weak = |pool| pools.get(&pool).is_some_and(|(promise, _)| !promise.covers(safest));
-    for standing in groups.servers.values_mut() {
-        standing.is_in_weak_pool = is_weak(standing.pool);
-    }
-    let is_first_weak = is_weak(groups.pool_of(&groups.list[0]));
-    groups.list[0].width_at_level_3 = if is_first_weak { width } else { 0 };
 }
 
 /// The parity of new objects, and whether the servers are in enough domains to lose one.

@@ -119,13 +119,6 @@ impl Duties {
         if is_in { self.admit(group, epoch) } else { Err(Refusal::Io) }
     }
 
-    /// Whether a writer has used a position that the map of its `epoch` has only [for release 0.3](shoal_proto::group::Group::width_at_level_3).
-    pub fn is_in_padding(&self, placement: Placement, epoch: u64) -> bool {
-        let map = self.map.as_ref().filter(|map| map.epoch >= epoch);
-        let group = map.and_then(|map| map.groups.get(placement.group));
-        group.is_some_and(|group| placement.positions >> group.owners.len() != 0)
-    }
-
     pub fn group_epoch(&self, group: PlacementGroupId) -> Option<u64> {
         Some(self.map()?.groups.get(group)?.epoch)
     }

@@ -219,11 +219,6 @@ async fn report(server: Arc<Server>, pool: PoolName, mut reporter: Reporter, gos
         // An old disk may lack less than one tick of the managers' clock, so it counts as empty.
         let age = if server.store.mark().verdict() == Verdict::Old { 0 } else { server.age.get() };
         let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, age);
-        let pool = if pool.is_default() || reporter.may_name_pool().await {
-            pool
-        } else {
-            PoolName::DEFAULT
-        };
         let report = Report::Object(ObjectReport { pool, ..server.report() });
         let answer = reporter.report(space, report, wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());

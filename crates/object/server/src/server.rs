@@ -227,11 +227,7 @@ impl Server {
     /// Hence the second look at the epoch.
     async fn put(&self, from: Identity, epoch: u64, part: Part, fragment: Fragment) -> Reply {
         self.duties.lock().admit_put(part.group(), epoch)?;
-        // A server may hand over a fragment of an object that also has a retired position.
         let is_handover = matches!(from, Identity::Server(_));
-        if !is_handover && self.duties.lock().is_in_padding(part.object.placement, epoch) {
-            return Err(Refusal::NoSpace);
-        }
         let job = self.take_disk(from, fragment.bytes.len()).await;
         if is_handover {
             Box::pin(self.store.inherit(part, fragment)).await?;

@@ -12,114 +12,38 @@ use shoal_testkit::{Role, Shape, TestCluster, chmod, cluster, run};
 
 const SERVERS: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
 
-/// The program or a library of the release before.
-fn previous(name: &str) -> PathBuf {
-    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug").join(name);
-    assert!(path.exists(), "run `make previous`, which builds {path:?}");
-    path
-}
-
-/// Mounts `mount0` again, by the release before.
-fn mount_previous(cluster: &TestCluster) {
-    let old = Cluster::open(&previous("shoal"), cluster.local().dir()).unwrap();
-    old.kill("mount0").and_then(|()| old.start("mount0")).unwrap();
-}
-
-#[test]
-fn the_preload_library_of_the_release_before_shows_no_device_number_for_a_new_file() {
-    let cluster = cluster!(mounts: 2);
-    mount_previous(&cluster);
-    let shell = |script: &str, mount: usize| {
-        let mut command = Command::new("sh");
-        command.args(["-ec", script]).arg(cluster.mount(mount));
-        command
-    };
-    run(&mut shell("touch $0/new; mknod $0/device c 0 127", 1));
-
-    let stat = "touch $0/old; stat -c %r $0/new $0/old $0/device";
-    let shown = run(shell(stat, 0).env("LD_PRELOAD", previous("libshoal_preload.so")));
-
-    assert!(shown.lines().eq(["0", "0", "127"]), "{shown}");
-}
-
-#[test]
-fn a_mount_of_the_release_before_writes_as_safely_as_the_safest_pool_though_a_weak_one_came_first()
-{
-    let cluster = cluster!(object: 3, mounts: 2);
-    run(cluster.tool("local up --object 9 --pools disk=6 --dir").arg(cluster.local().dir()));
-    let grown = Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap();
-    shoal_testkit::eventually("the mount knows the new pool", super::TIMEOUT, || {
-        cluster.tool("setstripe -p disk").arg(cluster.mount(1)).output().unwrap().status.success()
-    });
-    mount_previous(&cluster);
-
-    let copy = cluster.scratch("copy");
-    for root in [&copy, &cluster.mount(0)] {
-        fs::create_dir_all(root).unwrap();
-        for number in 1..=24 {
-            fs::write(root.join(number.to_string()), vec![number; 100_000 * usize::from(number)])
-                .unwrap();
-        }
-    }
-
-    for entry in fs::read_dir(cluster.mount(1)).unwrap() {
-        let shown = run(cluster.tool("getstripe --json").arg(entry.unwrap().path()));
-        assert!(!shown.contains("default"), "{shown}");
-    }
-    ["object3", "object4"].into_iter().for_each(|name| grown.kill(name).unwrap());
-    run(Command::new("diff").arg("-r").args([&copy, &cluster.mount(1)]));
-}
-
-#[test]
-fn a_server_that_names_a_pool_too_early_serves_on_under_managers_of_the_release_before() {
-    let cluster = TestCluster::start(&previous("shoal"), Shape { meta: 1, object: 3, mounts: 0 });
-    let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
-    cluster.kill("object0");
-    let config = cluster.scratch("object0.toml");
-    let text = fs::read_to_string(&cluster.node("object0").config).unwrap();
-    fs::write(&config, format!("pool = \"flash\"\n{text}")).unwrap();
-
-    let mut server =
-        Command::new(program).args(["object", "--config"]).arg(&config).spawn().unwrap();
-    let mut status = Command::new(program);
-    let status = status.args(["status", "--wait", "60", "--config"]).arg(cluster.config()).output();
-    server.kill().and_then(|()| server.wait()).unwrap();
-
-    assert!(status.as_ref().unwrap().status.success(), "{status:?}");
-}
-
-/// Stops a server, and leaves its disk with the version marker of release 0.2.
-fn mark_as_level_2(cluster: &TestCluster, name: &str) -> PathBuf {
+/// Stops a server, and leaves its disk with the version marker of release 0.3.
+fn mark_as_level_3(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.kill(name);
     let disk = cluster.node(name).place.path();
     run(Command::new("sh")
-        .args(["-c", "rm shoal.level-* && touch shoal.level-2"])
+        .args(["-c", "rm shoal.level-* && touch shoal.level-3"])
         .current_dir(disk));
     disk.into()
 }
 
 #[test]
-fn a_cluster_below_level_3_is_told_what_to_run_and_its_disks_are_left_untouched() {
+fn a_cluster_below_level_4_is_told_what_to_run_and_its_disks_are_left_untouched() {
     let cluster = cluster!();
     let names = SERVERS.into_iter().flat_map(|role| cluster.names(role));
-    let disks = Vec::from_iter(names.map(|name| mark_as_level_2(&cluster, name)));
+    let disks = Vec::from_iter(names.map(|name| mark_as_level_3(&cluster, name)));
     let describe = || run(Command::new("find").args(&disks).args(["-printf", "%p %s %C@\n"]));
     let before = describe();
 
     let said = cluster.local().up().unwrap_err().to_string();
 
-    assert!(said.contains("run `shoal upgrade --level 3` under release 0.3"), "{said}");
+    assert!(said.contains("run `shoal upgrade --level 4` under release 0.4"), "{said}");
     assert_eq!(describe(), before);
 }
 
 #[test]
-fn a_disk_of_level_2_catches_up_in_a_cluster_that_has_gone_on() {
+fn a_disk_of_level_3_catches_up_in_a_cluster_that_has_gone_on() {
     let cluster = cluster!(meta: 3, object: 3);
     for role in SERVERS {
-        let disk = mark_as_level_2(&cluster, cluster.names(role)[0]);
+        let disk = mark_as_level_3(&cluster, cluster.names(role)[0]);
         cluster.up();
         shoal_testkit::eventually("its marker is raised", super::TIMEOUT, || {
-            disk.join("shoal.level-4").exists()
+            disk.join("shoal.level-5").exists()
         });
     }
 }
@@ -161,7 +85,8 @@ fn attributes(dir: &Path) -> BTreeMap<PathBuf, String> {
 
 #[test]
 fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_under_its_mounts() {
-    let cluster = TestCluster::start(&previous("shoal"), Shape { meta: 4, object: 6, mounts: 2 });
+    let cluster =
+        TestCluster::start(&crate::previous_release(), Shape { meta: 4, object: 6, mounts: 2 });
     let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
     let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
     let upgrade = |name: &str| {
@@ -193,9 +118,9 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
         let tool = |args: &[&str]| run(Command::new(program).args(args).arg(cluster.mount(mount)));
         tool(&["setquota", "-u", "1000", "-b", "0", "-i", "5", "-I", limit]);
         let shown = tool(&["quota", "-q", "-u", "1000"]);
-        assert!(shown.split_whitespace().skip(6).eq(["0", limit, "-"]), "{shown}");
+        assert!(shown.split_whitespace().skip(6).eq(["5", limit, "-"]), "{shown}");
     }
-    run(Command::new(program).args(["upgrade", "--level", "4", "--config"]).arg(cluster.config()));
+    run(Command::new(program).args(["upgrade", "--level", "5", "--config"]).arg(cluster.config()));
     add_and_compare("by-an-old-mount", 0);
     run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
     upgraded.down().unwrap();
