@@ -12,7 +12,7 @@ Only the chosen options were built. The others were rejected by reading the code
 |---|---|---|
 | Where a deleted file goes | A trash directory makes each unlink a transaction across shards. | One more step on the inode's shard. |
 | How kept files give way to a quota | Charging them needs an index by account, and a new kind of round. | They count for nothing once nobody has them open. A user can so park bytes beyond a quota, until a disk fills. |
-| How they give way to a full disk | A threshold such as 90% keeps nothing on a disk that others have filled. Dropping all at once loses a week for one burst. | Retention shrank while a disk was full, and writers waited. [That was replaced](#giving-way). |
+| How they give way to a full disk | A threshold such as 90% keeps nothing on a disk that others have filled. Dropping all at once loses a week for one burst. | Retention shrinks while a disk is full, and writers wait. [Cuts by owner](#giving-way) were built, and taken out again. |
 | How deletions are found | By time alone, one user's undelete reads the whole project's deletions. | By directory. The price is a listing of each live directory below the path. |
 | Which names are kept | Only a file's last name would lose a tree's hard links. | All. |
 | Who may restore | Anybody who may write in the directory could read what another deleted on purpose. | The owner, the deleter and root. |
@@ -25,6 +25,9 @@ In one trial, kept files filled 66% of eight object disks of 64 MiB. Four new fi
 A mistake: the first version scanned for retention times twice a second on every shard. The story that counts a small file's scans found that. A shard now scans only once it has kept a file.
 
 ## Giving way
+
+The cuts by owner that this section describes were in no release. They changed the formats of level 4 after release 0.4 had closed it, and were a new feature in a release of fixes, so they were taken out.
+Their last resort had also dropped all kept files for a write that an outage had held up.
 
 With shrinking retention, one user who wrote and deleted emptied everybody's kept files, as the oldest went first. That user's own files were young, and so kept their room for a grace period of 45 s.
 

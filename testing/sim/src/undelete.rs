@@ -129,8 +129,7 @@ fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
                 }
                 for _ in 0..30 {
                     let shards = (0..client.map().shards.len() as u16).map(ShardId);
-                    let refused_for = is_refused.then_some(Duration::ZERO);
-                    let (root, query) = (Caller::root(), Query::RoomInTrash { refused_for });
+                    let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused });
                     join_all(shards.map(|it| client.query(it, &root, query.clone()))).await;
                     tokio::time::sleep(Duration::from_millis(500)).await;
                 }

@@ -26,8 +26,6 @@ pub struct Deletion {
     pub project: u32,
     pub deleted_by: u32,
     pub deleted_at: Timestamp,
-    /// The room that keeping it takes, which counts against the inode's owner when disks are full.
-    pub bytes: u64,
 }
 
 impl Deletion {

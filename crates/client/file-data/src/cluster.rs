@@ -1,7 +1,6 @@
 //! What the data path needs of a session.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use shoal_proto::SessionId;
 use shoal_proto::map::ClusterMap;
@@ -30,7 +29,7 @@ pub trait Cluster: Send + Sync + 'static {
     fn suspect_congestion(&self);
 
     /// Tells the shards that full disks have refused a write. True if deleted files are giving way.
-    fn ask_for_room(&self, _refused_for: Duration) -> BoxFuture<'_, bool> {
+    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }
 }
@@ -64,7 +63,7 @@ impl Cluster for Session {
         self.suspect_congestion();
     }
 
-    fn ask_for_room(&self, refused_for: Duration) -> BoxFuture<'_, bool> {
-        Box::pin(self.has_room_in_trash(Some(refused_for)))
+    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.has_room_in_trash(true))
     }
 }

@@ -1,7 +1,5 @@
 //! Asks whether deleted files that are kept could make room for a write.
 
-use std::time::Duration;
-
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_proto::level::Level;
@@ -15,8 +13,8 @@ use crate::Session;
 impl Session {
     /// See [`Query::RoomInTrash`]. One shard's answer usually does, which spares the others a whole job's questions.
     /// A shard that is silent may keep files too.
-    pub async fn has_room_in_trash(&self, refused_for: Option<Duration>) -> bool {
-        let (map, query) = (self.map(), Query::RoomInTrash { refused_for });
+    pub async fn has_room_in_trash(&self, is_refused: bool) -> bool {
+        let (map, query) = (self.map(), Query::RoomInTrash { is_refused });
         let shards = map.shards.len() as u64;
         if !map.has_level(Level::FOUR) || shards == 0 {
             return false;

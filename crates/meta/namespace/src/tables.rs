@@ -85,7 +85,7 @@ pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
 /// On the quota master, from level 4 on.
 pub const POLICIES: Table<Account, (Account, [StoredRule; 2])> = Table::new(b'P');
 
-/// On the quota master, and from level 4 on as are the next seven: each project's retention time as it was set.
+/// On the quota master, and from level 4 on as are the next five: each project's retention time as it was set.
 pub const RETENTION_SETTINGS: Table<u32, Duration> = Table::new(b'S');
 /// The same, as the master has told this shard.
 pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
@@ -93,10 +93,6 @@ pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
 pub const DELETIONS: Table<DeletionId, Deletion> = Table::new(b'y');
 /// The same, by project and time.
 pub const EXPIRIES: Table<ExpiryKey, Dated> = Table::new(b'Y');
-/// The same, by owner and serial, each with its inode and its bytes.
-pub const DELETIONS_BY_OWNER: Table<(u32, u64), (DeletionId, FileId, u64)> = Table::new(b'O');
-/// The sum of those bytes for each owner.
-pub const KEPT_BYTES: Table<u32, (u32, u64)> = Table::new(b'Z');
 /// For each kept inode, the deletion of its last name.
 pub const KEEPERS: Table<FileId, DeletionId> = Table::new(b'k');
 /// Each kept directory's home as `REMAINS` has it, until the directory is restored.
@@ -338,8 +334,6 @@ fn it_is_encoded_as_listed() {
     check(RETENTIONS);
     check(DELETIONS);
     check(EXPIRIES);
-    check(DELETIONS_BY_OWNER);
-    check(KEPT_BYTES);
     check(KEEPERS);
     check(KEPT_DIRECTORIES);
     check(REPLIES);

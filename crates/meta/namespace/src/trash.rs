@@ -9,10 +9,7 @@ use shoal_proto::{Entry, Errno, FileId, Kind, Name, Timestamp};
 
 use crate::View;
 use crate::fact::MAX_LINKS;
-use crate::tables::{
-    DELETIONS, DELETIONS_BY_OWNER, EXPIRIES, KEPT_BYTES, KEPT_DIRECTORIES, RETENTION_SETTINGS,
-    RETENTIONS,
-};
+use crate::tables::{DELETIONS, EXPIRIES, KEPT_DIRECTORIES, RETENTION_SETTINGS, RETENTIONS};
 use crate::view::until;
 
 /// A name that a change removes, in a project that keeps deleted files.
@@ -110,32 +107,5 @@ impl View<'_> {
             until(dated.1 >= end || oldest.len() >= limit)
         });
         oldest
-    }
-
-    /// Each owner of kept files, and the room that those take.
-    pub fn keepers(self) -> Vec<(u32, u64)> {
-        KEPT_BYTES.all(self.0, &())
-    }
-
-    pub fn kept_bytes(self, owner: u32) -> u64 {
-        KEPT_BYTES.get(self.0, &owner).map_or(0, |(_, bytes)| bytes)
-    }
-
-    /// The oldest deletions that must go if `owner` is to keep only `allowed` bytes: up to `limit`, from `first_serial` on.
-    pub fn excess_deletions(
-        self,
-        owner: u32,
-        allowed: u64,
-        first_serial: u64,
-        limit: usize,
-    ) -> Vec<(DeletionId, FileId)> {
-        let (mut excess, mut kept) = (Vec::new(), self.kept_bytes(owner));
-        DELETIONS_BY_OWNER.scan(self.0, &owner, &first_serial, |_, (id, file, bytes)| {
-            let is_enough = kept <= allowed || excess.len() >= limit;
-            excess.extend((!is_enough).then_some((id, file)));
-            kept = kept.saturating_sub(bytes);
-            until(is_enough)
-        });
-        excess
     }
 }

@@ -360,7 +360,6 @@ impl Turn<'_, '_> {
             Message::Surveyed(stamp, usage) => {
                 self.leader.quotas.surveyor.on_answer(from, stamp, usage)
             }
-            Message::Trash(message) => self.on_trash_message(from, message),
             Message::Limits(limits) => self.on_limits(limits),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),

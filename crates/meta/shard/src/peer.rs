@@ -8,7 +8,6 @@ use shoal_proto::quota::{Account, Amount, Usage};
 
 use crate::claims::Age;
 use crate::quota::{Allotment, Holding, Want};
-use crate::trash::TrashMessage;
 use crate::waits::OpId;
 
 /// A message between shards, which their hosts carry without looking into it.
@@ -47,8 +46,6 @@ pub enum Message {
     /// From the quota master, from level 4 on: what do the accounts from this one on use?
     Survey(Stamp, Account),
     Surveyed(Stamp, Vec<Usage>),
-    /// From level 4.
-    Trash(TrashMessage),
 }
 
 #[test]

@@ -379,7 +379,7 @@ impl Turn<'_, '_> {
             }
             Query::Deletions(ref find) => self.find_deletions(id, reader, find)?,
             Query::Retention(project) => Answer::Retention(self.view().retention(project)),
-            Query::RoomInTrash { refused_for } => self.answer_room_in_trash(refused_for)?,
+            Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused)?,
             Query::Snapshot { began, ref step } => {
                 Answer::Snapshot(self.snapshot_step(id, (reader.asker.session, began), step)?)
             }

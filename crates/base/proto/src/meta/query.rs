@@ -162,9 +162,9 @@ pub enum Query {
     Deletions(FindDeletions),
     /// For how long this project keeps deleted files. Answer: `Retention`.
     Retention(u32),
-    /// Whether deleted files take room that a write could get. They give way to one that has been `refused_for` some time.
+    /// Whether deleted files take room that a write could get. If a write `is_refused`, they begin to give way.
     /// Answer: `Done`, or `ENOSPC` if this shard has none, or `EOPNOTSUPP` if no project has ever kept any.
-    RoomInTrash { refused_for: Option<std::time::Duration> },
+    RoomInTrash { is_refused: bool },
     /// Looks for up to [`MOST_MISSES`] names of one stripe. Answer: `Found`, with locks for all, if all are
     /// absent. Otherwise `EEXIST`. From level 4.
     Absent { dir: FileId, names: Vec<Name> },

@@ -143,7 +143,7 @@ impl Objects {
                     drop((credit, first_credit.take()));
                     let refused_for = full_since.get_or_insert_with(Instant::now).elapsed();
                     let is_late = refused_for > TRASH_PATIENCE || called.elapsed() > CALL_TIMEOUT;
-                    if is_late || !self.cluster.ask_for_room(refused_for).await {
+                    if is_late || !self.cluster.ask_for_room().await {
                         return Err(Errno::NoSpace);
                     }
                     tokio::time::sleep(TRASH_PERIOD).await;

@@ -9,24 +9,19 @@ use shoal_proto::undelete::{Deletion, DeletionId, Orphan};
 use shoal_proto::{FileId, Kind};
 
 use super::Writer;
-use crate::tables::{
-    DELETIONS, DELETIONS_BY_OWNER, EXPIRIES, KEEPERS, KEPT_BYTES, KEPT_DIRECTORIES, UNLINKED,
-};
+use crate::tables::{DELETIONS, EXPIRIES, KEEPERS, KEPT_DIRECTORIES, UNLINKED};
 use crate::trash::expiry_key;
 use crate::{Inode, Keep};
-
-/// About what the rows of one deletion and of its inode take.
-const ROW_BYTES: u64 = 512;
 
 impl Writer<'_> {
     /// Follows the step that has unlinked the file, or removed the directory's home.
     pub(super) fn keep(&mut self, Keep { dir, name, entry, project, deleted_by }: Keep) {
         self.header.last_deletion += 1;
         let (id, file) = (DeletionId { dir, serial: self.header.last_deletion }, entry.file);
-        let (access, stored) = if entry.kind == Kind::Directory {
+        let access = if entry.kind == Kind::Directory {
             let Some(remains) = self.view().remains(file) else { return };
             KEPT_DIRECTORIES.put(self.store, &file, &remains);
-            (remains.0.access, 0)
+            remains.0.access
         } else {
             let keep_if_unnamed = |writer: &mut Self, Inode { attr, .. }: &mut Inode| {
                 if attr.links == 0 {
@@ -34,32 +29,16 @@ impl Writer<'_> {
                     KEEPERS.put(writer.store, &file, &id);
                 }
             };
-            let attr = self.edit(file, keep_if_unnamed);
-            (attr.access, if attr.links == 0 { attr.stored } else { 0 })
+            self.edit(file, keep_if_unnamed).access
         };
-        let (deleted_at, bytes) = (self.now, ROW_BYTES.saturating_add(stored));
-        self.remember_deletion(&Deletion {
-            id,
-            name,
-            entry,
-            access,
-            project,
-            deleted_by,
-            deleted_at,
-            bytes,
-        });
+        let deletion =
+            Deletion { id, name, entry, access, project, deleted_by, deleted_at: self.now };
+        EXPIRIES.put(self.store, &expiry_key(&deletion), &(id, self.now));
+        DELETIONS.put(self.store, &id, &deletion);
     }
 
     /// Nobody has this kept inode open any more.
     pub(super) fn shelve(&mut self, mut inode: Inode) {
-        // A program may have written the file since it lost its name.
-        let bytes = ROW_BYTES.saturating_add(inode.attr.stored);
-        let last =
-            KEEPERS.get(self.store, &inode.attr.file).and_then(|id| self.view().deletion(id));
-        if let Some(deletion) = last.filter(|it| it.bytes != bytes) {
-            self.forget_deletion(&deletion);
-            self.remember_deletion(&Deletion { bytes, ..deletion });
-        }
         let charge = self.charge_of(&inode);
         self.recharge(&inode, charge, charge.ended());
         (inode.attr.orphan, inode.counts_unlinked) = (Orphan::Shelved, false);
@@ -72,7 +51,7 @@ impl Writer<'_> {
         if deletion.entry.kind == Kind::Directory {
             return KEPT_DIRECTORIES.delete(self.store, &deletion.entry.file);
         }
-        self.forget_deletion(&deletion);
+        self.forget(&deletion);
         self.add_link(deletion.entry.file, Some(project));
     }
 
@@ -96,7 +75,7 @@ impl Writer<'_> {
     pub(super) fn expire(&mut self, id: DeletionId) {
         let Some(deletion) = self.view().deletion(id) else { return };
         let file = deletion.entry.file;
-        self.forget_deletion(&deletion);
+        self.forget(&deletion);
         if deletion.entry.kind == Kind::Directory {
             KEPT_DIRECTORIES.delete(self.store, &file);
         } else if KEEPERS.get(self.store, &file) == Some(id) {
@@ -109,23 +88,8 @@ impl Writer<'_> {
         }
     }
 
-    fn remember_deletion(&mut self, deletion: &Deletion) {
-        let (&Deletion { id, entry, bytes, .. }, owner) = (deletion, deletion.access.uid);
-        DELETIONS.put(self.store, &id, deletion);
-        EXPIRIES.put(self.store, &expiry_key(deletion), &(id, deletion.deleted_at));
-        DELETIONS_BY_OWNER.put(self.store, &(owner, id.serial), &(id, entry.file, bytes));
-        let kept = self.view().kept_bytes(owner).saturating_add(bytes);
-        KEPT_BYTES.put(self.store, &owner, &(owner, kept));
-    }
-
-    fn forget_deletion(&mut self, deletion: &Deletion) {
-        let owner = deletion.access.uid;
-        DELETIONS.delete(self.store, &deletion.id);
+    fn forget(&mut self, deletion: &Deletion) {
         EXPIRIES.delete(self.store, &expiry_key(deletion));
-        DELETIONS_BY_OWNER.delete(self.store, &(owner, deletion.id.serial));
-        match self.view().kept_bytes(owner).saturating_sub(deletion.bytes) {
-            0 => KEPT_BYTES.delete(self.store, &owner),
-            kept => KEPT_BYTES.put(self.store, &owner, &(owner, kept)),
-        }
+        DELETIONS.delete(self.store, &deletion.id);
     }
 }

@@ -47,10 +47,6 @@ impl Unlinked {
         is_unlinked
     }
 
-    pub fn is_held(&self, file: FileId) -> bool {
-        self.holders.contains_key(&file)
-    }
-
     pub fn forget_ended(&mut self, fences: &Fences) {
         let all = self.holders.iter().flat_map(|(file, all)| all.iter().map(|it| (*file, *it)));
         for (file, session) in Vec::from_iter(all.filter(|(_, it)| fences.has_ended(*it))) {

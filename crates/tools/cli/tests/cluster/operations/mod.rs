@@ -1,7 +1,6 @@
 //! What an operator does and sees: `docs/admin/`, on real processes.
 
 mod install;
-mod kept_files;
 mod levels;
 mod managers;
 mod monitoring;
