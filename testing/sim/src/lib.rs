@@ -68,6 +68,8 @@ mod rebuilds;
 #[cfg(test)]
 mod replicas;
 #[cfg(test)]
+mod requests;
+#[cfg(test)]
 mod scans;
 mod server;
 mod shared_files;

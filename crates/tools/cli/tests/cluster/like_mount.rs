@@ -5,7 +5,6 @@ mod programs;
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -20,7 +19,7 @@ use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster};
 use tokio::task::unconstrained;
 
-use crate::library::{Counts, ROOT, root, write_new};
+use crate::library::{Counts, LeaseWindow, ROOT, root, write_new};
 use crate::posix::with_own_descriptors;
 
 async fn like_mount(cluster: &TestCluster) -> Door {
@@ -74,13 +73,13 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
 
     // `None` if a lease may have lapsed on the way, which costs requests.
     let cost = async |door: &Door, ops: &[Op]| {
-        let (before, began, mut results) = (Counts::take(&observer).await, Instant::now(), vec![]);
+        let (before, mut results) = (Counts::take(&observer).await, vec![]);
+        let window = LeaseWindow::open(&observer).await;
         for op in ops {
             results.push(perform(door, Program::Exclusive, op).await.result());
         }
-        let is_in_time = began.elapsed() < LEASE / 2;
-        let counts = caused_since(&observer, &before).await;
-        is_in_time.then_some((results, counts))
+        window.close().await?;
+        Some((results, caused_since(&observer, &before).await))
     };
     let (mut scene, mut trials) = (0, 0u16..);
     while scene < scenes("").len() {
@@ -122,12 +121,11 @@ async fn a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_reque
             root(&observer).mkdir(&dir, 0o755).await.unwrap();
             write_new(&observer, &format!("{dir}/file"), b"text").await;
             tokio::time::sleep(LEASE).await;
-            let began = Instant::now();
+            let window = LeaseWindow::open(&observer).await;
             door.perform(&Op::Stat { path: "/none".into() }).await;
             let before = Counts::take(&observer).await;
             door.perform(&op(dir)).await;
-            let counts = Counts::take(&observer).await.since(&before);
-            if began.elapsed() < LEASE / 2 {
+            if let Some(counts) = window.counts_since(&before).await {
                 break counts;
             }
         };
@@ -145,13 +143,14 @@ async fn a_client_like_a_mount_has_one_create_in_flight_in_a_directory() {
     let library = Door::Library(Library::connect(&cluster.config()).await.unwrap());
     for (door, expected) in [(library, 20), (like_mount(&cluster).await, 1)] {
         let in_flight = loop {
-            let (before, began) = (Counts::take(&observer).await, Instant::now());
+            let before = Counts::take(&observer).await;
+            let window = LeaseWindow::open(&observer).await;
             door.perform(&create()).await;
             let creates = [(); 20].map(|()| create());
             let mut all = unconstrained(join_all(creates.iter().map(|it| door.perform(it))));
             assert!((0..10).all(|_| (&mut all).now_or_never().is_none()));
-            let was_in_lease = began.elapsed() < LEASE / 2;
             drop(all);
+            let was_in_lease = window.close().await.is_some();
             door.perform(&create()).await;
             if was_in_lease {
                 break Counts::take(&observer).await.since(&before).0["create"] - 2;

@@ -1,6 +1,7 @@
 //! The client library against real servers.
 
 mod files;
+mod lease_window;
 mod listings;
 mod requests;
 mod tree;
@@ -14,6 +15,8 @@ use shoal_client::{Client, File, OpenFlags, Paths};
 use shoal_proto::Caller;
 use shoal_proto::meta::{Answer, Query, Report};
 use shoal_testkit::TestCluster;
+
+pub use self::lease_window::LeaseWindow;
 
 pub static ROOT: LazyLock<Caller> = LazyLock::new(Caller::root);
 const NEW_FILE: OpenFlags = OpenFlags::READ_WRITE.create_new(0o644);

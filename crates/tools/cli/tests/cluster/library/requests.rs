@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use shoal_proto::Errno;
 use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{Role, cluster};
@@ -20,15 +19,15 @@ async fn cost(
     loop {
         // An older lease would be renewed in the midst of the count.
         tokio::time::sleep(LEASE).await;
-        let started = Instant::now();
+        let window = LeaseWindow::open(observer).await;
         let dir = format!("/{}", client.session().env().random());
         root(client).mkdir(&dir, 0o755).await.unwrap();
         root(client).stat(format!("{dir}/absent")).await.unwrap_err();
         prepare(&dir).await;
         let before = Counts::take(observer).await;
         call(&dir).await;
-        if started.elapsed() < LEASE / 3 {
-            return Counts::take(observer).await.since(&before);
+        if let Some(counts) = window.counts_since(&before).await {
+            return counts;
         }
     }
 }
@@ -104,92 +103,6 @@ async fn a_client_is_not_called_back_for_its_own_changes() {
         paths.rmdir(dir).await.unwrap();
     };
     assert_eq!(cost(&pair, look_around, change).await.0.get("recall"), None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_ranks_of_a_client_share_one_lookup_for_each_component() {
-    let cluster = cluster!();
-    let [client, maker] = clients(&cluster).await;
-    for dir in ["/a", "/a/b", "/a/b/c"] {
-        root(&maker).mkdir(dir, 0o755).await.unwrap();
-    }
-
-    let before = Counts::take(&maker).await;
-    for found in join_all((0..21).map(|_| root(&client).directory("/a/b/c"))).await {
-        found.unwrap();
-    }
-    assert_eq!(Counts::take(&maker).await.since(&before), Counts::of([("lookup", 3)]));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_ranks_of_a_client_that_all_make_one_change_send_it_twice_at_most() {
-    let cluster = cluster!();
-    let [client, observer] = clients(&cluster).await;
-    let file = root(&client).open("/input", OpenFlags::WRITE.create(0o644)).await.unwrap().id();
-    let (caller, set) = (Caller::root(), SetAttr { mode: Some(0o444), ..SetAttr::default() });
-
-    let before = Counts::take(&observer).await;
-    let made = join_all((0..21).map(|_| root(&client).mkdir("/out", 0o755))).await;
-    assert_eq!(Vec::from_iter(made.into_iter().filter_map(Result::err)), [Errno::Exists; 20]);
-    for attr in join_all((0..21).map(|_| client.set_attr(&caller, file, set.clone()))).await {
-        assert_eq!(attr.unwrap().access.mode, 0o444);
-    }
-    let counts = Counts::take(&observer).await.since(&before).0;
-    assert!(counts["mkdir"] <= 2 && counts["setattr"] == 2, "{counts:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_creator_that_has_run_ahead_is_not_recalled_for_each_record_between_its_own() {
-    let cluster = cluster!();
-    let [creator, other] = clients(&cluster).await;
-    let first = root(&creator).open("/shared", OpenFlags::WRITE.create(0o644)).await.unwrap();
-    let second = root(&other).open("/shared", OpenFlags::WRITE).await.unwrap();
-    let before = Counts::take(&other).await;
-    for (turn, file) in [(0, &first), (1, &second)] {
-        for round in 0..200 {
-            file.write((2 * round + turn) * 100, &[turn as u8; 100]).await.unwrap();
-        }
-    }
-    let counts = Counts::take(&other).await.since(&before).0;
-    assert!(counts["write"] <= 12, "{counts:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn only_one_create_goes_astray_in_a_directory_that_has_split() {
-    let cluster = cluster!(meta: 4);
-    let [client, maker] = clients(&cluster).await;
-    make_split(&maker, "/run").await;
-    let dir = root(&client).directory("/run").await.unwrap();
-
-    let before = Counts::take(&maker).await;
-    for_each(21, async |rank| {
-        let name = shoal_proto::Name::new(rank.to_string()).unwrap();
-        client.open_at(&ROOT, dir, &name, NEW_FILE).await.unwrap().close().await.unwrap();
-    })
-    .await;
-    assert!((21..=22).contains(&Counts::take(&maker).await.since(&before).total()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_request() {
-    let cluster = cluster!();
-    let [client, observer] = clients(&cluster).await;
-    let stat_all = async || {
-        for number in 0..100 {
-            root(&client).stat(format!("/{number}")).await.unwrap();
-        }
-    };
-    for_each(100, async |number| write_new(&client, &format!("/{number}"), b"x").await).await;
-    stat_all().await;
-
-    let before = Counts::take(&observer).await;
-    tokio::time::sleep(2 * LEASE + Duration::from_millis(100)).await;
-    assert_eq!(Counts::take(&observer).await.since(&before), Counts::default());
-
-    let started = Instant::now();
-    stat_all().await;
-    let leases = 1 + 2 * started.elapsed().as_secs();
-    assert!((1..=leases).contains(&Counts::take(&observer).await.since(&before).total()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
 
 use shoal_bench::door::{Door, Mount};
 use shoal_bench::op::Op;
@@ -22,7 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::{caused_since, like_mount, perform};
-use crate::library::{Counts, root};
+use crate::library::{Counts, LeaseWindow, root};
 use crate::posix::with_own_descriptors;
 
 /// Runs the command `build` among the sources, with the program's path as `$0`.
@@ -79,9 +78,10 @@ impl Rank {
         sleep(LEASE * 2).await;
         let (mut trial, mut costs) = (0, Vec::new());
         while costs.len() < writings {
-            let (before, began) = (Counts::take(observer).await, Instant::now());
+            let before = Counts::take(observer).await;
+            let window = LeaseWindow::open(observer).await;
             self.write(&format!("/run/restart/{name}.{trial}")).await;
-            let is_in_time = began.elapsed() < LEASE / 2;
+            let is_in_time = window.close().await.is_some();
             sleep(LEASE * 2).await;
             costs.push(caused_since(observer, &before).await);
             if !is_in_time {
@@ -165,10 +165,11 @@ async fn a_netcdf4_overwrite_asks_for_no_lock(closed_handles: usize) {
     let requests = loop {
         rank.write("/file").await;
         sleep(LEASE * 2).await;
-        let (before, began) = (Counts::take(&observer).await, Instant::now());
+        let before = Counts::take(&observer).await;
+        let window = LeaseWindow::open(&observer).await;
         let _trials = hold_handles(cluster.mount(0).join("file"), closed_handles).await;
         rank.write("/file").await;
-        if began.elapsed() < LEASE / 2 {
+        if window.close().await.is_some() {
             break caused_since(&observer, &before).await;
         }
     };

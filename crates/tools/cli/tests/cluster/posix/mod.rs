@@ -32,6 +32,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::Signal;
 use procfs::KernelVersion;
 use rustix::fs::CWD;
@@ -102,14 +103,8 @@ fn remount(cluster: &TestCluster, options: &str) -> Daemon {
 fn remount_from_a_container(cluster: &TestCluster) -> Daemon {
     let inside = || {
         let daemon = remount_by(cluster, "rw", |mount| {
-            // SAFETY: it bears only on this thread and its children.
-            let unshare = |what| assert_eq!(unsafe { libc::unshare(what) }, 0);
-            unshare(libc::CLONE_NEWNS);
-            // Our copies of other tests' mounts would keep their daemons alive.
-            run(Command::new("mount").args(["--make-rprivate", "/"]));
-            let table = std::fs::read("/proc/thread-self/mountinfo")?;
-            shoal_mounts::mounts_in(&table).for_each(|it| _ = shoal_mounts::detach(&it.mountpoint));
-            unshare(libc::CLONE_NEWPID);
+            isolate_mounts(None);
+            unshare(CloneFlags::CLONE_NEWPID).unwrap();
             let own_procfs =
                 || Ok(rustix::mount::mount(c"proc", c"/proc", c"proc", MountFlags::empty(), None)?);
             // SAFETY: the closure makes one system call.
@@ -121,6 +116,16 @@ fn remount_from_a_container(cluster: &TestCluster) -> Daemon {
     let (daemon, mount) = std::thread::scope(|threads| threads.spawn(inside).join().unwrap());
     move_mount(mount, "", CWD, cluster.mount(0), MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH).unwrap();
     daemon
+}
+
+/// Gives this thread and its children a table of mounts that no other test changes. Of Shoal's mounts only `kept` stays in it.
+pub fn isolate_mounts(kept: Option<&Path>) {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run(Command::new("mount").args(["--make-rprivate", "/"]));
+    // Our copies of other tests' mounts would keep their daemons alive.
+    let table = std::fs::read("/proc/thread-self/mountinfo").unwrap();
+    let others = shoal_mounts::mounts_in(&table).filter(|it| Some(&*it.mountpoint) != kept);
+    others.for_each(|it| _ = shoal_mounts::detach(&it.mountpoint));
 }
 
 fn remount_by(

@@ -29,7 +29,7 @@ use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
 
 use super::{errno, on_both, remount, with_own_descriptors};
-use crate::library::Counts;
+use crate::library::{Counts, LeaseWindow};
 use crate::preload::answers::{await_service, learn, size};
 
 const USER: u32 = 1000;
@@ -234,7 +234,7 @@ async fn checking_permissions_in_a_split_directory_costs_no_request() {
         let path = |number| dir.join(format!("{round}.{number}"));
         // A lease that is nearly over would lapse before its renewal is back.
         thread::sleep(LEASE);
-        let began = Instant::now();
+        let window = LeaseWindow::open(&observer).await;
         File::create_new(path(FILES)).unwrap();
         let before = Counts::take(&observer).await;
         as_user(USER, || {
@@ -243,8 +243,9 @@ async fn checking_permissions_in_a_split_directory_costs_no_request() {
                 assert!(!dir.join(format!("{round}.absent")).exists());
             }
         });
-        let counts = Counts::take(&observer).await.since(&before);
-        if began.elapsed() < LEASE / 2 && round > 0 {
+        if let Some(counts) = window.counts_since(&before).await
+            && round > 0
+        {
             // The one lookup is of the name that is absent.
             return assert_eq!(counts, Counts::of([("lookup", 1), ("create", FILES)]));
         }

@@ -13,7 +13,8 @@ use libc::{AT_FDCWD, ENOENT};
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{Starvation, TestCluster, chmod, cluster, eventually};
 
-use crate::library::Counts;
+use crate::library::{Counts, LeaseWindow};
+use crate::posix::isolate_mounts;
 use crate::posix::page_cache::number_at;
 use crate::posix::readers::overwrite;
 
@@ -151,6 +152,8 @@ fn the_names_of_a_split_directory_come_with_the_first_stats() {
 fn a_long_listing_seldom_asks_the_daemon(is_split: bool) {
     const NAMES: i64 = 300;
     let (cluster, mut trials) = (with_a_file(), 0..);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let observer = runtime.block_on(cluster.client());
     eventually("a listing fits into a lease", Duration::from_secs(60), || {
         // The daemon must have nothing of the directory cached.
         let name = format!("trial{}", trials.next().unwrap());
@@ -160,22 +163,20 @@ fn a_long_listing_seldom_asks_the_daemon(is_split: bool) {
             cluster.json(&format!("setdirstripe -c 3 /{name}"));
         }
         (0..NAMES).for_each(|it| fs::write(there.join(it.to_string()), "text").unwrap());
-        let starvation = Starvation::watch(&cluster);
-        // The library forgets its answers whenever another test mounts something.
-        let mounts = || fs::read("/proc/self/mountinfo").unwrap();
-        let mounts_before = mounts();
         // A new thread knows nothing.
-        let (dir, began) = (cluster.mount(0).join(name), Instant::now());
-        let long_listing = thread::spawn(move || {
+        let (dir, mount) = (cluster.mount(0).join(name), cluster.mount(0));
+        let long_listing = || {
+            // The library forgets its answers whenever its table of mounts changes.
+            isolate_mounts(Some(&mount));
+            let window = runtime.block_on(LeaseWindow::open(&observer));
             size(&dir);
             let paths = Vec::from_iter(fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path()));
-            waits(|| assert!(paths.iter().all(|path| size(path) == Some(Ok(4)))))
-        });
-        let (waits, is_in_time) = (long_listing.join().unwrap(), began.elapsed() < LEASE / 2);
-        if is_in_time && waits >= NAMES / 10 && mounts() == mounts_before {
-            starvation.must_explain(&format!("it waited {waits} times"));
-        }
-        is_in_time && waits < NAMES / 10
+            let waits = waits(|| assert!(paths.iter().all(|path| size(path) == Some(Ok(4)))));
+            runtime.block_on(window.close()).map(|_| waits)
+        };
+        let waits = thread::scope(|scope| scope.spawn(long_listing).join().unwrap());
+        assert!(waits.is_none_or(|waits| waits < NAMES / 10), "it waited {waits:?} times");
+        waits.is_some()
     });
 }
 

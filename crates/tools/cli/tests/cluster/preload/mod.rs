@@ -10,7 +10,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Once;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_config::ClientConfig;
@@ -22,7 +22,7 @@ use shoal_session::Session;
 use shoal_testkit::{Starvation, TestCluster, cluster, eventually, run};
 use tokio::task::spawn_blocking;
 
-use crate::library::{Counts, ROOT, reports};
+use crate::library::{Counts, LeaseWindow, ROOT, reports};
 use crate::posix::{Launcher, programs, readers, suites};
 
 /// Builds the libraries as they are shipped. In cargo's build for tests a panic unwinds, which takes
@@ -100,14 +100,15 @@ async fn cost_of_a_create(cluster: &TestCluster, mut rank: Rank) -> Counts {
     loop {
         // An older lease would be renewed in the midst of the count.
         tokio::time::sleep(LEASE).await;
-        let (started, name) = (Instant::now(), observer.session().env().random());
+        let (window, name) =
+            (LeaseWindow::open(&observer).await, observer.session().env().random());
         let dir = cluster.mount(0).join(name.to_string());
         fs::create_dir(&dir).unwrap();
         assert_eq!(rank.create(&dir.join("first")), 0);
         let before = Counts::take(&observer).await;
         assert_eq!(rank.create(&dir.join("second")), 0);
-        if started.elapsed() < LEASE / 2 {
-            return Counts::take(&observer).await.since(&before);
+        if let Some(counts) = window.counts_since(&before).await {
+            return counts;
         }
     }
 }

@@ -1,0 +1,174 @@
+//! What calls cost, counted at the shards. On the simulator's clock no lease lapses by chance.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use shoal_client::{Client, OpenFlags};
+use shoal_proto::meta::{Answer, Query, SetAttr};
+use shoal_proto::timeouts::LEASE;
+use shoal_proto::{Caller, Errno, Name};
+
+use crate::cluster::Cluster;
+use crate::user::{User, tell_of, users};
+use crate::world::Millis;
+
+const RANKS: usize = 21;
+const NEW_FILE: OpenFlags = OpenFlags::READ_WRITE.create_new(0o644);
+
+/// Clients' requests by verb, and the shards' recalls.
+type Counts = BTreeMap<String, u64>;
+
+fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+    tell_of(0..4, |cluster| {
+        cluster.world.run_for(40_000);
+        let [client, other] = users(cluster);
+        story(cluster, &client, &other);
+    });
+}
+
+async fn counts_so_far(observer: &Client) -> Counts {
+    let mut counts = Counts::new();
+    for shard in observer.map().shard_ids() {
+        let report = observer.query(shard, &Caller::root(), Query::Report).await;
+        let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
+        for (verb, count) in report.requests.into_iter().chain([("recall".into(), report.recalls)])
+        {
+            *counts.entry(verb).or_default() += count;
+        }
+    }
+    counts
+}
+
+/// All that `act` makes the shards count, however late that comes.
+fn cost(cluster: &mut Cluster, observer: &User, act: impl FnOnce(&mut Cluster)) -> Counts {
+    let before = observer.run(cluster, counts_so_far);
+    act(cluster);
+    cluster.world.run_for(LEASE.as_millis() as Millis);
+    let mut counts = observer.run(cluster, counts_so_far);
+    counts.retain(|verb, count| {
+        *count -= before.get(verb).unwrap_or(&0);
+        *count > 0 && verb != "inspect" && verb != "collect"
+    });
+    counts
+}
+
+fn total(counts: &Counts) -> u64 {
+    counts.values().sum()
+}
+
+#[test]
+fn an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_request() {
+    let paths = || (0..100).map(|number| format!("/{number}"));
+    let stat_all = move |cluster: &mut Cluster, user: &User| {
+        user.run(cluster, async move |client| {
+            for path in paths() {
+                client.paths(&Caller::root()).stat(path).await.unwrap();
+            }
+        })
+    };
+    tell(|cluster, client, observer| {
+        client.run(cluster, async move |client| {
+            let write = async |path| {
+                let file = client.paths(&Caller::root()).open(path, NEW_FILE).await.unwrap();
+                file.write(0, b"x").await.and(file.close().await).unwrap();
+            };
+            join_all(paths().map(write)).await
+        });
+        // This count ends only when a renewal that the last call has begun is over.
+        cost(cluster, observer, |cluster| stat_all(cluster, client));
+
+        assert_eq!(cost(cluster, observer, |it| it.world.run_for(2100)), Counts::new());
+        let counts = cost(cluster, observer, |cluster| stat_all(cluster, client));
+        assert_eq!(total(&counts), 1, "{counts:?}");
+    });
+}
+
+#[test]
+fn the_ranks_of_a_client_share_one_lookup_for_each_component() {
+    tell(|cluster, client, maker| {
+        maker.run(cluster, async |maker| {
+            for dir in ["/a", "/a/b", "/a/b/c"] {
+                maker.paths(&Caller::root()).mkdir(dir, 0o755).await.unwrap();
+            }
+        });
+        let counts = cost(cluster, maker, |cluster| {
+            client.run(cluster, async |client| {
+                let root = Caller::root();
+                let found = join_all((0..RANKS).map(|_| client.paths(&root).directory("/a/b/c")));
+                assert!(found.await.iter().all(Result::is_ok));
+            })
+        });
+        assert_eq!(counts, [("lookup".into(), 3)].into());
+    });
+}
+
+#[test]
+fn the_ranks_of_a_client_that_all_make_one_change_send_it_twice_at_most() {
+    tell(|cluster, client, observer| {
+        let file = client.run(cluster, async |client| {
+            let flags = OpenFlags::WRITE.create(0o644);
+            client.paths(&Caller::root()).open("/input", flags).await.unwrap().id()
+        });
+        let counts = cost(cluster, observer, |cluster| {
+            client.run(cluster, async move |client| {
+                let root = Caller::root();
+                let made = join_all((0..RANKS).map(|_| client.paths(&root).mkdir("/out", 0o755)));
+                let refusals = Vec::from_iter(made.await.into_iter().filter_map(Result::err));
+                assert_eq!(refusals, [Errno::Exists; RANKS - 1]);
+                let set = SetAttr { mode: Some(0o444), ..SetAttr::default() };
+                let changes = (0..RANKS).map(|_| client.set_attr(&root, file, set.clone()));
+                for attr in join_all(changes).await {
+                    assert_eq!(attr.unwrap().access.mode, 0o444);
+                }
+            })
+        });
+        assert!(counts["mkdir"] <= 2 && counts["setattr"] == 2, "{counts:?}");
+    });
+}
+
+#[test]
+fn a_creator_that_has_run_ahead_is_not_recalled_for_each_record_between_its_own() {
+    tell(|cluster, creator, other| {
+        let flags = [OpenFlags::WRITE.create(0o644), OpenFlags::WRITE];
+        let files = [(creator, flags[0]), (other, flags[1])].map(|(user, flags)| {
+            let open =
+                async move |it: &Client| it.paths(&Caller::root()).open("/shared", flags).await;
+            (user, user.run(cluster, open).unwrap())
+        });
+        let counts = cost(cluster, other, |cluster| {
+            let write = |((user, file), turn): ((&User, shoal_client::File), u64)| {
+                user.run(cluster, async move |_| {
+                    for round in 0..200 {
+                        file.write((2 * round + turn) * 100, &[turn as u8; 100]).await.unwrap();
+                    }
+                    file
+                })
+            };
+            let _open_until_both_have_written =
+                Vec::from_iter(files.into_iter().zip(0..).map(write));
+        });
+        assert!(counts["write"] <= 12, "{counts:?}");
+    });
+}
+
+#[test]
+fn only_one_create_goes_astray_in_a_directory_that_has_split() {
+    tell(|cluster, client, maker| {
+        maker.run(cluster, async |maker| {
+            let dir = maker.paths(&Caller::root()).mkdir("/run", 0o777).await.unwrap().file;
+            maker.split(&Caller::root(), dir, 0).await.unwrap();
+        });
+        let dir = client.run(cluster, async |it| it.paths(&Caller::root()).directory("/run").await);
+        let counts = cost(cluster, maker, |cluster| {
+            client.run(cluster, async move |client| {
+                let create = async |rank: usize| {
+                    let (root, name) = (Caller::root(), Name::new(rank.to_string()).unwrap());
+                    let file = client.open_at(&root, dir.unwrap(), &name, NEW_FILE).await;
+                    file.unwrap().close().await.unwrap();
+                };
+                join_all((0..RANKS).map(create)).await;
+            })
+        });
+        assert!((21..=22).contains(&total(&counts)), "{counts:?}");
+    });
+}
