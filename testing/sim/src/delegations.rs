@@ -55,7 +55,7 @@ fn hold(cluster: &mut Cluster, user: &User, lock: FileLock) -> Rc<File> {
 }
 
 #[test]
-fn making_or_emptying_a_file_brings_its_write_lock_and_its_delegation() {
+fn making_or_emptying_a_file_brings_its_write_lock_and_a_flock_takes_one_request() {
     tell(|cluster, writer, reader| {
         for round in 0..3u8 {
             writer.run(cluster, async move |client| {
@@ -66,7 +66,7 @@ fn making_or_emptying_a_file_brings_its_write_lock_and_its_delegation() {
             });
         }
         let verbs = ["create", "open", "setattr", "write", "lock", "commit"];
-        assert_eq!(requests(cluster, reader, verbs), [1, 2, 2, 0, 0, 3]);
+        assert_eq!(requests(cluster, reader, verbs), [1, 2, 2, 0, 3, 3]);
         // The commit has returned the delegation, so nobody needs the writer.
         cluster.world.set_paused(writer.host, true);
         assert_eq!(try_lock(cluster, reader, FLOCK), Ok(()));
@@ -199,16 +199,22 @@ fn a_silent_client_counts_as_holding_only_what_it_let_go_in_its_last_second() {
 }
 
 #[test]
-fn a_silent_client_whose_programs_lock_no_new_file_keeps_nobody_from_locking_one() {
-    tell(|cluster, writer, rival| {
-        let _open = writer.run(cluster, async |client| {
-            let flags = OpenFlags { truncate: true, ..OpenFlags::READ_WRITE.create(0o644) };
-            drop(client.paths(&Caller::root()).open("/first", flags).await.unwrap());
-            client.paths(&Caller::root()).open("/file", flags).await.unwrap()
+fn a_silent_client_keeps_nobody_from_locking_a_file_that_it_has_only_made_or_emptied() {
+    for exists in [false, true] {
+        tell(|cluster, writer, rival| {
+            if exists {
+                rival.run(cluster, async |client| drop(open(client, "/file").await));
+            }
+            let _open = writer.run(cluster, async |client| {
+                let flags = OpenFlags { truncate: true, ..OpenFlags::READ_WRITE.create(0o644) };
+                let first = client.paths(&Caller::root()).open("/first", flags).await.unwrap();
+                first.try_lock(FLOCK).await.and(first.close().await).unwrap();
+                client.paths(&Caller::root()).open("/file", flags).await.unwrap()
+            });
+            cluster.world.set_paused(writer.host, true);
+            assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
         });
-        cluster.world.set_paused(writer.host, true);
-        assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
-    });
+    }
 }
 
 #[test]

@@ -102,19 +102,6 @@ pub struct Blow {
     pub during: Range<Millis>,
 }
 
-impl Blow {
-    /// Whether it can keep this client's words from a shard.
-    pub fn may_silence(&self, client: Host) -> bool {
-        use Fault::*;
-        match self.fault {
-            Kill | PowerLoss | Pause | Isolation | OneWayIsolation | OneWayCut => {
-                self.victim == client
-            }
-            fault => matches!(fault, Partition | Island),
-        }
-    }
-}
-
 enum Undo {
     Start(Host),
     Resume(Host),

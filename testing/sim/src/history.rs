@@ -5,10 +5,9 @@ use std::fmt;
 use std::ops::Range;
 
 use shoal_proto::meta::RenameMode;
-use shoal_proto::timeouts::{LEASE, WRITER_DEADLINE, scale};
+use shoal_proto::timeouts::{WRITER_DEADLINE, scale};
 use shoal_proto::{Errno, FileId};
 
-use crate::faults::Blow;
 use crate::model::Rule;
 use crate::world::{Host, Millis};
 
@@ -161,13 +160,6 @@ impl Call {
         if let Some(Ok(Seen::Blocks(blocks))) = &self.outcome { Some(blocks) } else { None }
     }
 
-    fn opened_new_file(&self) -> Option<FileId> {
-        match (&self.op, &self.outcome) {
-            (Op::Create { what: Making::OpenFile, .. }, Some(Ok(Seen::File(file)))) => Some(*file),
-            _ => None,
-        }
-    }
-
     pub fn has_changed(&self) -> bool {
         !self.op.is_query() && matches!(self.outcome, Some(Ok(_)))
     }
@@ -242,7 +234,7 @@ impl History {
 
     /// A call that was refused a lock which nobody can have held. A call that was cut short, or has
     /// failed, may have left its lock behind.
-    pub fn needless_refusal(&self, blows: &[Blow]) -> Option<&Call> {
+    pub fn needless_refusal(&self) -> Option<&Call> {
         let flocks = self.calls.iter().filter_map(|call| match call.op {
             Op::Flock { file, .. } => Some((file, call)),
             _ => None,
@@ -254,39 +246,9 @@ impl History {
                 let was_freed =
                     matches!(taker.outcome, Some(Ok(_))) && taker.ended < Some(refusal.began);
                 file == wanted && Some(taker.began) <= refusal.ended && !was_freed
-            }) && !self.has_met_silent_creator(refusal, *wanted, blows)
+            })
         });
         needless.map(|(_, call)| call)
-    }
-
-    /// Whether `refusal` came while the file's creator was silent, having made it in its last second and
-    /// locked an earlier new file. Such a node counts as holding a `flock`.
-    fn has_met_silent_creator(&self, refusal: &Call, file: FileId, blows: &[Blow]) -> bool {
-        let made = self.calls.iter().find(|it| it.opened_new_file() == Some(file));
-        let Some(made) = made.filter(|it| it.host != refusal.host) else { return false };
-        let has_closed = self.calls.iter().any(|it| {
-            it.host == made.host
-                && matches!(it.op, Op::Write { file: written, .. } if written == file)
-                && it.outcome.is_some()
-                && it.ended < refusal.ended
-        });
-        // By the shard's clock, which may be fast.
-        let deadline = scale(WRITER_DEADLINE, 95, 100).as_millis() as Millis;
-        let was_silenced = blows.iter().filter(|it| it.may_silence(made.host)).any(|blow| {
-            blow.during.start <= made.ended.unwrap_or(made.began) + LEASE.as_millis() as Millis
-                && refusal.ended >= Some(made.began + deadline)
-                && refusal.began <= blow.during.end + LEASE.as_millis() as Millis
-        });
-        !has_closed && was_silenced && self.was_last_new_file_locked(made)
-    }
-
-    /// Whether the node that has `made` a file had asked for a `flock` on the one that it made before.
-    fn was_last_new_file_locked(&self, made: &Call) -> bool {
-        let earlier =
-            || self.calls.iter().filter(|it| it.host == made.host && it.began <= made.began);
-        let last =
-            earlier().filter(|it| it.began < made.began).rev().find_map(Call::opened_new_file);
-        earlier().any(|it| matches!(it.op, Op::Flock { file, .. } if Some(file) == last))
     }
 
     /// Whether call `id` is a read that lacks nothing but appends whose writers it may have passed over. Any
@@ -365,27 +327,4 @@ fn holds_that_begin_in_one_millisecond_clash_only_if_they_overlap() {
     };
     assert!(!clash([(5, 2)..(9, 3), (5, 0)..(5, 1)]));
     assert!(clash([(5, 0)..(9, 3), (5, 1)..(5, 2)]) && clash([(5, 0)..(5, 2), (5, 1)..(9, 3)]));
-}
-
-#[test]
-fn a_free_lock_may_be_refused_only_while_a_creator_that_locks_its_files_is_silent() {
-    let is_excused = |locked, victim, during| {
-        let mut history = History::default();
-        let mut call = |host, span: Range<Millis>, op, seen| {
-            let id = history.begin(span.start, Host(host), op);
-            history.end(span.end, id, Some(Ok(seen)));
-        };
-        let flock = |file| Op::Flock { file: FileId(file), hold: 0 };
-        for (file, at) in [(5, 10), (6, 20), (7, 5000)] {
-            let create = Op::Create { at: (FileId::ROOT, 'a'), what: Making::OpenFile };
-            call(0, at..at + 1, create, Seen::File(FileId(file)));
-        }
-        call(0, 30..40, flock(locked), Seen::Held(Some((31, 0)..(39, 1))));
-        call(1, 7000..8500, flock(7), Seen::Held(None));
-        let blow = Blow { fault: crate::Fault::Pause, victim: Host(victim), during };
-        history.needless_refusal(&[blow]).is_none()
-    };
-    assert!(is_excused(6, 0, 5500..9000));
-    assert!(!is_excused(5, 0, 5500..9000) && !is_excused(6, 2, 5500..9000));
-    assert!(!is_excused(6, 0, 6500..9000) && !is_excused(6, 0, 5100..5900));
 }

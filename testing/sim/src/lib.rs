@@ -255,7 +255,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let routine = BACKUP_SEEDS.contains(&seed).then(|| backups::Routine::start(&mut cluster));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
-    let (mut shared, mut blows) = (Ok(Tally::default()), Vec::new());
+    let mut shared = Ok(Tally::default());
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
@@ -284,7 +284,6 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
             shared = files.conclude(&mut cluster, &mut nemesis.blows);
         }
         let counts = nemesis.counts();
-        blows = nemesis.blows;
         Ok(counts.into_iter().chain(slip.map(|slip| (slip, 1))).collect())
     };
     let backup = routine.as_ref().map(|routine| routine.stop(&mut cluster)).transpose()?;
@@ -296,7 +295,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     if let Some((first, second)) = history.lock_clash() {
         return Err(Failure::LockShared(first.to_string(), second.to_string()));
     }
-    if let Some(call) = history.needless_refusal(&blows) {
+    if let Some(call) = history.needless_refusal() {
         return Err(Failure::LockRefused(call.to_string()));
     }
     let checkpointed = job.map_or(Ok(0), |job| job.verdict())?;

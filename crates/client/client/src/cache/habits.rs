@@ -22,8 +22,6 @@ pub struct Habits {
     filling: VecDeque<FileId>,
     /// Until then programs are taken to look for present and absent names at once.
     mixed_until: Time,
-    /// Whether the latest file that was made or emptied here was then locked exclusively.
-    pub locks_new_files: Option<bool>,
 }
 
 impl Habits {

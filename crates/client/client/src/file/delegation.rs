@@ -22,8 +22,6 @@ pub struct Authority {
     /// The latest that was asked for. Its recall may overtake its grant.
     asked: Option<Generation>,
     asks_from: Time,
-    /// The session has made or emptied the file, and has yet to take an exclusive `flock` on it.
-    pub is_new: bool,
 }
 
 struct Held {
@@ -84,10 +82,6 @@ impl Authority {
 
     pub fn on_asking(&mut self, generation: Generation) {
         self.asked = Some(generation);
-    }
-
-    pub fn forget_asking(&mut self) {
-        self.asked = None;
     }
 
     /// To a request that was `sent` then. Returns whether the delegation is new.

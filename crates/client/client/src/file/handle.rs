@@ -290,7 +290,7 @@ impl File {
         }
         let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
         let binding =
-            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, None);
+            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, false);
         if watch.has_seen_later_than(&attr) {
             self.ask_writers().await?;
         }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
-use shoal_proto::lock::{
-    Delegation, FileLock, Generation, HeldLock, LockFamily, LockMode, Releases,
-};
+use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockMode, Releases};
 use shoal_proto::meta::{Answer, Change, Query};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Time, mark};
@@ -16,16 +14,6 @@ use tokio::time::{sleep, timeout};
 use super::delegation::{Authority, IDLE, Route};
 use super::held::{HandleId, HeldLocks, Hold, Turn};
 use crate::connection::{Connection, errno, unpack};
-
-/// The lock that the delegation of an empty file is for.
-const HDF5_LOCK: FileLock = FileLock {
-    family: LockFamily::Flock,
-    mode: LockMode::Exclusive,
-    owner: 0,
-    pid: 0,
-    first: 0,
-    last: u64::MAX,
-};
 
 pub struct Locker {
     pub held: HeldLocks,
@@ -66,9 +54,6 @@ impl Locker {
         turn: &Turn<'_>,
         lock: FileLock,
     ) -> Result<(), Errno> {
-        if (lock.family, lock.mode) == (HDF5_LOCK.family, HDF5_LOCK.mode) {
-            self.note_habit(true);
-        }
         loop {
             let share = self.transition.read().await;
             match self.route(lock) {
@@ -79,17 +64,6 @@ impl Locker {
             if let Some(outcome) = Box::pin(self.negotiate(asker, turn, lock)).await.transpose() {
                 return outcome;
             }
-        }
-    }
-
-    /// The session has made or emptied the file.
-    pub fn note_new(&self) {
-        self.authority.lock().is_new = true;
-    }
-
-    fn note_habit(&self, is_locked: bool) {
-        if std::mem::take(&mut self.authority.lock().is_new) {
-            self.connection.with_cache(|cache, _| cache.habits.locks_new_files = Some(is_locked));
         }
     }
 
@@ -238,19 +212,10 @@ fn record(asker: Asker<'_>, turn: &Turn<'_>, FileLock { mode, pid, first, last, 
 /// The beginning and the end of a delegation.
 impl Locker {
     /// To a request that was `sent` then.
-    pub fn on_granted(self: &Arc<Self>, sent: Time, delegation: Delegation) {
+    fn on_granted(self: &Arc<Self>, sent: Time, delegation: Delegation) {
         if self.authority.lock().on_granted(self.connection.now(), sent, delegation) {
             self.connection.runtime.spawn(self.clone().return_when_idle(delegation.generation));
         }
-    }
-
-    /// Lets a request of another kind ask for the delegation, if nobody has or wants a lock here.
-    pub fn begin_asking(self: &Arc<Self>) -> Option<Asking<'_>> {
-        let _alone = self.transition.try_write().ok()?;
-        let generation =
-            (self.route(HDF5_LOCK) == Route::Ask).then(|| self.connection.new_generation())?;
-        self.authority.lock().on_asking(generation);
-        Some(Asking { locker: self, generation, sent: self.connection.now(), _alone })
     }
 
     /// Lets a commit return the delegation, if no lock is held under it but through the handle that is `closing`.
@@ -288,7 +253,6 @@ impl Locker {
     /// For when no lock is left under the delegation. The shard is told if `must_tell`.
     pub fn end_delegation(&self, must_tell: bool) {
         let Some(generation) = self.authority.lock().end() else { return };
-        self.note_habit(false);
         self.changed.notify_waiters();
         if must_tell {
             let returned = Releases::Delegations(vec![(self.file, generation)]);
@@ -340,26 +304,6 @@ impl Locker {
                 }
             }
         }
-    }
-}
-
-/// A request for the delegation that is a part of another. No lock call is decided while it lives.
-pub struct Asking<'a> {
-    locker: &'a Arc<Locker>,
-    pub generation: Generation,
-    sent: Time,
-    _alone: Alone<'a>,
-}
-
-impl Asking<'_> {
-    pub fn grant(self) {
-        self.locker.on_granted(self.sent, Delegation::of_empty_file(self.generation));
-    }
-}
-
-impl Drop for Asking<'_> {
-    fn drop(&mut self) {
-        self.locker.authority.lock().forget_asking();
     }
 }
 

@@ -9,7 +9,7 @@ use shoal_proto::meta::{Change, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
 use super::handle::{File, OpenFlags};
-use super::table::{Binding, Creation};
+use super::table::Binding;
 use crate::Client;
 use crate::lookup::RACES;
 use crate::request::unpack;
@@ -83,7 +83,7 @@ impl Client {
             let node = unpack!(answer, Node(node) => node)?;
             // Nobody else knows of a file that is lost to an eviction or a census, so another will do.
             if !start.session_state.session.is_ended() {
-                match self.bind(start, caller, node, flags, None).await {
+                match self.bind(start, caller, node, flags, false).await {
                     Err(Errno::Stale) => {}
                     file => return file,
                 }
@@ -105,13 +105,7 @@ impl Client {
         for _ in 0..RACES {
             let start = self.start_open().await?;
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known) {
-                let is_delegated = self.will_lock(flags);
-                let creation = Creation { sent: start.session_state.now(), is_delegated };
-                let new = NewNode {
-                    umask: create.umask,
-                    is_delegated,
-                    ..NewNode::new(Kind::File, create.mode)
-                };
+                let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) if start.session_state.session.is_ended() => {
                         let flags = OpenFlags { truncate: false, ..flags };
@@ -120,7 +114,7 @@ impl Client {
                         file.is_new = true;
                         return Ok(Opening::File(file));
                     }
-                    Ok(node) => match self.bind(start, caller, node, flags, Some(creation)).await {
+                    Ok(node) => match self.bind(start, caller, node, flags, true).await {
                         Err(Errno::Stale) => continue,
                         file => return file.map(Opening::File),
                     },
@@ -157,7 +151,7 @@ impl Client {
         }
         let mut file = match node.attr.kind {
             Kind::File if session_state.session.is_ended() => return Err(Errno::Stale),
-            Kind::File => self.bind(start, caller, node, flags, None).await?,
+            Kind::File => self.bind(start, caller, node, flags, false).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.
@@ -173,15 +167,6 @@ impl Client {
         Ok(Opening::File(file))
     }
 
-    /// Whether a create should bring the delegation. Should this client then go silent, others would take the file
-    /// for locked, so it does only while new files are locked. The first are judged by how HDF5 makes its own.
-    fn will_lock(&self, flags: OpenFlags) -> bool {
-        let habit = self.peek(|cache, _| cache.habits.locks_new_files);
-        habit.unwrap_or(flags.truncate && flags.rights == OpenFlags::READ_WRITE.rights)
-            && flags.rights.contains(Rights::WRITE)
-            && self.map().has_level(Level::FOUR)
-    }
-
     async fn start_open(&self) -> Result<Start, Errno> {
         Ok(Start { session_state: self.session_state().await?, censuses: self.censuses() })
     }
@@ -192,16 +177,16 @@ impl Client {
         caller: &Caller,
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
-        creation: Option<Creation>,
+        is_new: bool,
     ) -> Result<File, Errno> {
         let (files, opened) = (&session_state.files, opened.ok_or(Errno::Io)?);
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
         }
-        let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, creation);
+        let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
         let reopening = binding.permit.reopening();
-        let file = File::new(self.clone(), binding, attr, flags, creation.is_some());
+        let file = File::new(self.clone(), binding, attr, flags, is_new);
         // A census may have had it reaped since the shard answered, or since the answer was cached.
         if file.attr.links == 0 || self.censuses() != censuses {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;

@@ -5,10 +5,10 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_proto::lock::{Delegation, Generation, LockKey, Releases, WriteLock};
+use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS};
 use shoal_proto::quota::BytesLeft;
-use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
 use tokio::time::sleep;
 
 use super::closed::Closed;
@@ -41,7 +41,7 @@ struct Table {
     last_handle: HandleId,
     closed: Closed,
     /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
-    /// Up to that one, we may have given away a create's write lock or delegation before its reply came.
+    /// Up to that one, we may have given away a create's write lock before its reply came.
     met: HashMap<ShardId, FileId>,
 }
 
@@ -55,13 +55,6 @@ impl Table {
 struct Row {
     inode: Arc<OpenInode>,
     handles: usize,
-}
-
-/// The request that has made a file.
-#[derive(Clone, Copy)]
-pub struct Creation {
-    pub sent: Time,
-    pub is_delegated: bool,
 }
 
 /// A handle's place in one session's table, which it leaves when dropped.
@@ -249,14 +242,13 @@ impl Binding {
         caller: Caller,
         attr: &Attr,
         opened: Opened,
-        creation: Option<Creation>,
+        is_new: bool,
     ) -> Self {
         let (common, file) = (&files.common, attr.file);
         let permit = Permit::new(common.connection.session.id(), caller, opened.capability);
         let mut table = files.table.lock();
         let mut latest = attr.clone();
         common.latest.lock().catch_up(&mut latest);
-        let is_new = creation.is_some();
         let is_locked = is_new && permit.may_write() && table.met.get(&file.shard()) < Some(&file);
         if !is_locked {
             table.meet(file);
@@ -271,14 +263,6 @@ impl Binding {
         });
         row.handles += 1;
         let inode = row.inode.clone();
-        creation.inspect(|_| inode.locks.note_new());
-        match creation.filter(|it| it.is_delegated) {
-            Some(Creation { sent, .. }) if is_locked => {
-                inode.locks.on_granted(sent, Delegation::CREATOR)
-            }
-            Some(_) => files.return_delegation(file, Generation::CREATOR),
-            None => {}
-        }
         inode.data.refresh(attr, opened.head);
         inode.data.refresh(&latest, None);
         if permit.may_write() {

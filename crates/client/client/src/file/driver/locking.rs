@@ -12,7 +12,6 @@ use shoal_proto::{Errno, level3};
 use tokio::sync::SemaphorePermit;
 
 use super::{ALONE, OpenInode, ShardLink, UnderWay};
-use crate::file::locker::Asking;
 use crate::file::state::Grant;
 
 /// Which bytes a write needs the lock on.
@@ -127,17 +126,8 @@ impl OpenInode {
             })
         };
         let Some(generation) = generation else { return send(None).await };
-        let will_lock = self.connection().with_cache(|cache, _| cache.habits.locks_new_files);
-        let asking = will_lock.filter(|it| *it).and_then(|_| self.locks.begin_asking());
-        self.locks.note_new();
-        let delegation = asking.as_ref().map(|it| it.generation);
-        let answer = send(Some(Rewrite { generation, delegation })).await;
-        let Ok(Answer::Emptied { attr, lock, has_mappers, delegated }) = answer else {
-            // The answer to a repeat does not tell whether the first copy got the delegation.
-            delegation.inspect(|it| self.release(Releases::Delegations(vec![(self.file, *it)])));
-            return answer;
-        };
-        asking.filter(|_| delegated.is_some()).into_iter().for_each(Asking::grant);
+        let answer = send(Some(Rewrite { generation, delegation: None })).await;
+        let Ok(Answer::Emptied { attr, lock, has_mappers, .. }) = answer else { return answer };
         if let Some((token, lock)) = lock {
             let _gate = self.enter(ALONE).await;
             self.data.follow(&attr).await;

@@ -104,7 +104,8 @@ async fn costs_what_the_real_program_does(program: Program) {
     println!("{program}: {real:?}");
     let (new, overwritten) = (&real[0], &real[writings - 1]);
     let verbs = ["create", "open", "setattr", "write", "pages", "lock", "commit"];
-    assert_eq!(verbs.iter().filter_map(|it| new.get(*it)).sum::<u64>(), 2, "{real:?}");
+    let flocks = u64::from(program == Program::Netcdf4);
+    assert_eq!(verbs.iter().filter_map(|it| new.get(*it)).sum::<u64>(), 2 + flocks, "{real:?}");
     assert!(overwritten.values().sum::<u64>() <= new.values().sum::<u64>() + 1, "{real:?}");
     let mount = Door::Mount(Arc::new(Mount(cluster.mount(0))));
     for (name, door) in [("mount", mount), ("model", like_mount(&cluster).await)] {
@@ -149,16 +150,17 @@ async fn hold_handles(path: PathBuf, closed: usize) -> oneshot::Sender<()> {
 
 /// The kernel tells of the close of HDF5's trial open some time later.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_netcdf4_overwrite_asks_for_no_lock_though_its_trial_open_is_released_late() {
-    a_netcdf4_overwrite_asks_for_no_lock(0).await;
+async fn a_netcdf4_overwrite_asks_only_for_its_flock_though_its_trial_open_is_released_late() {
+    a_netcdf4_overwrite_asks_only_for_its_flock(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_netcdf4_overwrite_asks_for_no_lock_however_many_closed_handles_await_their_release() {
-    a_netcdf4_overwrite_asks_for_no_lock(3).await;
+async fn a_netcdf4_overwrite_asks_only_for_its_flock_however_many_closed_handles_await_their_release()
+ {
+    a_netcdf4_overwrite_asks_only_for_its_flock(3).await;
 }
 
-async fn a_netcdf4_overwrite_asks_for_no_lock(closed_handles: usize) {
+async fn a_netcdf4_overwrite_asks_only_for_its_flock(closed_handles: usize) {
     let cluster = cluster!(mounts: 1);
     let (observer, mut rank) =
         (cluster.client().await, Rank::real(&cluster, Program::Netcdf4).await);
@@ -173,11 +175,8 @@ async fn a_netcdf4_overwrite_asks_for_no_lock(closed_handles: usize) {
             break caused_since(&observer, &before).await;
         }
     };
-    assert!(
-        ["lock", "pages", "write"].iter().all(|it| !requests.contains_key(*it)),
-        "{requests:?}"
-    );
-    assert_eq!(requests["commit"], 1);
+    assert!(["pages", "write"].iter().all(|it| !requests.contains_key(*it)), "{requests:?}");
+    assert_eq!((requests["lock"], requests["commit"]), (1, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
