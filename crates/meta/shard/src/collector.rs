@@ -2,14 +2,15 @@
 //!
 //! Opening a file is not logged, so nothing here is either: a new leader starts every grace
 //! period afresh. A grace period is long enough only because a reader that stays silent throughout is
-//! evicted. So none ends while evictions may be late, as when the managers are away.
+//! evicted. So none ends while evictions may be late, as when the managers are away, or just after a
+//! time in which this leader could hear no reader.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::timeouts::{EVICTION_TIMEOUT, READER_GRACE};
+use shoal_proto::timeouts::{DOWN_AFTER, EVICTION_TIMEOUT, READER_GRACE};
 use shoal_proto::{FileId, HashMap, Time};
 
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct Collector {
     ripening: VecDeque<(Time, Object)>,
     /// No grace period ends before this.
     held_until: Time,
+    /// When the leader last took a turn in which it could serve.
+    served_at: Time,
     /// Objects that may be deleted.
     ripe: BTreeMap<ObjectId, Object>,
     last_offered: Option<ObjectId>,
@@ -82,6 +85,17 @@ impl Collector {
     /// files as one that returns just before its eviction.
     pub fn hold(&mut self, now: Time) {
         self.held_until = now + (READER_GRACE - EVICTION_TIMEOUT);
+    }
+
+    pub fn note_serving(&mut self, now: Time) {
+        if self.has_stood_still(now) {
+            self.hold(now);
+        }
+        self.served_at = now;
+    }
+
+    fn has_stood_still(&self, now: Time) -> bool {
+        self.served_at + DOWN_AFTER < now
     }
 
     /// Takes a page of the files that nobody has reported out of their census.
@@ -146,8 +160,8 @@ impl Collector {
 
     /// Whether a grace period that was to end at some time has.
     pub fn is_due(&self, now: Time) -> impl Fn(Time) -> bool + use<> {
-        let held_until = self.held_until;
-        move |due| due.max(held_until) <= now
+        let is_held = now < self.held_until || self.has_stood_still(now);
+        move |due| !is_held && due <= now
     }
 }
 

@@ -424,6 +424,7 @@ impl Turn<'_, '_> {
         let now = self.cx.now;
         if self.is_serving() {
             self.leader.waits.signal(Event::Confirmed);
+            self.leader.collector.note_serving(now);
             self.log_housekeeping();
             self.sweep_delegations();
             self.tend_backups();

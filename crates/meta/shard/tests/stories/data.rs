@@ -119,6 +119,22 @@ fn an_unlinked_file_stays_while_it_is_reported_open() {
 }
 
 #[test]
+fn a_leader_that_has_stood_still_gives_readers_time_to_report_before_it_ends_a_grace() {
+    let (mut world, file) = world_with_file();
+    let [old, new] = [0, 1].map(|serial| object(file, serial));
+    [old, new].into_iter().for_each(|data| _ = world.change(write(file, data, 0, 1000)).unwrap());
+    world.change(Change::Unlink { dir: ROOT, name: name("file") }).unwrap();
+
+    world.now = world.now + 2 * READER_GRACE;
+    assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(Vec::new())));
+    world.pass(READER_GRACE / 4);
+    assert!(world.view(SHARD).attr(file.file).is_some());
+
+    world.pass(READER_GRACE);
+    assert_eq!(world.view(SHARD).attr(file.file), None);
+}
+
+#[test]
 fn one_sessions_capability_is_worthless_to_another() {
     let (mut world, file) = world_with_file();
     world.session = SessionId(2);
