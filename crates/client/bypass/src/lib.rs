@@ -24,7 +24,7 @@ mod stat;
 use std::ffi::{CStr, c_int};
 
 use rustix::fd::BorrowedFd;
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fgetxattr, getxattr};
+use rustix::fs::{FileType, fgetxattr, getxattr};
 use rustix::io::Errno;
 
 pub use fresh::fstat;
@@ -130,15 +130,11 @@ pub fn is_regular_file(descriptor: c_int) -> bool {
     found.is_some_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
 }
 
-/// Before a call that goes by the kernel's size and pages. A descriptor that is open to read and write is
-/// owed every write that has returned, and a `stat` brings those.
+/// Before a call that goes by the kernel's size and pages. A `stat` brings both up to date.
 pub fn catch_up(descriptor: c_int) {
     if is_regular_file(descriptor) {
         // SAFETY: it is only asked about, which fails if it is not open.
-        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        if fcntl_getfl(descriptor).is_ok_and(|it| it.contains(OFlags::RDWR)) {
-            let _left_to_the_call = rustix::fs::fstat(descriptor);
-        }
+        let _left_to_the_call = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
     }
 }
 
