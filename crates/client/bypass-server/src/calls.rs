@@ -1,7 +1,5 @@
 //! Turns a request into calls on the mount. Only the kernel knows where `..` leads, as it may leave the mount, so a
-//! path with one is declined. So is one that may lead into another mount.
-
-use std::sync::Arc;
+//! path with one is declined.
 
 use shoal_bypass::message::{Known, MOST_REMOVALS, REPLY_BYTES, Reply, Request, Stat};
 use shoal_proto::{Errno, FileId, Kind, Name, codec};
@@ -20,8 +18,6 @@ pub struct Call<'a> {
     pub peer: &'a Peer,
     /// Where its paths start.
     pub dir: FileId,
-    /// The names on which the peer may have something mounted.
-    pub covered: Arc<[Name]>,
 }
 
 /// Why a call ends early.
@@ -73,7 +69,7 @@ impl Call<'_> {
             }
             Request::Remove { dir, names, how } => {
                 let names =
-                    Vec::from_iter(names.split(|&byte| byte == b'/').map(|it| self.name(it).ok()));
+                    Vec::from_iter(names.split(|&byte| byte == b'/').map(|it| name(it).ok()));
                 if names.len() > MOST_REMOVALS {
                     return Err(Stop::Declined);
                 }
@@ -90,7 +86,7 @@ impl Call<'_> {
         let (mut all, mut bytes) = (Vec::new(), 0);
         let Ok((mut names, last)) = self.parse(path) else { return all };
         let listed = std::iter::from_fn(|| self.listed.take_next(self.peer));
-        for name in [last].into_iter().chain(listed.filter(|name| !self.covered.contains(name))) {
+        for name in [last].into_iter().chain(listed) {
             names.push(name);
             let proven = self.bypass.prove(self.peer, self.dir, &names).await;
             let name = names.pop().expect("it was just pushed");
@@ -123,19 +119,18 @@ impl Call<'_> {
     /// The names that lead to a path's directory, and its last.
     fn parse(&self, path: &[u8]) -> Result<(Vec<Name>, Name), Stop> {
         let last = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        Ok((self.way(&path[..path.len() - last.len()])?, self.name(last)?))
+        Ok((self.way(&path[..path.len() - last.len()])?, name(last)?))
     }
 
     fn way(&self, dir: &[u8]) -> Result<Vec<Name>, Stop> {
         let way = dir.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."));
-        let way: Vec<_> =
-            way.take(MOST_STEPS + 1).map(|it| self.name(it)).collect::<Result<_, _>>()?;
+        let way: Vec<_> = way.take(MOST_STEPS + 1).map(name).collect::<Result<_, _>>()?;
         if way.len() > MOST_STEPS { Err(Stop::Declined) } else { Ok(way) }
     }
+}
 
-    fn name(&self, component: &[u8]) -> Result<Name, Stop> {
-        Name::new(component).ok().filter(|name| !self.covered.contains(name)).ok_or(Stop::Declined)
-    }
+fn name(component: &[u8]) -> Result<Name, Stop> {
+    Name::new(component).or(Err(Stop::Declined))
 }
 
 fn shown((stat, has_acl): StatAndAcl) -> Stat {

@@ -222,9 +222,8 @@ impl Server {
                 }
                 _ => Some(top),
             };
-            let call =
-                |dir| Call { bypass, listed: &self.listed, peer, dir, covered: mounts.covered() };
-            match start {
+            let call = |dir| Call { bypass, listed: &self.listed, peer, dir };
+            match start.filter(|_| !mounts.is_covered() || matches!(request, Request::Abandon)) {
                 Some(dir) => connection.send(&call(dir).answer(request).await)?,
                 None => connection.send(&DECLINED)?,
             };

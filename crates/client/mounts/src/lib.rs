@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -128,26 +128,27 @@ pub fn cache_settings((major, minor): (u32, u32)) -> PathBuf {
     format!("/sys/class/bdi/{major}:{minor}{suffix}").into()
 }
 
-/// The last name of every mount point in `table`, a `mountinfo`, that may lie in a Shoal mount.
-pub fn covered_names(table: &[u8]) -> BTreeSet<Vec<u8>> {
-    let others = lines(table).filter(|line| parse(line).is_none());
+/// Whether `table`, a `mountinfo`, may have a mount point within the file system of `device`.
+pub fn has_mounts_within(table: &[u8], device: (u32, u32)) -> bool {
+    let others = lines(table).filter(|line| !is_of_device(line, device));
     let others: BTreeSet<_> = others.filter_map(|line| fields(line).next()).collect();
-    let name = |line| {
+    lines(table).any(|line| {
         let mut fields = fields(line);
-        let (parent, mountpoint) = (fields.nth(1)?, fields.nth(2)?);
         // After a `chroot` the parent may be missing from the table, and be ours.
-        let mountpoint = (!others.contains(parent)).then(|| unescape(mountpoint))?;
-        Some(mountpoint.file_name()?.as_bytes().to_vec())
-    };
-    lines(table).filter_map(name).collect()
+        let place = fields.nth(1).zip(fields.nth(2));
+        place.is_some_and(|(parent, mountpoint)| mountpoint != b"/" && !others.contains(parent))
+    })
 }
 
 /// The lines of `table`, a `mountinfo`, that tell where and how one daemon's file system is mounted.
 /// None if some may be missing, as they are after a `chroot` to a directory within a mount.
 pub fn lines_of(table: &[u8], device: (u32, u32)) -> BTreeSet<Vec<u8>> {
     let has_root = lines(table).any(|line| fields(line).nth(4) == Some(b"/"));
-    let is_of_device = |line: &[u8]| parse(line).is_some_and(|mount| mount.device == device);
-    lines(table).filter(|line| has_root && is_of_device(line)).map(Vec::from).collect()
+    lines(table).filter(|line| has_root && is_of_device(line, device)).map(Vec::from).collect()
+}
+
+fn is_of_device(line: &[u8], device: (u32, u32)) -> bool {
+    parse(line).is_some_and(|mount| mount.device == device)
 }
 
 fn lines(table: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -206,10 +207,16 @@ mod tests {
     }
 
     #[test]
-    fn a_name_is_covered_by_a_mount_within_ours_or_within_one_that_is_out_of_sight() {
-        let table = b"1 0 0:1 / / rw - ext4 d rw\n2 1 0:2 / /ours rw - fuse.shoal c rw\n\
-            3 1 0:3 / /beside rw - tmpfs t rw\n4 2 0:2 /in /ours/job/in ro - fuse.shoal c rw\n\
-            5 3 0:5 / /beside/deep rw - tmpfs t rw\n6 9 0:6 / /jailed rw - tmpfs t rw\n";
-        assert_eq!(Vec::from_iter(covered_names(table)), [&b"in"[..], b"jailed"]);
+    fn a_mount_counts_if_it_is_within_ours_or_within_one_that_is_out_of_sight() {
+        let beside = "1 0 0:1 / / rw - ext4 d rw
+2 1 0:2 / /ours rw - fuse.shoal c rw
+\
+            3 1 0:3 / /beside rw - fuse.shoal d rw
+5 3 0:5 / /beside/deep rw - tmpfs t rw
+";
+        let more =
+            ["", "4 2 0:2 /in /ours/in ro - fuse.shoal c rw", "6 9 0:6 / /jailed rw - tmpfs t rw"];
+        let counts = |line| has_mounts_within(format!("{beside}{line}").as_bytes(), (0, 2));
+        assert_eq!(more.map(counts), [false, true, true]);
     }
 }

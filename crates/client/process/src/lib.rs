@@ -138,8 +138,7 @@ impl Processes for Procfs {
 
     fn has_nothing_covered(&self, thread: Thread, is_trusted: bool) -> BoxFuture<'_, bool> {
         let device = self.device;
-        let look =
-            move || Some(Confinement::of(thread.id, is_trusted, device)?.covered().is_empty());
+        let look = move || Some(!Confinement::of(thread.id, is_trusted, device)?.is_covered());
         Box::pin(async move { self.workers.run(thread.uid, look).await == Some(true) })
     }
 

@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use shoal_proto::Name;
 
 use crate::credentials::is_in_our_user_namespace;
 use crate::fields::Device;
@@ -41,15 +39,15 @@ impl MountTable {
 
 /// The mounts by which a thread is confined whose paths the daemon walks without the kernel.
 ///
-/// The daemon would pass under a mount that covers a name, such as a read-only bind mount. Mount points are told by
-/// their last name alone, which errs only towards the kernel, and which no rename of a directory above them changes.
+/// The daemon would pass under a mount that covers a name, such as a read-only bind mount. Another node can rename a mount
+/// point before the table shows that, so the table tells only whether there is any.
 pub struct Confinement {
     table: MountTable,
     device: Device,
     /// The table's lines for that device, one of which is the mount that the thread was admitted through.
     /// Empty if that may be out of sight.
     ours: BTreeSet<Vec<u8>>,
-    covered: Arc<[Name]>,
+    is_covered: bool,
 }
 
 impl Confinement {
@@ -64,9 +62,8 @@ impl Confinement {
 
     fn read(mut table: MountTable, device: Device) -> Option<Self> {
         let text = table.read().ok()?;
-        let covered = shoal_mounts::covered_names(&text).into_iter();
-        let covered = covered.filter_map(|name| Name::new(name).ok()).collect();
-        Some(Self { table, device, ours: shoal_mounts::lines_of(&text, device), covered })
+        let is_covered = shoal_mounts::has_mounts_within(&text, device);
+        Some(Self { table, device, ours: shoal_mounts::lines_of(&text, device), is_covered })
     }
 
     /// Reads the table again, and so may block. `None` if the mount that the thread came through may
@@ -76,9 +73,9 @@ impl Confinement {
         (!self.ours.is_empty() && self.ours.is_subset(&now.ours)).then_some(now)
     }
 
-    /// The names that only the kernel may look up.
-    pub fn covered(&self) -> Arc<[Name]> {
-        self.covered.clone()
+    /// Whether something may be mounted within the file system. Only the kernel may then walk a path.
+    pub fn is_covered(&self) -> bool {
+        self.is_covered
     }
 
     /// The ids of the mounts of this file system.

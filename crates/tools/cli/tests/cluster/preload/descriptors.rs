@@ -12,6 +12,7 @@ use shoal_bypass::{open_at, unlink_at};
 use shoal_testkit::cluster;
 
 use super::answers::{await_service, learn, size_at};
+use crate::posix::isolate_mounts;
 
 const CREATE: i32 = O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC;
 
@@ -67,6 +68,31 @@ fn they_are_left_to_the_kernel_in_a_read_only_bind_mount() {
         learn(|| assert_eq!(size_at(read_only.as_raw_fd(), "./kept"), Some(Ok(4))));
         let cut = libc::O_WRONLY | libc::O_TRUNC | libc::O_CLOEXEC;
         assert_eq!(open_at(read_only.as_raw_fd(), c"./kept", cut, 0), None);
+    });
+    confined.join().unwrap();
+}
+
+#[test]
+fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount));
+    fs::create_dir(there.join("staging")).unwrap();
+    fs::write(there.join("staging/kept"), "text").unwrap();
+    await_service(&here);
+    let other = File::open(there).unwrap();
+    let confined = thread::spawn(move || {
+        isolate_mounts(Some(&here));
+        let (top, place) = (File::open(&here).unwrap(), here.join("staging"));
+        for flags in [MsFlags::MS_BIND, MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY]
+        {
+            mount(Some(&place), &place, None::<&str>, flags, None::<&str>).unwrap();
+        }
+        let _connected = size_at(top.as_raw_fd(), "none");
+        rustix::fs::renameat(&other, "staging", &other, "inputs").unwrap();
+        assert_eq!(unlink_at(top.as_raw_fd(), c"inputs/kept"), None);
+        assert_eq!(open_at(top.as_raw_fd(), c"inputs/new", CREATE, 0o644), None);
+        let refusal = fs::remove_file(here.join("inputs/kept")).unwrap_err();
+        assert_eq!(refusal.raw_os_error(), Some(libc::EROFS));
     });
     confined.join().unwrap();
 }
