@@ -302,14 +302,17 @@ fn the_socket_leads_past_no_mount() {
         fs::write(job.join(name), "").unwrap();
     }
     as_user_with_own_mounts(|bind| {
+        let early = Intruder::enter(&job).unwrap();
+        assert!(early.unlinks("scratch"));
+        bind(&job.join("later"), "bind,ro");
+        assert!(!early.unlinks("later/file"));
+
         bind(&inputs, "bind,ro");
         bind(&job.join("bound"), "bind,ro");
         assert_eq!(errno(Intruder::enter(&inputs)), libc::EROFS);
-        let intruder = Intruder::enter(&job).unwrap();
-        assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
-        assert!(intruder.unlinks("scratch"));
-        bind(&job.join("later"), "bind,ro");
-        assert!(!intruder.unlinks("later/file"));
+        for intruder in [early, Intruder::enter(&job).unwrap()] {
+            assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
+        }
     });
 }
 
