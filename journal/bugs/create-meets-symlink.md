@@ -14,7 +14,7 @@ A cure for the rest seems possible, and is not built. The answer to a lookup may
 It would first have to make the checks that the kernel makes between the two.
 
 **Test.** `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`.
-`an_open_that_may_create_is_at_worst_stale_while_others_make_its_name_and_their_target_symlinks`.
-What is left cannot be staged, as nothing can hold a call up between the lookup and the create of `fuse_atomic_open`. `benchmarks/create-meets-symlink.py` measures it: 33 of 2,000 opens gave `ESTALE`, on a busy machine.
+`an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks` is an expected failure. In release 0.4 it accepted any number of `ESTALE`s.
+It goes on until it has seen one, as nothing can hold a call up between the lookup and the create of `fuse_atomic_open`. `benchmarks/create-meets-symlink.py` measures it: 33 of 2,000 opens gave `ESTALE`, on a busy machine.
 
 **Cost.** One more lookup in that race.

@@ -194,11 +194,53 @@ fn a_repair_waits_for_every_server_and_lists_what_an_earlier_one_has_written_off
     eventually("healthy", TIMEOUT, || is_healthy(&cluster));
 }
 
+fn local(cluster: &TestCluster, verb: &str) {
+    run(cluster.tool(&format!("local {verb} --dir")).arg(cluster.local().dir()));
+}
+
+/// Restores `backup` with only the servers of its time, where `repair` must refuse with this `advice`. Then starts
+/// the later servers too.
+fn restore_before_the_later_servers(
+    cluster: &TestCluster,
+    backup: &Path,
+    repair: &str,
+    advice: &str,
+) {
+    local(cluster, "down");
+    destroy_metadata(cluster);
+    cluster.local().restore(backup).unwrap();
+    cluster.local().nodes().iter().for_each(|node| cluster.restart(&node.name));
+    eventually("the repair names the later servers", TIMEOUT, || {
+        let output = cluster.shoal(repair).output().unwrap();
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains(advice)
+    });
+    local(cluster, "up");
+    assert_whole_once_healthy(cluster);
+    assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!([]));
+}
+
+#[test]
+fn a_repair_waits_for_the_object_servers_that_replaced_all_those_of_the_backup() {
+    let cluster = cluster!(object: 3);
+    let backup = cluster.scratch("backup");
+    write_files(&cluster, 0..3);
+    run(cluster.shoal("backup").arg(&backup));
+    local(&cluster, "up --object 6");
+    for server in cluster.names(Role::Object) {
+        run(cluster.shoal("server drain").arg(server));
+    }
+    eventually("all has moved", TIMEOUT, || all_used_bytes(&cluster) < MIB && is_healthy(&cluster));
+
+    let repair = "fsck --repair --without object4";
+    restore_before_the_later_servers(&cluster, &backup, repair, "start object3,object5, or");
+    check_files(&cluster, 0..3);
+}
+
 #[test]
 fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     let cluster = cluster!(object: 3);
     let backup = cluster.scratch("backup");
-    let local = |verb| run(cluster.tool(&format!("local {verb} --dir")).arg(cluster.local().dir()));
     let (files, bytes) = (0..30, SIZES[1]);
     let user = User::of(&cluster);
     files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
@@ -206,21 +248,10 @@ fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     run(cluster.shoal("backup").arg(&backup));
     // The files cannot all be read from under two thirds of their fragments.
     let too_few = all_used_bytes(&cluster) * 3 / 5;
-    local("up --object 9");
+    local(&cluster, "up --object 9");
     eventually("fragments have moved", TIMEOUT, || all_used_bytes(&cluster) < too_few);
 
-    local("down");
-    destroy_metadata(&cluster);
-    cluster.local().restore(&backup).unwrap();
-    cluster.local().nodes().iter().for_each(|node| cluster.restart(&node.name));
-    eventually("the repair names the later servers", TIMEOUT, || {
-        let output = cluster.shoal("fsck --repair").output().unwrap();
-        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
-        String::from_utf8_lossy(&output.stderr).contains("; start object")
-    });
-    local("up");
-    assert_whole_once_healthy(&cluster);
-    assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!([]));
+    restore_before_the_later_servers(&cluster, &backup, "fsck --repair", "; start object");
     let user = User::of(&cluster);
     files.for_each(|it| user.check(it, it, bytes).unwrap());
 }

@@ -2,16 +2,17 @@
 
 use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use serde_json::Value;
 use shoal_proto::FileId;
 use shoal_proto::timeouts::{LEASE, WATCHER_LIMIT};
-use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, known_bug, path_of};
 
 use super::moves::idle_in;
 use crate::posix::Daemon;
@@ -125,15 +126,18 @@ fn delay_syncs(cluster: &TestCluster, server: &str, by: Duration) -> Daemon {
     strace
 }
 
-/// Each create keeps the parent's lock for a slow sync. So the queue takes six leases to pass, though no call is slow.
-#[test]
-fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_had_to_pass() {
+/// Each create keeps the parent's lock for a slow sync. So the queue takes so many `leases` to pass, though no call
+/// is slow. Returns the working directory that a program is told when the rename returns, and how long that took.
+fn rename_behind_a_queue(
+    cluster: &TestCluster,
+    leases: u32,
+    meanwhile: impl FnOnce() + Send,
+) -> (PathBuf, Duration) {
     const QUEUE: u32 = 50;
-    let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = &[0, 1].map(|it| cluster.mount(it));
     ["runs/job", "done"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
     let (_idle, link) = idle_in(&here.join("runs/job"));
-    let slow_down = |server| delay_syncs(&cluster, server, 6 * LEASE / QUEUE);
+    let slow_down = |server| delay_syncs(cluster, server, leases * LEASE / QUEUE);
     let brakes = Vec::from_iter(cluster.names(Role::Meta).into_iter().map(slow_down));
     let (is_over, all_at_work) = (&AtomicBool::new(false), &Barrier::new(QUEUE as usize + 1));
     let (told, took) = thread::scope(|threads| {
@@ -148,6 +152,7 @@ fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_
         all_at_work.wait();
         let has_begun = || fs::read_dir(there.join("runs")).unwrap().count() > 5;
         eventually("the queue has formed", Duration::from_secs(60), has_begun);
+        threads.spawn(meanwhile);
         let began = Instant::now();
         let renamed = fs::rename(there.join("runs/job"), there.join("done/job"));
         let told = renamed.and_then(|()| fs::read_link(&link));
@@ -156,8 +161,34 @@ fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_
         drop(brakes);
         (told, took)
     });
-    assert_eq!(told.unwrap(), here.join("done/job"), "after a rename of {took:?}");
+    (told.unwrap(), took)
+}
+
+#[test]
+fn getcwd_is_right_when_a_rename_returns_though_a_long_queue_for_the_old_parent_had_to_pass() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let (told, took) = rename_behind_a_queue(&cluster, 6, || ());
+    assert_eq!(told, cluster.mount(0).join("done/job"), "after a rename of {took:?}");
     assert!(took > 4 * LEASE, "the queue has passed in {took:?}, which tests no long wait");
+}
+
+#[test]
+fn getcwd_is_right_when_a_rename_returns_though_the_directorys_shard_has_changed_its_leader() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let kill_leader = || {
+        let mut spread = Value::Null;
+        eventually("the rename has taken effect", Duration::from_secs(60), || {
+            let output = cluster.shoal("getdirstripe --json /done/job").output().unwrap();
+            serde_json::from_slice(&output.stdout).map(|it| spread = it).is_ok()
+        });
+        let home = spread["stripes"][0]["shard"].as_u64().unwrap() as usize;
+        cluster.kill(cluster.json("status")["shards"][home]["leader"].as_str().unwrap());
+    };
+    known_bug::always("getcwd-old-path", || {
+        let (told, took) = rename_behind_a_queue(&cluster, 20, kill_leader);
+        let seen = format!("after a rename of {took:?}, the working directory is {told:?}");
+        (told == cluster.mount(0).join("done/job")).then_some(()).ok_or(seen)
+    });
 }
 
 /// One move needs a shard that is away, and the other waits for its turn behind that one. The kernel tries a walk

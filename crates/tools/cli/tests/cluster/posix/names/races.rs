@@ -4,12 +4,13 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
-use shoal_testkit::cluster;
+use shoal_testkit::{cluster, known_bug};
 
 use super::{beside_rivals, exchange};
 use crate::posix::Daemon;
@@ -73,8 +74,7 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
 }
 
 #[test]
-fn an_open_that_may_create_is_at_worst_stale_while_others_make_its_name_and_their_target_symlinks()
-{
+fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks() {
     let cluster = cluster!(mounts: 4);
     let come_and_go = |root: &Path, turn: &str| {
         let (name, target) =
@@ -82,13 +82,20 @@ fn an_open_that_may_create_is_at_worst_stale_while_others_make_its_name_and_thei
         let _taken = symlink(target, root.join(name));
         let _gone = fs::remove_file(root.join(name));
     };
-    // `benchmarks/create-meets-symlink.py` counts how often it is.
-    beside_rivals(&cluster, come_and_go, || {
-        let name = cluster.mount(0).join("name");
-        for _ in 0..500 {
-            if let Err(error) = File::options().append(true).create(true).open(&name) {
-                assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+    known_bug::always("create-meets-symlink", || {
+        let (name, stale) = (cluster.mount(0).join("name"), AtomicUsize::new(0));
+        beside_rivals(&cluster, come_and_go, || {
+            // About one open in a hundred loses both races.
+            for _ in (0..50_000).take_while(|&turn| turn < 500 || stale.load(Relaxed) == 0) {
+                if let Err(error) = File::options().append(true).create(true).open(&name) {
+                    assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+                    stale.fetch_add(1, Relaxed);
+                }
             }
+        });
+        match stale.into_inner() {
+            0 => Ok(()),
+            stale => Err(format!("{stale} opens gave ESTALE")),
         }
     });
 }
