@@ -1,6 +1,6 @@
 # A repair gave up data that a stopped server had
 
-Rank 1. Breaks P13. Fixed. The bug was in no release.
+Rank 1. Breaks P13. Fixed. The bug was in release 0.4. The fix takes level 5.
 
 **How it showed.** It was found by reading. `fsck --repair` removed files that a stopped object server could have made whole. The server was `gone` and being drained, or was added after a restored backup and no disk had noted it.
 A repair that was killed also listed none of the paths that it had removed.

@@ -74,9 +74,19 @@ pub struct Attr {
     /// As `chattr +i` sets it.
     #[serde(skip)]
     pub is_immutable: bool,
+    /// Release 0.4's repair raised it before it made holes of lost bytes. A handle from before then may read no more.
+    #[serde(skip)]
+    pub salvages: u16,
 }
 
-crate::optional_fields!(Attr { is_mtime_set, has_automatic_width, orphan, born, is_immutable });
+crate::optional_fields!(Attr {
+    is_mtime_set,
+    has_automatic_width,
+    orphan,
+    born,
+    is_immutable,
+    salvages
+});
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -114,6 +124,7 @@ impl Attr {
             orphan: Orphan::Doomed,
             born: None,
             is_immutable: false,
+            salvages: 0,
         }
     }
 

@@ -36,14 +36,27 @@ pub enum Order {
     SetLinks { file: FileId, changed: Timestamp, links: u32 },
     /// Gives an unreachable inode its only name, in the directory `lost`, unless the inode has changed.
     Adopt { file: FileId, changed: Timestamp, lost: FileId },
-    /// Marks objects that files refer to as lost, or takes the mark off again. The files keep their extents.
-    WriteOff { objects: Vec<ObjectId>, is_lost: bool },
+    /// Release 0.4's repair sends it before it destroys a damaged file's extents. It is refused.
+    SetAside { link: Link, changed: Option<Timestamp>, lost: Option<FileId> },
     /// To a stripe of this directory, which counts its names again.
     CountNames(FileId),
     /// To a stripe of a directory. Makes the missing stripes, without names, and gives its map to narrower ones.
     AddStripes { dir: FileId, parent: FileId },
     /// Adds this to what the quotas have recorded.
     CorrectUsage(Drift),
+    /// From level 5 on. Marks objects that files refer to as lost, or takes the mark off again. The files keep
+    /// their extents.
+    WriteOff { objects: Vec<ObjectId>, is_lost: bool },
+}
+
+impl Order {
+    /// The level that must be active before a shard takes it.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::WriteOff { .. } => Level::FIVE,
+            _ => Level::FOUR,
+        }
+    }
 }
 
 /// A name, and the inode that it stands for.

@@ -159,6 +159,11 @@ impl FileData {
         self.state.lock().size()
     }
 
+    /// [`Attr::salvages`] of the latest version that a read may have seen.
+    pub fn salvages(&self) -> u16 {
+        self.state.lock().committed.attr.salvages
+    }
+
     /// The committed version, if nothing lies over it.
     pub fn clean_version(&self) -> Option<u64> {
         let state = self.state.lock();

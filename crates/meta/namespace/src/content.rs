@@ -66,7 +66,7 @@ impl Budget {
 pub struct ObjectUsage {
     /// How many of the object's bytes the file's extents refer to.
     pub bytes: u64,
-    /// A repair could not find the object. Its fragments are still kept, but no audit misses them.
+    /// From level 5 on. A repair could not find the object. Its fragments are still kept, but no audit misses them.
     pub is_written_off: bool,
 }
 

@@ -152,7 +152,9 @@ pub enum Repair {
     Usage(Drift),
     /// Gives a stripe the map that others have, and drops the names that then belong to those.
     Widen(FileId, Stripes),
-    /// Marks or unmarks those of the objects that extents still refer to.
+    /// Only release 0.4 logs it. Raises [`Attr::salvages`].
+    Salvage(FileId),
+    /// From level 5 on. Marks or unmarks those of the objects that extents still refer to.
     WriteOff {
         objects: Vec<ObjectId>,
         is_lost: bool,

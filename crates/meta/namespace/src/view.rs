@@ -206,7 +206,9 @@ impl View<'_> {
                 let is_written = inode.writers.creator.is_some() || inode.writers.others > 0;
                 visit(key, (is_written || table == Table::Inodes).then_some(Row::Inode(inode.attr)))
             }),
-            Table::Objects => OBJECTS.scan(self.0, &(), from, |key, (object, usage)| {
+            Table::Objects => OBJECTS
+                .scan(self.0, &(), from, |key, (object, _)| visit(key, Some(Row::Object(object)))),
+            Table::MarkedObjects => OBJECTS.scan(self.0, &(), from, |key, (object, usage)| {
                 let row = if usage.is_written_off { Row::WrittenOff } else { Row::Object };
                 visit(key, Some(row(object)))
             }),

@@ -109,9 +109,9 @@ impl Footprint {
             // The count of stored bytes falls, on which no plan rests.
             Step::Reclaim(file) => self.spoil([Inode(file)]),
             Step::Delegate(..) | Step::Undelegate(..) | Step::Register(_) => {}
-            Step::Repair(Repair::Links(file, _) | Repair::CountNames(file)) => {
-                self.take_whole(file)
-            }
+            Step::Repair(
+                Repair::Links(file, _) | Repair::CountNames(file) | Repair::Salvage(file),
+            ) => self.take_whole(file),
             Step::Repair(Repair::DropName(..) | Repair::Usage(_) | Repair::WriteOff { .. }) => {}
             Step::Backup(_) => {}
             Step::Inherit(_) | Step::Swept(_) | Step::BarCompactions(_) | Step::SetLimit(_) => {}

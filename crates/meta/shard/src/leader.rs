@@ -276,6 +276,10 @@ impl Turn<'_, '_> {
         {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
+        if matches!(&body, Body::Change(_, Change::Order(_, it)) if self.config.level < it.level())
+        {
+            return self.reply(asker, Err(Refusal::Overloaded), []);
+        }
         // A bar beyond every map would end compaction for good.
         if matches!(body, Body::Change(_, Change::BarCompactions { epoch }) if epoch > self.config.epoch)
         {

@@ -228,7 +228,7 @@ async fn check_slice(
             slice.fit();
         }
     };
-    shards.scan(Table::Objects, refer).await?;
+    shards.scan(Table::objects_at(latest_map(session).await.level.active), refer).await?;
 
     let map = latest_map(session).await;
     let gone = map.nodes.values().filter(|node| node.role == Role::Object && node.gone);

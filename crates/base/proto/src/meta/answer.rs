@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 #[cfg(doc)]
 use super::{Body, Change, Intent, Query, Rewrite};
 use crate::data::{Object, ObjectId, Segment, Verdict};
+use crate::level::Level;
 use crate::load::ServerLoad;
 use crate::lock::{Ahead, FencingToken, HeldLock, Stamp, WaitVerdict, WriteLock};
 use crate::quota::{BytesLeft, Policy, Usage};
@@ -249,6 +250,15 @@ pub enum Table {
     Objects,
     /// The inodes that have a registered writer. A page may be empty, and yet not the last.
     Written,
+    /// From level 5 on. As `Objects`, and tells the written-off ones apart.
+    MarkedObjects,
+}
+
+impl Table {
+    /// The table that tells the most of the objects at this active level.
+    pub fn objects_at(level: Level) -> Self {
+        if level >= Level::FIVE { Self::MarkedObjects } else { Self::Objects }
+    }
 }
 
 /// One row of a [`Table`].
@@ -263,7 +273,7 @@ pub enum Row {
     },
     /// An object that an extent refers to.
     Object(Object),
-    /// From level 4 on. The same, but a repair has [written it off](crate::recovery::Order::WriteOff).
+    /// Only of [`Table::MarkedObjects`]. The same, but a repair has [written it off](crate::recovery::Order::WriteOff).
     WrittenOff(Object),
 }
 

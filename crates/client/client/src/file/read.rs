@@ -68,7 +68,7 @@ impl File {
                 .read_snapshot(&binding.link(), self.flags.caching, snapshot, len)
                 .await;
             if bytes.is_ok() || !binding.has_ended() {
-                return self.check_read().and(bytes);
+                return self.check_read(&binding).and(bytes);
             }
         }
     }
@@ -94,9 +94,10 @@ impl File {
         }
     }
 
-    /// The last step of a read.
-    fn check_read(&self) -> Result<(), Errno> {
-        if self.is_lost() { Err(Errno::Io) } else { Ok(()) }
+    /// The last step of a read. If `fsck` has salvaged the file since the open, its holes may be lost bytes.
+    pub(super) fn check_read(&self, binding: &Binding) -> Result<(), Errno> {
+        let is_salvaged = binding.inode.data.salvages() > self.attr.salvages;
+        if is_salvaged || self.is_lost() { Err(Errno::Io) } else { Ok(()) }
     }
 
     fn due(&self) -> Due {
@@ -158,7 +159,7 @@ impl File {
             };
             // A session that has ended may not have heard of its last commit.
             if !binding.has_ended() {
-                return self.check_read().and(found);
+                return self.check_read(&binding).and(found);
             }
         }
     }

@@ -19,6 +19,9 @@ impl Writer<'_> {
                     ControlFlow::Continue(())
                 });
             })),
+            Repair::Salvage(file) => drop(self.edit(file, |_, Inode { attr, .. }| {
+                attr.salvages = attr.salvages.saturating_add(1)
+            })),
             Repair::WriteOff { objects, is_lost } => {
                 for id in objects {
                     if let Some((object, mut usage)) = OBJECTS.get(self.store, &id) {

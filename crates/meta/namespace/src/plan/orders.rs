@@ -39,6 +39,7 @@ impl Planner<'_> {
                 self.here(Step::Repair(Repair::Links(file, links)))
             }
             Order::Adopt { file, changed, lost } => self.adopt(file, changed, lost),
+            Order::SetAside { .. } => Err(Errno::Unsupported.into()),
             Order::WriteOff { ref objects, is_lost } => {
                 require(objects.len() <= PAGE_ITEMS, Errno::Invalid)?;
                 self.here(Step::Repair(Repair::WriteOff { objects: objects.clone(), is_lost }))

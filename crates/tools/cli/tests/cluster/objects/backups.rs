@@ -270,7 +270,7 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
         upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
         upgraded.wait_until_healthy().unwrap();
     }
-    shoal("upgrade --level 4");
+    shoal("upgrade --level 5");
 
     let path = |mount, name: &[u8]| cluster.mount(mount).join(OsStr::from_bytes(name));
     let (partly_lost, all_lost) = (b"\xfe", b"\xff");
@@ -304,6 +304,41 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
         assert_eq!(&rest, b"rest");
     }
     drop((writer, earlier));
+    upgraded.down().unwrap();
+}
+
+#[test]
+fn a_backup_of_the_release_before_is_restored_and_is_repaired_after_the_upgrade() {
+    let previous = crate::previous_release();
+    let cluster = TestCluster::start(&previous, Shape { meta: 3, object: 3, mounts: 0 });
+    let (program, backup) = (Path::new(env!("CARGO_BIN_EXE_shoal")), cluster.scratch("backup"));
+    let shoal = |arguments: &str| {
+        let mut command = Command::new(program);
+        command.args(arguments.split(' ')).arg("--config").arg(cluster.config());
+        command
+    };
+    write_files(&cluster, 0..1);
+    lose_all_objects(&cluster);
+    write_files(&cluster, 1..2);
+    run(cluster.shoal("backup").arg(&backup));
+
+    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
+    upgraded.down().unwrap();
+    destroy_metadata(&cluster);
+    upgraded.restore(&backup).unwrap();
+    upgraded.nodes().iter().for_each(|node| upgraded.start(&node.name).unwrap());
+    let succeeds = |arguments| shoal(arguments).output().unwrap().status.success();
+    eventually("the repair asks for the upgrade", TIMEOUT, || {
+        let output = shoal("fsck --repair").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("`shoal upgrade --level 5`")
+    });
+    eventually("all servers are heard", TIMEOUT, || succeeds("upgrade --level 5"));
+    eventually("all servers are in reach", TIMEOUT, || succeeds("fsck --repair"));
+    let found: Value = serde_json::from_str(&run(&mut shoal("fsck --json"))).unwrap();
+    assert_eq!(found["written_off_files"], json!(["/0"]));
+    assert_eq!(cluster.json("fsck")["missing_objects"], 0, "the old `fsck` still works");
+    check_files(&cluster, 1..2);
     upgraded.down().unwrap();
 }
 
