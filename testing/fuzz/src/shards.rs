@@ -61,7 +61,7 @@ impl<'a> World<'a> {
                 level: shoal_proto::level::Levels::OURS.newest,
                 epoch: 1,
                 may_have_old_clients: true,
-                has_full_disks: false,
+                full_disks: Default::default(),
                 unavailable: Vec::new(),
                 fenced_until: Time(Duration::MAX),
                 capability_key: KEY,

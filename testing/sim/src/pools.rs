@@ -8,6 +8,7 @@ use fastrand::Rng;
 use futures_util::future::try_join_all;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::data::Layout;
+use shoal_proto::full_disks::FullDisks;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 use shoal_proto::marks::{self, Mark};
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::perform::DIRECT_READ;
+use crate::undelete::undelete_all;
 use crate::user::{User, users};
 use crate::world::Host;
 use crate::{audit, panics};
@@ -129,6 +131,39 @@ fn packs_and_rebuilt_fragments_stay_in_their_pool() {
 }
 
 #[test]
+fn kept_files_outlast_a_migration_into_a_full_pool_and_an_outage_of_their_own() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let [user] = users(cluster);
+        user.run(cluster, async |client| {
+            let root = Caller::root();
+            client.set_retention(&root, 0, Duration::from_secs(3600)).await.unwrap();
+            for nth in 0..2 {
+                write(client, nth, all_in(DISK)).await.close().await.unwrap();
+            }
+            client.paths(&root).unlink("/0").await.unwrap();
+        });
+        flash_hosts.iter().for_each(|host| cluster.servers[host].drive.set_fragment_room(1));
+        cluster.world.run_for(15_000);
+        user.run(cluster, async |client| {
+            assert_eq!(migrate(client, 1, flash()).await, Err(Errno::NoSpace));
+        });
+
+        let mut disks = cluster.hosts_of(Some(Role::Object));
+        disks.retain(|host| !flash_hosts.contains(host));
+        disks.iter().for_each(|host| cluster.kill(*host));
+        let _spills = user
+            .begin(async |client: &Client| write(client, 2, all_in(flash())).await.close().await);
+        cluster.world.run_for(25_000);
+        disks.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_for(60_000);
+        user.run(cluster, async |client| {
+            assert_eq!(undelete_all(client).await, 1);
+            assert!(read(client, 0, DIRECT_READ).await == Ok(contents(0)));
+        });
+    });
+}
+
+#[test]
 fn writes_spill_from_a_full_pool_and_a_migration_into_it_fails_and_loses_nothing() {
     tell_of(0..2, |cluster, flash_hosts| {
         let [user] = users(cluster);
@@ -137,7 +172,8 @@ fn writes_spill_from_a_full_pool_and_a_migration_into_it_fails_and_loses_nothing
         for nth in 0..2 {
             user.run(cluster, async move |client| {
                 write(client, nth, all_in(flash())).await.close().await.unwrap();
-                assert!(!client.map().has_full_disks(), "deleted files would give way in vain");
+                let full = FullDisks::of(&client.map());
+                assert!(full.all.is_empty(), "deleted files would give way in vain");
                 assert_eq!(migrate(client, nth, flash()).await, Err(Errno::NoSpace));
                 assert_eq!(pools_of(client, nth).await, [(DISK, FILE_BYTES as u64)].into());
                 assert!(read(client, nth, DIRECT_READ).await == Ok(contents(nth)));

@@ -51,7 +51,7 @@ async fn make_and_remove(client: &Client) {
 }
 
 /// Returns how many names it has restored. It is slow, so that faults come in its midst.
-async fn undelete_all(client: &Client) -> usize {
+pub async fn undelete_all(client: &Client) -> usize {
     let (memory, wanted) =
         (ListingMemory::new(Budget::unlimited()), Wanted { path: vec![], since: 9 * DAY });
     let mut run = Undelete::new(client, &Caller::root(), &memory, FileId::ROOT, wanted);
@@ -115,26 +115,28 @@ fn a_tree_comes_back_amid_failovers_within_its_grace_period_and_after_it() {
 
 #[test]
 fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
-    for is_refused in [false, true] {
+    for is_full in [false, true] {
         tell_of(1..3, |cluster| {
             let [user, _] = begin(cluster);
             cluster.world.run_for(COLLECTION_MS);
-            let drop_all = user.begin(async move |client: &Client| {
-                assert_eq!(count_rows(client, Table::Inodes).await, 1 + FILES);
-                if !is_refused {
-                    client
-                        .set_retention(&Caller::root(), 0, Duration::from_secs(60))
-                        .await
-                        .unwrap();
-                }
-                for _ in 0..30 {
-                    let shards = (0..client.map().shards.len() as u16).map(ShardId);
-                    let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused });
-                    join_all(shards.map(|it| client.query(it, &root, query.clone()))).await;
-                    tokio::time::sleep(Duration::from_millis(500)).await;
-                }
-                assert_eq!(undelete_all(client).await, 0);
+            let count = async |client: &Client| {
                 [count_rows(client, Table::Inodes).await, count_rows(client, Table::Objects).await]
+            };
+            let [inodes, objects] = finish(cluster, user.begin(count));
+            assert!(inodes == 1 + FILES && objects > 0);
+            if is_full {
+                for host in cluster.hosts_of(Some(Role::Object)) {
+                    cluster.servers[&host].drive.set_fragment_room(1);
+                }
+                cluster.world.run_for(30_000);
+                // A file that lies with its inode takes no room on an object server.
+                assert_eq!(finish(cluster, user.begin(count)), [inodes - objects, 0]);
+            }
+            let drop_all = user.begin(async move |client: &Client| {
+                client.set_retention(&Caller::root(), 0, Duration::from_secs(60)).await.unwrap();
+                tokio::time::sleep(Duration::from_secs(15)).await;
+                assert_eq!(undelete_all(client).await, 0);
+                count(client).await
             });
             assert_eq!(finish(cluster, drop_all), [1, 0]);
         });

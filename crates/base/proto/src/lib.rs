@@ -10,6 +10,7 @@ pub mod codec;
 pub mod data;
 mod errno;
 pub mod flow;
+pub mod full_disks;
 pub mod group;
 mod id;
 pub mod level;

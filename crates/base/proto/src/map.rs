@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 pub use self::update::{MapUpdate, Revisions, Updates};
 use crate::group::Groups;
 use crate::level::{Level, Levels, Switch};
-use crate::pool::{Pool, Pools};
 use crate::{Errno, Membership, NameKey, NodeId, SessionId, ShardId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
@@ -56,18 +55,6 @@ impl ClusterMap {
         let up = |members: &[NodeId]| members.iter().filter(|it| self.is_up(**it)).count();
         let lacking = self.shards.iter().zip(0..).filter(|(all, _)| 2 * up(all) <= all.len());
         lacking.map(|(_, shard)| ShardId(shard)).collect()
-    }
-
-    /// Whether an object server that should take writes is full, and no pool has room for what spills.
-    pub fn has_full_disks(&self) -> bool {
-        let takes_writes = |id| self.nodes.get(id).is_some_and(|node| node.up && node.stays());
-        let full = self.groups.servers.iter().filter(|(id, it)| it.is_full && takes_writes(id));
-        let full = BTreeSet::from_iter(full.map(|(_, standing)| standing.pool));
-        if full.is_empty() {
-            return false;
-        }
-        let (pools, is_full) = (Pools::of(self), |pool: &Pool| full.contains(&pool.name));
-        pools.iter().any(|pool| is_full(pool) && pools.overflow_of(pool).all(is_full))
     }
 
     /// Whether it is up, and not stood down.

@@ -214,7 +214,7 @@ const _: () = assert!(fit(
 
 /// How often a leader looks for deleted files that have expired, and a writer for the room that those leave.
 pub const TRASH_PERIOD: Duration = scale(RESEND_PERIOD, 2, 1);
-/// For how long a write to a full disk waits while deleted files give way.
+/// For how long a change waits on a full metadata disk, while deleted files give way.
 pub const TRASH_PATIENCE: Duration = scale(FAILOVER_LIMIT, 4, 3);
 const _: () = assert!(fit(&[READER_GRACE, RETRY_PERIOD], TRASH_PATIENCE));
 const _: () = assert!(fit(&[TRASH_PATIENCE, TRASH_PERIOD], CHANGE_LIFETIME));

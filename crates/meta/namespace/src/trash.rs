@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::undelete::{Deletion, DeletionId, FindDeletions, Orphan};
 use shoal_proto::{Entry, Errno, FileId, Kind, Name, Timestamp};
 
 use crate::View;
 use crate::fact::MAX_LINKS;
-use crate::tables::{DELETIONS, EXPIRIES, KEPT_DIRECTORIES, RETENTION_SETTINGS, RETENTIONS};
+use crate::tables::{
+    DELETIONS, EXPIRIES, KEPT_DIRECTORIES, OBJECTS, RETENTION_SETTINGS, RETENTIONS,
+};
 use crate::view::until;
 
 /// A name that a change removes, in a project that keeps deleted files.
@@ -45,6 +48,11 @@ impl View<'_> {
     /// The same for every project that has ever kept deleted files.
     pub fn retentions(self) -> Vec<(u32, Duration)> {
         RETENTIONS.all(self.0, &())
+    }
+
+    /// Each project under which deletions may be filed, and when they expire.
+    pub fn expiry_times(self) -> Vec<(u32, Duration)> {
+        self.retentions()
     }
 
     /// On the quota master: what an operator has last set.
@@ -91,6 +99,22 @@ impl View<'_> {
         let next = page.drain(PAGE_ITEMS.min(page.len())..).next().map(|it| it.id);
         page.retain(|it| it.deleted_at + find.since >= now);
         (page, next)
+    }
+
+    /// Up to `limit` of a file's objects, beginning at `first`, and the next.
+    pub fn objects_of(
+        self,
+        file: FileId,
+        first: Option<ObjectId>,
+        limit: usize,
+    ) -> (Vec<Object>, Option<ObjectId>) {
+        let (mut objects, first) = (Vec::new(), first.map(|it| (it.session.0, it.serial)));
+        OBJECTS.scan(self.0, &file, &first.unwrap_or_default(), |_, (object, _)| {
+            objects.push(object);
+            until(objects.len() > limit)
+        });
+        let next = objects.drain(limit.min(objects.len())..).next().map(|it| it.id);
+        (objects, next)
     }
 
     /// Up to `limit` of a project's deletions before `end`, the oldest first, beginning at `first`.

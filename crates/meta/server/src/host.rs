@@ -165,7 +165,7 @@ impl Host {
                 unavailable: Vec::new(),
                 level: Default::default(),
                 may_have_old_clients: true,
-                has_full_disks: false,
+                full_disks: Default::default(),
                 epoch: 0,
                 fenced_until: Default::default(),
                 capability_key: keys.capability_key(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_config::NodeConfig;
+use shoal_proto::full_disks::FullDisks;
 use shoal_proto::manager::{
     Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Request, Space, Waits,
 };
@@ -259,13 +260,14 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         let level = self.kept.as_ref().map(|kept| kept.map.level.active).unwrap_or_default();
         let epoch = self.kept.as_ref().map_or(0, |kept| kept.map.epoch);
         let unavailable = self.kept.as_ref().map(|kept| kept.map.shards_without_quorum());
-        let has_full_disks = self.kept.as_ref().is_some_and(|kept| kept.map.has_full_disks());
+        let full_disks = self.kept.as_ref().map(|kept| FullDisks::of(&kept.map));
+        let full_disks = Arc::new(full_disks.unwrap_or_default());
         let may_have_old_clients = self.host.relay.may_have_old_clients();
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::OldClients(may_have_old_clients));
             brief(Input::Unavailable(unavailable.clone().unwrap_or_default()));
-            brief(Input::FullDisks(has_full_disks));
+            brief(Input::FullDisks(full_disks.clone()));
             brief(Input::Map { epoch, shards: self.shards, level });
             if self.host.told(shard_of(status.group)).fences < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));

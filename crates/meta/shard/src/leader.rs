@@ -184,7 +184,7 @@ impl Leader {
             widenings: Widenings::default(),
             collector: Collector::default(),
             census: Census::new(now, namespace),
-            trash: Trash::default(),
+            trash: Trash::new(now),
             backup: BackupDuties::default(),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),

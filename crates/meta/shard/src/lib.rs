@@ -61,6 +61,7 @@ use std::sync::Arc;
 pub use peer::PeerMessage;
 pub use room::{Charge, Room};
 use shoal_namespace::{Batch, Handover, Namespace, Record, View};
+use shoal_proto::full_disks::FullDisks;
 use shoal_proto::level::Level;
 use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
@@ -86,8 +87,8 @@ pub struct Config {
     pub shards: u16,
     /// The shards that have no quorum, as far as is known. Only the placing of directories rests on it.
     pub unavailable: Vec<ShardId>,
-    /// Whether the map shows an object server that is up and full.
-    pub has_full_disks: bool,
+    /// The object servers that lack room, as far as is known.
+    pub full_disks: Arc<FullDisks>,
     /// The active one, as far as is known.
     pub level: Level,
     /// Whether some session may be of release 0.3, or still take level 3 to be active.
@@ -139,8 +140,8 @@ pub enum Input {
     OldClients(bool),
     /// See [`Config::unavailable`].
     Unavailable(Vec<ShardId>),
-    /// See [`Config::has_full_disks`].
-    FullDisks(bool),
+    /// See [`Config::full_disks`].
+    FullDisks(Arc<FullDisks>),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -284,7 +285,7 @@ impl Machine for Shard {
                 self.config.level = self.config.level.max(level);
             }
             (Input::Unavailable(shards), _) => self.config.unavailable = shards,
-            (Input::FullDisks(are_full), _) => self.config.has_full_disks = are_full,
+            (Input::FullDisks(disks), _) => self.config.full_disks = disks,
             (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)

@@ -2,6 +2,8 @@
 //!
 //! The leader holds none of them in memory. It reads each project's oldest from the store, a page at a time.
 
+mod search;
+
 use std::time::Duration;
 
 use shoal_namespace::{Dated, Record, Step, View};
@@ -9,45 +11,74 @@ use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
 use shoal_proto::timeouts::{READER_GRACE, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{FindDeletions, Orphan};
-use shoal_proto::{Errno, FileId, HashMap, Time};
+use shoal_proto::{Errno, FileId, HashMap, Time, Timestamp};
 
+use self::search::{Need, Search};
 use crate::leader::{Blocked, Turn};
 use crate::query::{Answering, Reader};
 use crate::waits::OpId;
 
-/// By then the object servers have deleted an expired file's objects, and the map tells of the room.
+/// By then the object servers have deleted an expired file's objects, and the map tells how full they are.
 const SWEEP_TIME: Duration = Duration::from_secs(15);
 
-#[derive(Default)]
 pub struct Trash {
     next_look: Time,
     /// The end of the log after the last [`Record::ExpireDeletions`]. One is under way at a time.
     logged_at: u64,
-    /// The last deletion of each project that has expired. A scan from there passes no deleted rows.
+    /// The last deletion of each project whose time was over. A scan from there passes few deleted rows.
     cursors: HashMap<u32, Dated>,
-    /// Since when a disk has been full.
-    full_since: Option<Time>,
+    /// For as long as room is needed.
+    search: Option<Search>,
     /// Since when changes have met a full disk of the shard's own.
     short_since: Option<Time>,
-    /// A writer's word that a disk is full counts until then.
+    /// A writer's word that it was refused counts until then.
     refused_until: Time,
+    /// Since when writers have said so, while the map has shown no full disk.
+    unconfirmed_since: Option<Time>,
     /// Until then expired files may still take room.
     sweeping_until: Time,
+    /// The end of the grace periods that this leader has begun afresh.
+    inherited_until: Time,
 }
 
-/// What is left of a retention time once disks have been full for so long: half after 3 s, a thousandth after 10 s.
-///
-/// Freed room takes some seconds to show, so the first steps are small. All shards go by the same rule, and so
-/// drop files of about the same age.
-fn shortened(retention: Duration, full_for: Duration) -> Duration {
-    let share = (-full_for.as_secs_f64().powi(2) / 10.0).exp2();
-    Duration::try_from_secs_f64(retention.as_secs_f64() * share).unwrap_or(retention)
+impl Trash {
+    /// For a new leader, which cannot tell what has just expired under the last.
+    pub fn new(now: Time) -> Self {
+        Self {
+            next_look: now,
+            logged_at: 0,
+            cursors: HashMap::default(),
+            search: None,
+            short_since: None,
+            refused_until: now,
+            unconfirmed_since: None,
+            sweeping_until: now + READER_GRACE + SWEEP_TIME,
+            inherited_until: now + READER_GRACE,
+        }
+    }
+
+    /// Up to a page of the deletions whose retention time is over.
+    fn take_expired(&mut self, view: View<'_>, wall: Timestamp) -> Vec<Dated> {
+        // The clock may have been set back.
+        self.cursors.retain(|_, (_, deleted_at)| *deleted_at <= wall);
+        let mut due = Vec::new();
+        for (project, retention) in view.expiry_times() {
+            if due.len() == PAGE_ITEMS {
+                break;
+            }
+            let (first, room) = (self.cursors.get(&project).copied(), PAGE_ITEMS - due.len());
+            let oldest = view.oldest_deletions(project, first, wall - retention, room);
+            self.cursors.extend(oldest.last().map(|last| (project, *last)));
+            due.extend(oldest);
+        }
+        due
+    }
 }
 
 impl Turn<'_, '_> {
     pub fn expire_deletions(&mut self) {
-        let (now, wall, view) = (self.cx.now, self.cx.wall, View(self.cx.store));
-        let (trash, log) = (&mut self.leader.trash, &mut self.leader.log);
+        let (now, wall) = (self.cx.now, self.cx.wall);
+        let (trash, log) = (&mut self.leader.trash, &self.leader.log);
         trash.short_since.take_if(|_| !self.cx.is_short_of_space);
         if !self.namespace.has_had_deletions()
             || now < trash.next_look
@@ -55,25 +86,15 @@ impl Turn<'_, '_> {
         {
             return;
         }
-        let is_full =
-            self.config.has_full_disks || self.cx.is_short_of_space || now < trash.refused_until;
-        trash.full_since = trash.full_since.or(Some(now)).filter(|_| is_full);
-        let full_for = now - trash.full_since.unwrap_or(now);
-        // The clock may have been set back.
-        trash.cursors.retain(|_, (_, deleted_at)| *deleted_at <= wall);
+        self.review_need();
+        self.hasten_reaping();
 
-        let mut due = Vec::new();
-        for (project, retention) in view.retentions() {
-            if due.len() == PAGE_ITEMS {
-                break;
-            }
-            let (first, end) = (trash.cursors.get(&project), wall - shortened(retention, full_for));
-            let oldest =
-                view.oldest_deletions(project, first.copied(), end, PAGE_ITEMS - due.len());
-            trash.cursors.extend(oldest.last().map(|last| (project, *last)));
-            due.extend(oldest);
-        }
-        if due.len() < PAGE_ITEMS {
+        let view = View(self.cx.store);
+        let (trash, log) = (&mut self.leader.trash, &mut self.leader.log);
+        let mut due = trash.take_expired(view, wall);
+        let has_more = due.len() == PAGE_ITEMS
+            || trash.search.as_mut().is_some_and(|it| it.advance(view, (now, wall), &mut due));
+        if !has_more {
             trash.next_look = now + TRASH_PERIOD;
         }
         if let Some(latest) = due.iter().map(|(_, deleted_at)| *deleted_at).max() {
@@ -85,13 +106,60 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// Whether deleted files of this shard take room that a write could get.
-    fn can_give_way(&self) -> bool {
+    /// Invariant: no file gives way on a client's word alone. A writer may be refused for an outage, or by a pool
+    /// that it insists on, and dropping files would then help nobody.
+    fn review_need(&mut self) {
+        let (now, trash, disks) = (self.cx.now, &mut self.leader.trash, &self.config.full_disks);
+        let full = if now < trash.refused_until { &disks.all } else { &disks.blocking };
+        let need = match self.cx.is_short_of_space {
+            true => Some(Need::Rows),
+            false => (!full.is_empty()).then(|| Need::Fragments(full.clone())),
+        };
+        let earlier = trash.search.take();
+        trash.search = need.map(|need| Search::after(earlier, need, now));
+    }
+
+    /// A new leader begins every grace period afresh, which is longer than a writer can go on waiting. So while
+    /// room is needed, it asks the clients which unlinked files they have open.
+    fn hasten_reaping(&mut self) {
+        let trash = &self.leader.trash;
+        if trash.search.is_some() && self.cx.now < trash.inherited_until && self.may_begin_census()
+        {
+            self.begin_census(self.leader.quotas.unlinked.unheld_files(|_| true));
+        }
+    }
+
+    /// Whether this shard keeps any file, or has had one expire that may still take room.
+    fn has_kept_files(&self) -> bool {
         let (trash, view, end) = (&self.leader.trash, self.view(), self.cx.wall);
         let has_deletions = |(project, _): &(u32, Duration)| {
             !view.oldest_deletions(*project, trash.cursors.get(project).copied(), end, 1).is_empty()
         };
-        self.cx.now < trash.sweeping_until || view.retentions().iter().any(has_deletions)
+        self.is_sweeping() || view.expiry_times().iter().any(has_deletions)
+    }
+
+    fn is_sweeping(&self) -> bool {
+        self.namespace.has_had_deletions() && self.cx.now < self.leader.trash.sweeping_until
+    }
+
+    /// Notes that a write was refused, and tells whether deleted files of this shard may yet make room for it.
+    fn may_make_room(&mut self) -> bool {
+        let (now, trash) = (self.cx.now, &mut self.leader.trash);
+        let is_confirmed = !self.config.full_disks.all.is_empty();
+        trash.unconfirmed_since.take_if(|_| is_confirmed || now >= trash.refused_until);
+        trash.refused_until = now + 3 * TRASH_PERIOD;
+        if !is_confirmed {
+            // A writer hears of a full disk before the map does, and of new room after it.
+            let since = *trash.unconfirmed_since.get_or_insert(now);
+            return now < since + SWEEP_TIME && self.has_kept_files();
+        }
+        self.review_need();
+        let (view, is_sweeping) = (View(self.cx.store), self.is_sweeping());
+        let Some(search) = &mut self.leader.trash.search else { return false };
+        if search.is_over(view, self.cx.wall) {
+            search.repeat_if_older(now, TRASH_PATIENCE);
+        }
+        is_sweeping || !search.is_over(view, self.cx.wall)
     }
 
     /// Holds back the `ENOSPC` of a change that `began` then, while deleted files give way on the shard's own disk.
@@ -102,7 +170,7 @@ impl Turn<'_, '_> {
         }
         let now = self.cx.now;
         let short_since = *self.leader.trash.short_since.get_or_insert(now);
-        let may_get_room = now < short_since + TRASH_PATIENCE || self.can_give_way();
+        let may_get_room = now < short_since + TRASH_PATIENCE || self.has_kept_files();
         match now < began + TRASH_PATIENCE && may_get_room {
             true => Err(self.block_until(id, now + TRASH_PERIOD)),
             false => Ok(()),
@@ -119,10 +187,8 @@ impl Turn<'_, '_> {
         if self.view().retentions().is_empty() {
             return Err(Errno::Unsupported);
         }
-        if is_refused {
-            self.leader.trash.refused_until = self.cx.now + 3 * TRASH_PERIOD;
-        }
-        self.can_give_way().then_some(Answer::Done).ok_or(Errno::NoSpace)
+        let may_get_room = if is_refused { self.may_make_room() } else { self.has_kept_files() };
+        may_get_room.then_some(Answer::Done).ok_or(Errno::NoSpace)
     }
 
     /// An unlink may have been acknowledged while its step here is only prepared, so this waits for those.

@@ -162,7 +162,7 @@ pub enum Query {
     Deletions(FindDeletions),
     /// For how long this project keeps deleted files. Answer: `Retention`.
     Retention(u32),
-    /// Whether deleted files take room that a write could get. If a write `is_refused`, they begin to give way.
+    /// Whether deleted files take room that a write could get. If a write `is_refused`, they give way on the disks that the map calls full.
     /// Answer: `Done`, or `ENOSPC` if this shard has none, or `EOPNOTSUPP` if no project has ever kept any.
     RoomInTrash { is_refused: bool },
     /// Looks for up to [`MOST_MISSES`] names of one stripe. Answer: `Found`, with locks for all, if all are

@@ -13,7 +13,7 @@ use shoal_proto::data::{Layout, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::pool::Pool;
-use shoal_proto::timeouts::{CALL_TIMEOUT, TRASH_PATIENCE, TRASH_PERIOD};
+use shoal_proto::timeouts::{CALL_TIMEOUT, TRASH_PERIOD};
 use shoal_proto::{Capability, Errno, FileId, NodeId, mark};
 use shoal_session::Credit;
 use tokio::time::{Instant, timeout};
@@ -95,7 +95,7 @@ impl Objects {
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
         let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
         let mut outage_ended = Duration::ZERO;
-        let (mut turn, mut full_since) = (None, None);
+        let mut turn = None;
         loop {
             let credit = match first_credit {
                 None => effort.await_credit(&*self.cluster, len as u64, CALL_TIMEOUT).await,
@@ -141,9 +141,11 @@ impl Objects {
                 },
                 Err(Unplaceable::NoSpace) => {
                     drop((credit, first_credit.take()));
-                    let refused_for = full_since.get_or_insert_with(Instant::now).elapsed();
-                    let is_late = refused_for > TRASH_PATIENCE || called.elapsed() > CALL_TIMEOUT;
-                    if is_late || !self.cluster.ask_for_room().await {
+                    // A migration is no reason for deleted files to give way. The shards tell when
+                    // no more room will come.
+                    let may_wait =
+                        matches!(target, Target::Prefer(_)) && called.elapsed() < CALL_TIMEOUT;
+                    if !may_wait || !self.cluster.ask_for_room().await {
                         return Err(Errno::NoSpace);
                     }
                     tokio::time::sleep(TRASH_PERIOD).await;

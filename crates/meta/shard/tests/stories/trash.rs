@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
+use shoal_proto::full_disks::FullDisks;
 use shoal_proto::meta::{Change, Query, Refusal};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::{Errno, FileId, Kind, ShardId};
+use shoal_shard::Input;
 
+use crate::limits::{commit, extent};
 use crate::world::*;
 
 fn keeping_world(shards: u16) -> World {
@@ -31,7 +35,8 @@ fn is_there(world: &World, file: FileId) -> bool {
 #[test]
 fn a_refused_writer_waits_until_a_file_that_was_just_deleted_is_gone() {
     let (mut world, shard) = (keeping_world(1), ShardId(0));
-    let file = discard(&mut world, ROOT, "file");
+    let file = discard_in(&mut world, "file", 0, 1);
+    fill(&mut world, 0, false);
 
     let refusal = (0..TRASH_PATIENCE.div_duration_f64(TRASH_PERIOD) as u32).find_map(|_| {
         world.pass(TRASH_PERIOD);
@@ -56,4 +61,89 @@ fn on_a_full_metadata_disk_a_create_waits_for_another_shards_kept_files() {
         world.answer_recalls();
     }
     assert_eq!(world.finish(&call).0, Err(Errno::NoSpace.into()));
+}
+
+/// A kept file of `count` objects. The last lies in `group`, and the others in a group whose disks never fill.
+fn discard_in(world: &mut World, text: &str, group: u32, count: u64) -> FileId {
+    let node = world.make(ROOT, text, Kind::File);
+    let (file, session) = (node.attr.file, world.session);
+    let extents = (0..count).map(|serial| {
+        let group = PlacementGroupId(if serial + 1 == count { group } else { 99 });
+        let placement = Placement { group, positions: 0b111, needed: 1 };
+        let id = ObjectId { file, session, serial };
+        extent(Object { id, len: 1 << 20, placement, members: 0 }, serial << 20, 1 << 20)
+    });
+    for page in Vec::from_iter(extents).chunks(100) {
+        world
+            .change(commit(node.opened.as_ref().unwrap().capability, vec![], page.into()))
+            .unwrap();
+    }
+    world.change(Change::Unlink { dir: ROOT, name: name(text) }).unwrap();
+    file
+}
+
+/// The first server of `group` is full, and writers can get round it unless it `is_blocking`.
+fn fill(world: &mut World, group: u32, is_blocking: bool) {
+    let mut disks = FullDisks::default();
+    disks.all.extend([(PlacementGroupId(group), 0)]);
+    disks.blocking.extend(is_blocking.then_some((PlacementGroupId(group), 0)));
+    world.input(ShardId(0), Input::FullDisks(disks.into()));
+}
+
+/// Plays a refused writer for `span`. Returns whether it was told to wait all that time.
+fn be_refused_for(world: &mut World, span: Duration) -> bool {
+    let (end, mut may_wait) = (world.now + span, true);
+    while world.now < end {
+        may_wait &= world.query(ShardId(0), Query::RoomInTrash { is_refused: true }).is_ok();
+        world.pass(TRASH_PERIOD);
+        world.answer_recalls();
+    }
+    may_wait
+}
+
+#[test]
+fn no_file_gives_way_on_a_writers_word_alone() {
+    let mut world = keeping_world(1);
+    let file = discard_in(&mut world, "file", 0, 1);
+    assert!(be_refused_for(&mut world, 4 * TRASH_PERIOD), "the map may yet show a full disk");
+    assert!(!be_refused_for(&mut world, TRASH_PATIENCE));
+    assert!(is_there(&world, file));
+}
+
+#[test]
+fn only_the_files_that_lie_on_a_full_disk_give_way() {
+    let mut world = keeping_world(1);
+    let files = [
+        discard_in(&mut world, "on the full disk", 0, 1),
+        discard_in(&mut world, "with its tail there", 0, 2500),
+        discard_in(&mut world, "in another pool", 1, 2500),
+        discard(&mut world, ROOT, "empty"),
+    ];
+    fill(&mut world, 0, true);
+    assert!(!be_refused_for(&mut world, TRASH_PATIENCE), "no more room can come");
+    assert_eq!(files.map(|it| is_there(&world, it)), [false, false, true, true]);
+}
+
+#[test]
+fn a_full_disk_that_writers_get_round_costs_no_file_until_one_is_refused() {
+    let mut world = keeping_world(1);
+    let file = discard_in(&mut world, "file", 0, 1);
+    fill(&mut world, 0, false);
+    world.pass(TRASH_PATIENCE);
+    assert!(is_there(&world, file));
+    be_refused_for(&mut world, TRASH_PATIENCE / 4);
+    assert!(!is_there(&world, file));
+}
+
+#[test]
+fn a_failover_neither_ends_a_writers_wait_nor_doubles_it() {
+    let mut world = keeping_world(1);
+    world.pass(TRASH_PATIENCE);
+    let file = discard_in(&mut world, "file", 0, 1);
+    fill(&mut world, 0, true);
+    assert!(be_refused_for(&mut world, TRASH_PATIENCE / 2));
+    assert!(is_there(&world, file), "its grace period is not over");
+    world.fail_over(ShardId(0));
+    assert!(be_refused_for(&mut world, TRASH_PATIENCE / 4));
+    assert!(!is_there(&world, file));
 }

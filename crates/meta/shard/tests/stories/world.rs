@@ -148,7 +148,7 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         level: level::Levels::OURS.newest,
         epoch: 1,
         may_have_old_clients: true,
-        has_full_disks: false,
+        full_disks: Default::default(),
         unavailable: Vec::new(),
         fenced_until: Time(Duration::MAX),
         capability_key: CAPABILITY_KEY,

@@ -1,0 +1,82 @@
+//! Which object servers lack room that writes need, by the map. Kept files give way only on those.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::data::{Placement, PlacementGroupId};
+use crate::group::Group;
+use crate::map::ClusterMap;
+use crate::pool::{Pool, Pools};
+
+/// Some positions of placement groups, as a bit mask for each group that has any.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Positions(BTreeMap<PlacementGroupId, u16>);
+
+/// The positions of full servers, in the pools whose writes have no pool with room to spill into.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FullDisks {
+    /// All of those positions. Writers may well get round them, so they lack room only once a write is refused.
+    pub all: Positions,
+    /// Those that no write can get round, and those that a rebuild must fill.
+    pub blocking: Positions,
+}
+
+impl Positions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether an object has a fragment on one of them.
+    pub fn hold_part_of(&self, placement: Placement) -> bool {
+        self.mask(placement.group) & placement.positions != 0
+    }
+
+    pub fn include(&self, others: &Self) -> bool {
+        others.0.iter().all(|(group, mask)| mask & !self.mask(*group) == 0)
+    }
+
+    fn mask(&self, group: PlacementGroupId) -> u16 {
+        self.0.get(&group).copied().unwrap_or(0)
+    }
+}
+
+impl Extend<(PlacementGroupId, u8)> for Positions {
+    fn extend<I: IntoIterator<Item = (PlacementGroupId, u8)>>(&mut self, positions: I) {
+        for (group, position) in positions {
+            *self.0.entry(group).or_default() |= 1 << position;
+        }
+    }
+}
+
+impl FullDisks {
+    /// A server that is down does not count as full: an outage ends without any file giving way.
+    pub fn of(map: &ClusterMap) -> Self {
+        let takes_writes = |id| map.nodes.get(id).is_some_and(|node| node.up && node.stays());
+        let servers = map.groups.servers.iter().filter(|(id, it)| it.is_full && takes_writes(id));
+        let servers = BTreeSet::from_iter(servers.map(|(id, _)| *id));
+        let mut found = Self::default();
+        if servers.is_empty() {
+            return found;
+        }
+        let full_in = |group: &Group| {
+            let is_full = |at: &u8| group.owner(*at).is_some_and(|it| servers.contains(&it));
+            Vec::from_iter(group.positions().filter(is_full))
+        };
+        let groups = |pool: &Pool| map.groups.in_pool(pool.name);
+        let has_full_server = |pool: &Pool| groups(pool).any(|(_, it)| !full_in(it).is_empty());
+        let takes_no_object = |pool: &Pool| {
+            groups(pool).all(|(_, it)| it.owners.len() - full_in(it).len() <= pool.promise.parity)
+        };
+        let pools = Pools::of(map);
+        for pool in pools.iter().filter(|pool| pools.overflow_of(pool).all(has_full_server)) {
+            let is_blocked = takes_no_object(pool) && pools.overflow_of(pool).all(takes_no_object);
+            for (id, group) in groups(pool) {
+                let is_rebuilt =
+                    |at| group.is_catching_up(at) && group.former.iter().any(|it| it.0 == at);
+                let full = full_in(group).into_iter().map(|at| (id, at));
+                found.blocking.extend(full.clone().filter(|it| is_blocked || is_rebuilt(it.1)));
+                found.all.extend(full);
+            }
+        }
+        found
+    }
+}
