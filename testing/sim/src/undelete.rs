@@ -1,12 +1,15 @@
 //! Deleted files come back right through failovers, and leave nothing behind when they expire.
 
+mod model;
+mod reach;
+
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_client::{Budget, Client, ListingMemory, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, RenameMode, Table};
-use shoal_proto::{Caller, FileId, ShardId};
+use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
 use shoal_scan::undelete::{Undelete, Wanted};
 
 use crate::cluster::Cluster;
@@ -62,6 +65,23 @@ pub async fn undelete_all(client: &Client) -> usize {
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
     restored
+}
+
+/// What becomes of each name, in the order of their paths.
+async fn undelete(
+    client: &Client,
+    caller: &Caller,
+    path: &str,
+    memory: Budget,
+) -> Vec<(String, Result<(), Errno>)> {
+    let path = path.split('/').skip(1).map(|name| Name::new(name).unwrap()).collect();
+    let (memory, wanted) = (ListingMemory::new(memory), Wanted { path, since: DAY });
+    let (mut run, mut all) = (Undelete::new(client, caller, &memory, FileId::ROOT, wanted), vec![]);
+    while let Some(outcomes) = run.next().await.unwrap() {
+        all.extend(outcomes.into_iter().map(|it| (String::from_utf8(it.path).unwrap(), it.result)));
+    }
+    all.sort_by(|a, b| a.0.cmp(&b.0));
+    all
 }
 
 async fn count_rows(client: &Client, table: Table) -> usize {

@@ -175,7 +175,10 @@ impl Body {
                 | Query::KeepLocks
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
-                Query::ScanNames(_) | Query::ScanInodes(_) | Query::Deletions(_) => "scan",
+                Query::ScanNames(_)
+                | Query::ScanInodes(_)
+                | Query::Deletions(_)
+                | Query::Forebears(_) => "scan",
                 Query::Snapshot { .. } => "backup",
                 Query::Judge(_) | Query::Garbage | Query::RoomInTrash { .. } => "collect",
                 Query::Scan { .. }

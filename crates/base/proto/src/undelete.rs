@@ -16,16 +16,34 @@ pub struct DeletionId {
 
 /// A name that was removed or replaced, and that can be restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Deletion {
     pub id: DeletionId,
     pub name: Name,
     pub entry: Entry,
     /// The inode's, at the time.
     pub access: Access,
-    /// The project of the directory, whose retention time applies.
+    /// The project of the directory. Its retention time applies, unless there is a `filing`.
     pub project: u32,
     pub deleted_by: u32,
     pub deleted_at: Timestamp,
+    #[serde(skip)]
+    pub filing: Option<Filing>,
+    /// Only in an answer: no project keeps this directory, but it may lead to files that one does.
+    #[serde(skip)]
+    pub is_only_a_way: bool,
+}
+
+crate::optional_fields!(Deletion { filing, is_only_a_way });
+
+/// What a deletion has from level 5 on. Such a deletion keeps its inode whichever name that loses last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filing {
+    /// The directory's or the inode's, whichever keeps deleted files for longer.
+    pub project: u32,
+    /// How many stripes the directory had, and the version of the name's stripe. Both only rise, so a later deletion
+    /// of a name has a greater rank, whatever the clocks say and whenever its shard hears of it.
+    pub rank: (u16, u64),
 }
 
 impl Deletion {
@@ -37,18 +55,25 @@ impl Deletion {
 
 /// Asks for the deletions in some directories, a page at a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct FindDeletions {
     pub dirs: Vec<FileId>,
     /// Where to begin in the first of `dirs`.
     pub first_serial: u64,
     /// The greatest age, by the shard's clock.
     pub since: Duration,
+    /// The asker can decode a deletion's optional fields, and follows restored directories to their forebears.
+    #[serde(skip)]
+    pub knows_level_5: bool,
 }
+
+crate::optional_fields!(FindDeletions { knows_level_5 });
 
 /// What may become of an inode that has no name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Orphan {
-    /// The shard removes the inode once nobody has it open. Every inode with a name has this value.
+    /// The shard removes the inode once nobody has it open, unless a deletion with a [`Filing`] refers to it.
+    /// Every inode with a name has this value.
     #[default]
     Doomed,
     /// Programs may still have the inode open. It is `Shelved` once none has.

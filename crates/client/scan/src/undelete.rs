@@ -2,17 +2,22 @@
 //!
 //! Each step is one change, and rests only on what the shards store. So a run that is cut short can be repeated.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+mod search;
+mod window;
+
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join, try_join_all};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shoal_client::{Attributes, Charge, Client, ListingMemory};
-use shoal_proto::meta::{Answer, Change, Query};
-use shoal_proto::undelete::{Deletion, FindDeletions};
-use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, ShardId, Time};
+use shoal_client::{Charge, Client, ListingMemory};
+use shoal_proto::meta::Change;
+use shoal_proto::undelete::Deletion;
+use shoal_proto::{Access, Caller, Errno, FileId, Kind, Name, Time};
+
+use self::search::{Unsearched, search};
 
 /// How many directories are searched, and how many names restored, at a time.
 const BATCH: usize = 256;
@@ -30,38 +35,62 @@ pub struct Wanted {
 /// What became of one deleted name. With `EEXIST` another file has the name, and the deleted one is still kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
-    /// From the directory in which the run began.
+    /// From the directory in which the run began. That of a directory which cannot be searched ends in a slash.
     pub path: Vec<u8>,
     pub result: Result<(), Errno>,
 }
 
 /// One run of `shoal undelete`.
 pub struct Undelete {
-    client: Client,
-    caller: Caller,
-    memory: ListingMemory,
-    wanted: Wanted,
-    began: Time,
-    unsearched: Vec<Directory>,
+    run: Run,
+    /// A stack.
+    unsearched: Vec<Unsearched>,
     unrestored: Vec<Candidate>,
     /// For `unrestored`.
     charges: Vec<Charge>,
 }
 
-/// A directory that exists.
+/// What all steps of a run share.
+struct Run {
+    client: Client,
+    caller: Caller,
+    memory: ListingMemory,
+    wanted: Wanted,
+    began: Time,
+    untold: Mutex<Vec<Outcome>>,
+}
+
+/// A directory to search, which need not exist.
 struct Directory {
-    /// Its own id comes first. The rest are of removed directories of the same name, whose files it takes in.
+    /// This directory if it exists, or else the nearest above it that does.
+    base: FileId,
+    /// The removed directories from there down to this one.
+    way: Vec<Arc<Removed>>,
+    /// Under which its deletions are stored, the latest first. It takes in the files of removed directories of its name.
     ids: Vec<FileId>,
     /// Empty, or with a slash at its end.
     path: Vec<u8>,
     depth: usize,
+    is_unsearchable: AtomicBool,
     _charge: Option<Charge>,
+}
+
+/// A removed directory. It comes back if it is wanted itself, or else once something in it is.
+struct Removed {
+    deletion: Deletion,
+    path: Vec<u8>,
+    /// A directory that only leads to the wanted path is not what was asked for.
+    is_on_the_way: bool,
+    /// Its new id, once that has been tried for.
+    remade: futures_util::lock::Mutex<Option<Result<FileId, Errno>>>,
+    is_failure_told: AtomicBool,
 }
 
 /// A name that has been deleted, or that may lead to some.
 struct Candidate {
     dir: Arc<Directory>,
     name: Name,
+    may_be_directory: bool,
     /// The latest first.
     deletions: Vec<Deletion>,
 }
@@ -74,13 +103,14 @@ impl Undelete {
         dir: FileId,
         wanted: Wanted,
     ) -> Self {
+        let (client, caller, memory) = (client.clone(), caller.clone(), memory.clone());
+        let (began, untold) = (client.session().env().now(), Mutex::default());
+        let (way, path, depth, is_unsearchable, _charge) = Default::default();
+        let top =
+            Directory { base: dir, way, ids: vec![dir], path, depth, is_unsearchable, _charge };
         Self {
-            client: client.clone(),
-            caller: caller.clone(),
-            memory: memory.clone(),
-            wanted,
-            began: client.session().env().now(),
-            unsearched: vec![Directory { ids: vec![dir], path: vec![], depth: 0, _charge: None }],
+            run: Run { client, caller, memory, wanted, began, untold },
+            unsearched: vec![(top.into(), None)],
             unrestored: Vec::new(),
             charges: Vec::new(),
         }
@@ -89,157 +119,209 @@ impl Undelete {
     /// Does some more of the work. `None` at its end.
     pub async fn next(&mut self) -> Result<Option<Vec<Outcome>>, Errno> {
         if self.unrestored.is_empty() {
-            let dirs = take_batch(&mut self.unsearched);
-            if dirs.is_empty() {
+            if self.unsearched.is_empty() {
                 return Ok(None);
             }
-            self.charges.clear();
-            (self.unrestored, self.charges) = self.search(dirs).await?;
+            self.search_some().await?;
         }
-        let (batch, mut outcomes) = (take_batch(&mut self.unrestored), Vec::new());
-        let visits = Vec::from_iter(batch.iter().map(|it| self.visit(it)));
-        for visit in join_all(visits).await {
-            let (outcome, subdirectory) = visit?;
-            outcomes.extend(outcome);
-            self.unsearched.extend(subdirectory);
+        let batch = take_batch(&mut self.unrestored);
+        for found in join_all(Vec::from_iter(batch.iter().map(|it| self.run.visit(it)))).await {
+            self.unsearched.extend(found?.into_iter().map(|dir| (dir.into(), None)));
         }
-        Ok(Some(outcomes))
+        Ok(Some(std::mem::take(&mut self.run.untold.lock())))
     }
 
-    async fn search(&self, dirs: Vec<Directory>) -> Result<(Vec<Candidate>, Vec<Charge>), Errno> {
-        let ids = Vec::from_iter(dirs.iter().flat_map(|dir| dir.ids.iter().copied()));
-        let mut searches = Vec::new();
-        for shard in self.client.map().shard_ids() {
-            searches.extend(ids.chunks(BATCH).map(|ids| self.deletions(shard, ids)));
+    async fn search_some(&mut self) -> Result<(), Errno> {
+        self.charges.clear();
+        let mut dirs = take_batch(&mut self.unsearched);
+        dirs.reverse();
+        let window = search(&self.run, &dirs).await?;
+        for ((place, name), history) in window.names {
+            let (dir, may_be_directory) = (dirs[place].0.clone(), history.may_be_directory);
+            let deletions = history.into_deletions();
+            self.unrestored.push(Candidate { dir, name, may_be_directory, deletions });
         }
-        let listings = Vec::from_iter(dirs.iter().map(|dir| self.subdirectories(dir)));
-        let (found, listed) = try_join(try_join_all(searches), try_join_all(listings)).await?;
+        if let Some((place, name)) = window.end {
+            dirs[place].1 = Some(name);
+            self.unsearched.extend(dirs.drain(place..).rev());
+        }
+        self.charges = window.charges;
+        Ok(())
+    }
+}
 
-        let (mut by_dir, mut charges) = (HashMap::<FileId, Vec<Deletion>>::default(), Vec::new());
-        for (page, charge) in found.into_iter().flatten() {
-            charges.push(charge);
-            page.into_iter().for_each(|it| by_dir.entry(it.id.dir).or_default().push(it));
+impl Directory {
+    fn live_id(&self) -> Option<FileId> {
+        self.way.is_empty().then_some(self.base)
+    }
+}
+
+impl Run {
+    /// Whether the deletion is to be undone for its own sake, if it is its name's latest.
+    fn wants(&self, dir: &Directory, deletion: &Deletion) -> bool {
+        !self.is_on_the_way(dir)
+            && !deletion.is_only_a_way
+            && deletion.may_be_undone_by(&self.caller)
+    }
+
+    /// Whether the names in `dir` only lead to the wanted path.
+    fn is_on_the_way(&self, dir: &Directory) -> bool {
+        dir.depth + 1 < self.wanted.path.len()
+    }
+
+    fn tell(&self, path: &[u8], result: Result<(), Errno>) {
+        self.untold.lock().push(Outcome { path: path.into(), result });
+    }
+
+    fn tell_unsearchable(&self, dir: &Directory) {
+        if !dir.is_unsearchable.swap(true, Ordering::Relaxed) {
+            self.tell(&dir.path, Err(Errno::Denied));
         }
-        let mut candidates = Vec::new();
-        for (dir, subdirectories) in dirs.into_iter().map(Arc::new).zip(listed) {
-            let mut names = BTreeMap::from_iter(subdirectories.into_iter().map(|it| (it, vec![])));
-            let only = self.wanted.path.get(dir.depth);
-            for deletion in dir.ids.iter().filter_map(|id| by_dir.remove(id)).flatten() {
-                if only.is_none_or(|name| *name == deletion.name) {
-                    let same_name = names.entry(deletion.name.clone());
-                    same_name.or_insert_with(|| Vec::with_capacity(1)).push(deletion);
-                }
+    }
+
+    /// Restores the latest file of one name, and returns the directories that have or have had the name.
+    ///
+    /// Invariant: an earlier file never stands in for one that cannot come back.
+    async fn visit(&self, candidate: &Candidate) -> Result<Vec<Directory>, Errno> {
+        let Candidate { dir, name, deletions, .. } = candidate;
+        let path = [&dir.path, name.as_bytes()].concat();
+        let latest = deletions.iter().find(|it| self.wants(dir, it));
+        if let Some(file) = latest.filter(|it| it.entry.kind != Kind::Directory) {
+            self.restore_file(dir, file, &path).await;
+        }
+
+        let mut removed =
+            Vec::from_iter(deletions.iter().filter(|it| it.entry.kind == Kind::Directory));
+        let mut found = Vec::new();
+        if let Some(live) = self.live_directory(candidate, !removed.is_empty()).await? {
+            let mut ids = vec![live];
+            if !removed.is_empty()
+                && let Some(access) =
+                    unless_out_of_reach(self.client.directory_access(&self.caller, live).await)?
+            {
+                ids.extend(take_merged(&mut removed, &access));
             }
-            for (name, mut deletions) in names {
-                deletions.sort_by_key(|it: &Deletion| Reverse((it.deleted_at, it.id.serial)));
-                candidates.push(Candidate { dir: dir.clone(), name, deletions });
-            }
+            found.push(self.subdirectory(dir, &path, (live, Vec::new()), ids)?);
         }
-        Ok((candidates, charges))
-    }
-
-    /// All that one shard has for these directories, in pages.
-    async fn deletions(
-        &self,
-        shard: ShardId,
-        mut dirs: &[FileId],
-    ) -> Result<Vec<(Vec<Deletion>, Charge)>, Errno> {
-        let (mut pages, mut first_serial) = (Vec::new(), 0);
-        loop {
-            let since =
-                self.wanted.since.saturating_add(self.client.session().env().now() - self.began);
-            let find = Query::Deletions(FindDeletions { dirs: dirs.into(), first_serial, since });
-            let answer = self.client.query(shard, &self.caller, find).await?;
-            let Answer::Deletions { page, next } = answer else { return Err(Errno::Io) };
-            let charge = self.memory.charge(page.len() * ITEM_BYTES)?;
-            pages.push((page, charge));
-            let Some(next) = next else { return Ok(pages) };
-            dirs = &dirs[dirs.iter().position(|dir| *dir == next.dir).ok_or(Errno::Io)?..];
-            first_serial = next.serial;
-        }
-    }
-
-    /// The caller finds nothing below a directory that they may not read.
-    async fn subdirectories(&self, dir: &Directory) -> Result<Vec<Name>, Errno> {
-        if let Some(name) = self.wanted.path.get(dir.depth) {
-            return Ok(vec![name.clone()]);
-        }
-        let Self { client, caller, memory, .. } = self;
-        let listing = client.list_within(memory, caller, dir.ids[0], Attributes::Ignored).await;
-        let Some(mut listing) = unless_out_of_reach(listing)? else { return Ok(Vec::new()) };
-        let mut names = Vec::new();
-        while let Some(listed) = listing.next().await? {
-            names.extend((listed.entry.kind == Kind::Directory).then_some(listed.name));
-        }
-        Ok(names)
-    }
-
-    /// Restores one name if it can, and returns the directory that the name then stands for.
-    async fn visit(
-        &self,
-        candidate @ Candidate { dir, name, deletions }: &Candidate,
-    ) -> Result<(Option<Outcome>, Option<Directory>), Errno> {
-        let (path, depth) = ([&dir.path, name.as_bytes()].concat(), dir.depth + 1);
-        let tried = self.restore_latest(candidate).await;
-        let ids = match tried {
-            Some((deletion, Ok(()))) if deletion.entry.kind != Kind::Directory => None,
-            _ => unless_out_of_reach(self.directory_ids(dir.ids[0], name, deletions).await)?,
-        };
-        let is_merged = |it: &Deletion| ids.iter().flatten().any(|id| *id == it.entry.file);
-        let result = match tried {
-            Some((deletion, Err(Errno::Exists))) if is_merged(deletion) => None,
-            // A directory that only leads to the path is not what was asked for.
-            Some((_, Ok(()))) if depth < self.wanted.path.len() => None,
-            tried => tried.map(|(_, result)| result),
-        };
-        let subdirectory = ids.map(|ids| {
-            let _charge = Some(self.memory.charge(ITEM_BYTES + path.len())?);
-            Ok(Directory { ids, path: [&path, &b"/"[..]].concat(), depth, _charge })
-        });
-        let subdirectory = subdirectory.transpose()?;
-        Ok((result.map(|result| Outcome { path, result }), subdirectory))
-    }
-
-    /// Tries the latest deletion that the caller may undo, and that has not expired or been undone.
-    async fn restore_latest<'a>(
-        &self,
-        Candidate { dir, deletions, .. }: &'a Candidate,
-    ) -> Option<(&'a Deletion, Result<(), Errno>)> {
-        let is_on_the_way = dir.depth + 1 < self.wanted.path.len();
-        for deletion @ Deletion { id, entry, .. } in deletions {
-            let is_wanted = entry.kind == Kind::Directory || !is_on_the_way;
-            if is_wanted && deletion.may_be_undone_by(&self.caller) {
-                let change = Change::Undelete { id: *id, dir: dir.ids[0] };
-                match self.client.change(entry.file.shard(), &self.caller, change).await {
+        // The wanted one gets the name before any other can.
+        removed.sort_by_key(|it| Some(*it) != latest);
+        while !removed.is_empty() {
+            let deletion = removed.remove(0);
+            let mut ids = vec![deletion.entry.file];
+            ids.extend(take_merged(&mut removed, &deletion.access));
+            let last = Arc::new(Removed {
+                deletion: deletion.clone(),
+                path: path.clone(),
+                is_on_the_way: self.is_on_the_way(dir),
+                remade: None.into(),
+                is_failure_told: false.into(),
+            });
+            let mut place = (dir.base, [&dir.way[..], std::slice::from_ref(&last)].concat());
+            if Some(deletion) == latest
+                && let Some(parent) = self.make_way(dir).await
+            {
+                match self.remake(&last, parent).await {
+                    Ok(id) => place = (id, Vec::new()),
+                    // It came back below level 5, and is elsewhere now. That matters only if it left files behind.
                     Err(Errno::Stale) => {}
-                    result => return Some((deletion, result.map(drop))),
+                    Err(errno) => self.tell_failure(&last, errno),
                 }
             }
+            found.push(self.subdirectory(dir, &path, place, ids)?);
         }
-        None
+        Ok(found)
     }
 
-    /// See [`Directory::ids`].
-    async fn directory_ids(
+    fn subdirectory(
         &self,
-        parent: FileId,
-        name: &Name,
-        deletions: &[Deletion],
-    ) -> Result<Vec<FileId>, Errno> {
-        let entry = self.client.lookup(&self.caller, parent, name).await?;
-        if entry.kind != Kind::Directory {
-            return Err(Errno::NotDirectory);
-        }
-        let mut ids = vec![entry.file];
-        if !deletions.is_empty() {
-            let access = self.client.directory_access(&self.caller, entry.file).await?;
-            let removed = deletions.iter().filter(|it| it.entry.kind == Kind::Directory);
-            ids.extend(
-                removed.filter(|it| is_as_private(&access, &it.access)).map(|it| it.entry.file),
-            );
-        }
-        Ok(ids)
+        parent: &Directory,
+        path: &[u8],
+        (base, way): (FileId, Vec<Arc<Removed>>),
+        ids: Vec<FileId>,
+    ) -> Result<Directory, Errno> {
+        let bytes = ITEM_BYTES + path.len() + size_of_val(&way[..]) + size_of_val(&ids[..]);
+        let _charge = Some(self.memory.charge(bytes)?);
+        let (path, depth) = ([path, b"/"].concat(), parent.depth + 1);
+        Ok(Directory { base, way, ids, path, depth, is_unsearchable: false.into(), _charge })
     }
+
+    /// The directory that has the name now.
+    async fn live_directory(
+        &self,
+        Candidate { dir, name, may_be_directory, .. }: &Candidate,
+        was_directory: bool,
+    ) -> Result<Option<FileId>, Errno> {
+        let Some(parent) = dir.live_id().filter(|_| *may_be_directory || was_directory) else {
+            return Ok(None);
+        };
+        let entry = self.client.lookup(&self.caller, parent, name).await;
+        if entry == Err(Errno::Denied) {
+            self.tell_unsearchable(dir);
+        }
+        Ok(unless_out_of_reach(entry)?.filter(|it| it.kind == Kind::Directory).map(|it| it.file))
+    }
+
+    async fn restore_file(&self, dir: &Directory, deletion: &Deletion, path: &[u8]) {
+        let Some(parent) = self.make_way(dir).await else { return };
+        let result = self.undo(deletion, parent).await;
+        // Another run may have come first.
+        if result != Err(Errno::Stale)
+            || self.client.lookup(&self.caller, parent, &deletion.name).await != Ok(deletion.entry)
+        {
+            self.tell(path, result);
+        }
+    }
+
+    /// Restores the removed directories down to `dir`, and returns its id. Tells of the one that stands in the way.
+    async fn make_way(&self, dir: &Directory) -> Option<FileId> {
+        let mut parent = dir.base;
+        for removed in &dir.way {
+            let remade = self.remake(removed, parent).await;
+            parent = remade.map_err(|errno| self.tell_failure(removed, errno)).ok()?;
+        }
+        Some(parent)
+    }
+
+    fn tell_failure(&self, removed: &Removed, errno: Errno) {
+        if !removed.is_failure_told.swap(true, Ordering::Relaxed) {
+            self.tell(&removed.path, Err(errno));
+        }
+    }
+
+    async fn remake(&self, removed: &Removed, parent: FileId) -> Result<FileId, Errno> {
+        let mut remade = removed.remade.lock().await;
+        if let Some(known) = *remade {
+            return known;
+        }
+        let undone = self.undo(&removed.deletion, parent).await;
+        if undone.is_ok() && !removed.is_on_the_way {
+            self.tell(&removed.path, Ok(()));
+        }
+        // Another run may have come first, and anybody may have taken the name since.
+        let found = self.stand_in(&removed.deletion, parent).await;
+        *remade.insert(found.or_else(|errno| undone.and(Err(errno))))
+    }
+
+    /// The directory that has a removed one's name, if it may take in that one's files.
+    async fn stand_in(&self, deletion: &Deletion, parent: FileId) -> Result<FileId, Errno> {
+        let entry = self.client.lookup(&self.caller, parent, &deletion.name).await?;
+        if entry.kind != Kind::Directory {
+            return Err(Errno::Exists);
+        }
+        let access = self.client.directory_access(&self.caller, entry.file).await?;
+        is_as_private(&access, &deletion.access).then_some(entry.file).ok_or(Errno::Exists)
+    }
+
+    async fn undo(&self, deletion: &Deletion, dir: FileId) -> Result<(), Errno> {
+        let change = Change::Undelete { id: deletion.id, dir };
+        self.client.change(deletion.entry.file.shard(), &self.caller, change).await.map(drop)
+    }
+}
+
+/// Takes out the removed directories whose files one with this `access` may have, and returns their ids.
+fn take_merged(removed: &mut Vec<&Deletion>, access: &Access) -> Vec<FileId> {
+    let merged = removed.extract_if(.., |it| is_as_private(access, &it.access));
+    merged.map(|it| it.entry.file).collect()
 }
 
 /// Whether a `new` directory lets in nobody whom the `old` one kept out. Else anybody could make a directory under

@@ -224,6 +224,7 @@ impl Writer<'_> {
                 crate::policies::set_graces(self.store, account, graces)
             }),
             Record::Joined(limits) => self.shard.ledger.join(self.store, limits),
+            Record::Retentions(all) => self.shard.ledger.join_retentions(self.store, all),
             Record::CountShards(shards) => self.shard.ledger.count_shards(self.store, shards),
             Record::Readers(sessions) => {
                 for session in sessions.into_iter().filter(|it| !self.shard.fences.has_ended(*it)) {
@@ -389,6 +390,7 @@ impl Writer<'_> {
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => self.add_link(file, None),
             Step::Keep(keep) => self.keep(keep),
+            Step::Succeed { old, heir } => self.succeed(old, heir),
             Step::Restore { id, project, .. } => self.restore(id, project),
             Step::Unlink(file) | Step::Replaced(file) => {
                 let has_joined = self.shard.ledger.standing().has_joined;

@@ -27,6 +27,8 @@ pub enum Probe {
     Stripe(FileId, u16),
     /// From level 4 on. An inode's change time.
     Changed(FileId),
+    /// From level 5 on. As `Name`, with the version that its stripe has at that instant.
+    Binding(FileId, Name),
 }
 
 /// The answer to the [`Probe`] of the same name.
@@ -40,6 +42,7 @@ pub enum Fact {
     /// With the stripe's version. `None` if it is gone, or has too many names to move.
     Stripe(Option<(u64, Vec<(Name, Entry)>)>),
     Changed(Option<Timestamp>),
+    Binding(Option<Entry>, u64),
 }
 
 /// All that the rules need to know of an inode.
@@ -81,6 +84,9 @@ impl Probe {
         match self {
             Self::Node(file) => Fact::Node(view.attr(*file).as_ref().map(Summary::from)),
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
+            Self::Binding(dir, name) => {
+                Fact::Binding(view.entry(*dir, name), view.attr(*dir).map_or(0, |it| it.version))
+            }
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
             Self::Changed(file) => Fact::Changed(view.attr(*file).map(|attr| attr.changed)),
             Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),

@@ -82,6 +82,7 @@ pub struct Ledger {
     allowances: BTreeMap<Account, Allowance>,
     round: Stamp,
     standing: Standing,
+    longest_retention: Duration,
     /// The rows that the entry being applied has altered. Each is written once, at its end.
     unsaved_use: BTreeSet<[Account; 3]>,
     unsaved_allowances: BTreeSet<Account>,
@@ -135,6 +136,7 @@ impl Ledger {
             allowances: ALLOWANCES.all(store, &()).into_iter().collect(),
             round: QUOTA_ROUND.get(store, &()).unwrap_or_default(),
             standing: QUOTA_STANDING.get(store, &()).unwrap_or_default(),
+            longest_retention: View(store).longest_retention(),
             ..Self::default()
         }
     }
@@ -142,6 +144,11 @@ impl Ledger {
     /// The latest that it has applied.
     pub fn round(&self) -> Stamp {
         self.round
+    }
+
+    /// See [`View::longest_retention`], which takes a scan.
+    pub fn longest_retention(&self) -> Duration {
+        self.longest_retention
     }
 
     pub fn standing(&self) -> Standing {
@@ -315,10 +322,10 @@ impl Ledger {
             self.allowances.entry(account).and_modify(|allowance| allowance.left += more);
             self.unsaved_allowances.insert(account);
         }
-        for Count { account, limit, is_recall, retention } in round.counts {
-            if let Some(time) = retention {
-                RETENTIONS.put(store, &account.id(), &(account.id(), time));
-            }
+        let retentions =
+            round.counts.iter().filter_map(|it| Some((it.account.id(), it.retention?)));
+        self.set_retentions(store, retentions.collect());
+        for Count { account, limit, is_recall, .. } in round.counts {
             let known = self.allowances.get(&account).map(|it| it.limit);
             if account.holds_defaults() && known.unwrap_or(Amount::UNLIMITED) != limit {
                 self.recall_kind(account, limit);
@@ -331,6 +338,19 @@ impl Ledger {
                 self.allowances.insert(account, Allowance::spent(limit));
             }
             self.unsaved_allowances.insert(account);
+        }
+    }
+
+    /// A round that has come first has the later word.
+    pub(crate) fn join_retentions(&mut self, store: &mut dyn Store, mut all: Vec<(u32, Duration)>) {
+        all.retain(|(project, _)| RETENTIONS.get(store, project).is_none());
+        self.set_retentions(store, all);
+    }
+
+    fn set_retentions(&mut self, store: &mut dyn Store, all: Vec<(u32, Duration)>) {
+        all.iter().for_each(|row| RETENTIONS.put(store, &row.0, row));
+        if !all.is_empty() {
+            self.longest_retention = View(store).longest_retention();
         }
     }
 

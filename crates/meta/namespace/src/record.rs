@@ -84,6 +84,8 @@ pub enum Record {
     ExpireDeletions(Vec<DeletionId>),
     /// From level 4 on. Makes garbage of some more of the retained objects that no backup needs.
     ReleaseRetained,
+    /// From level 5 on, just before `Joined`: for how long these projects keep deleted files.
+    Retentions(Vec<(u32, std::time::Duration)>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

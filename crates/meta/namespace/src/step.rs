@@ -139,6 +139,11 @@ pub enum Step {
     /// From level 4 on, as is the next.
     Backup(BackupStep),
     Repair(Repair),
+    /// From level 5 on. The restored directory `heir` takes over what was deleted in `old`.
+    Succeed {
+        old: FileId,
+        heir: FileId,
+    },
 }
 
 /// What only `fsck --repair` does.
@@ -298,6 +303,7 @@ impl Step {
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Keep(_)
+            | Self::Succeed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }
             | Self::AllowWidening(_)

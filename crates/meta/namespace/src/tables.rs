@@ -93,10 +93,16 @@ pub const RETENTIONS: Table<u32, (u32, Duration)> = Table::new(b't');
 pub const DELETIONS: Table<DeletionId, Deletion> = Table::new(b'y');
 /// The same, by project and time.
 pub const EXPIRIES: Table<ExpiryKey, Dated> = Table::new(b'Y');
-/// For each kept inode, the deletion of its last name.
+/// For each kept inode, the deletion of its last name, if that has no filing.
 pub const KEEPERS: Table<FileId, DeletionId> = Table::new(b'k');
 /// Each kept directory's home as `REMAINS` has it, until the directory is restored.
 pub const KEPT_DIRECTORIES: Table<FileId, (Attr, BTreeMap<Bytes, Bytes>)> = Table::new(b'K');
+/// From level 5 on, as are the next two. How many deletions with a filing refer to each inode, if any do.
+pub const KEPT_NAMES: Table<FileId, u64> = Table::new(b'N');
+/// The new id of each restored directory, for as long as the deletion of the old one stays.
+pub const HEIRS: Table<FileId, FileId> = Table::new(b'I');
+/// The same the other way round.
+pub const FOREBEARS: Table<FileId, FileId> = Table::new(b'F');
 
 /// The last change in each slot of each session, and what came of it.
 pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
@@ -336,6 +342,9 @@ fn it_is_encoded_as_listed() {
     check(EXPIRIES);
     check(KEEPERS);
     check(KEPT_DIRECTORIES);
+    check(KEPT_NAMES);
+    check(HEIRS);
+    check(FOREBEARS);
     check(REPLIES);
     check(PREPARED);
     check(DECISIONS);

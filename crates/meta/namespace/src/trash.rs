@@ -5,25 +5,35 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::undelete::{Deletion, DeletionId, FindDeletions, Orphan};
-use shoal_proto::{Entry, Errno, FileId, Kind, Name, Timestamp};
+use shoal_proto::undelete::{Deletion, DeletionId, Filing, FindDeletions};
+use shoal_proto::{Entry, Errno, FileId, HashSet, Kind, Name, Timestamp};
 
 use crate::View;
 use crate::fact::MAX_LINKS;
 use crate::tables::{
-    DELETIONS, EXPIRIES, KEPT_DIRECTORIES, OBJECTS, RETENTION_SETTINGS, RETENTIONS,
+    DELETIONS, EXPIRIES, FOREBEARS, HEIRS, KEEPERS, KEPT_DIRECTORIES, KEPT_NAMES, OBJECTS,
+    RETENTION_SETTINGS, RETENTIONS,
 };
 use crate::view::until;
 
 /// A name that a change removes, in a project that keeps deleted files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Keep {
     pub dir: FileId,
     pub name: Name,
     pub entry: Entry,
     pub project: u32,
     pub deleted_by: u32,
+    #[serde(skip)]
+    pub filing: Option<Filing>,
 }
+
+shoal_proto::optional_fields!(Keep { filing });
+
+/// Stands for a project in `EXPIRIES`. A removed directory is the only way to what was deleted below it, in whichever
+/// project. So from level 5 on every directory is filed here, and stays for the longest retention time of all.
+const WAYS: u32 = u32::MAX;
 
 /// A deletion, and its time.
 pub type Dated = (DeletionId, Timestamp);
@@ -32,7 +42,12 @@ pub type Dated = (DeletionId, Timestamp);
 pub(crate) type ExpiryKey = (u32, (u64, u64));
 
 pub(crate) fn expiry_key(deletion: &Deletion) -> ExpiryKey {
-    (deletion.project, order((deletion.id, deletion.deleted_at)))
+    let project = match deletion.filing {
+        Some(_) if deletion.entry.kind == Kind::Directory => WAYS,
+        Some(filing) => filing.project,
+        None => deletion.project,
+    };
+    (project, order((deletion.id, deletion.deleted_at)))
 }
 
 fn order((id, time): Dated) -> (u64, u64) {
@@ -52,7 +67,15 @@ impl View<'_> {
 
     /// Each project under which deletions may be filed, and when they expire.
     pub fn expiry_times(self) -> Vec<(u32, Duration)> {
-        self.retentions()
+        let mut all = self.retentions();
+        let longest = all.iter().map(|(_, time)| *time).max();
+        all.retain(|(project, _)| *project != WAYS);
+        all.extend(longest.map(|time| (WAYS, time)));
+        all
+    }
+
+    pub fn longest_retention(self) -> Duration {
+        self.retentions().into_iter().map(|(_, time)| time).max().unwrap_or_default()
     }
 
     /// On the quota master: what an operator has last set.
@@ -64,6 +87,22 @@ impl View<'_> {
         DELETIONS.get(self.0, &id)
     }
 
+    /// Whether a deletion keeps this inode from being removed when it has no name.
+    pub(crate) fn is_kept(self, file: FileId) -> bool {
+        KEPT_NAMES.get(self.0, &file).is_some() || KEEPERS.get(self.0, &file).is_some()
+    }
+
+    /// The ids that a directory had before it was removed and restored, the latest first.
+    pub fn forebears(self, dir: FileId) -> Vec<FileId> {
+        let (mut line, mut seen) = (Vec::new(), HashSet::from_iter([dir]));
+        while let Some(old) = FOREBEARS.get(self.0, line.last().unwrap_or(&dir))
+            && seen.insert(old)
+        {
+            line.push(old);
+        }
+        line
+    }
+
     /// The deletion, if its file can still get the name back.
     pub(crate) fn undoable(self, id: DeletionId) -> Result<Deletion, Errno> {
         let deletion = self.deletion(id).ok_or(Errno::Stale)?;
@@ -73,8 +112,10 @@ impl View<'_> {
         }
         let inode = self.inode(file).ok_or(Errno::Stale)?;
         match inode.attr.links {
-            0 if inode.attr.orphan == Orphan::Doomed => Err(Errno::Stale),
-            links if links + inode.reserved_links >= MAX_LINKS => Err(Errno::TooManyLinks),
+            0 if !self.is_kept(file) => Err(Errno::Stale),
+            links if links.saturating_add(inode.reserved_links) >= MAX_LINKS => {
+                Err(Errno::TooManyLinks)
+            }
             _ if inode.attr.is_immutable => Err(Errno::NotPermitted),
             _ => Ok(deletion),
         }
@@ -97,7 +138,20 @@ impl View<'_> {
             });
         }
         let next = page.drain(PAGE_ITEMS.min(page.len())..).next().map(|it| it.id);
-        page.retain(|it| it.deleted_at + find.since >= now);
+        page.retain_mut(|deletion| {
+            let Deletion { entry, filing, deleted_at, .. } = *deletion;
+            if !find.knows_level_5 {
+                deletion.filing = None;
+            } else if entry.kind == Kind::Directory {
+                if HEIRS.get(self.0, &entry.file).is_some() {
+                    return false;
+                }
+                let time = filing.map(|it| self.retention(it.project));
+                deletion.is_only_a_way =
+                    time.is_some_and(|it| it.is_zero() || deleted_at + it < now);
+            }
+            deleted_at + find.since >= now
+        });
         (page, next)
     }
 

@@ -43,7 +43,7 @@ impl Footprint {
                 self.claims.push((Subject::Node(file), Shared));
             }
             Step::Expect(Probe::Parent(dir), _) => self.claims.push((Subject::Parent(dir), Shared)),
-            Step::Expect(Probe::Name(dir, ref name), _) => {
+            Step::Expect(Probe::Name(dir, ref name) | Probe::Binding(dir, ref name), _) => {
                 self.claims.push((Subject::Name(dir, name_key.hash(name)), Shared));
             }
             Step::Expect(Probe::Empty(dir) | Probe::Stripe(dir, _), _) => {
@@ -91,6 +91,8 @@ impl Footprint {
             }
             // It comes with the step that takes the name away.
             Step::Keep(_) => {}
+            // It comes with the step that restores the directory.
+            Step::Succeed { .. } => {}
             Step::Restore { file, .. } => self.take_whole(file),
             Step::Lock(file, _) => self.claims.push((Subject::Node(file), Shared)),
             Step::Split { dir, .. } => {

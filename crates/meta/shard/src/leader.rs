@@ -364,7 +364,8 @@ impl Turn<'_, '_> {
             Message::Surveyed(stamp, usage) => {
                 self.leader.quotas.surveyor.on_answer(from, stamp, usage)
             }
-            Message::Limits(limits) => self.on_limits(limits),
+            Message::Limits(limits) => self.on_limits(limits, Vec::new()),
+            Message::Terms(limits, retentions) => self.on_limits(limits, retentions),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),
             Message::Holdings(round, holdings) => {

@@ -88,7 +88,9 @@ impl Turn<'_, '_> {
     pub fn advance_probe(&mut self, id: OpId, op: &mut ProbeOp) -> Result<(), Blocked> {
         for probe in &op.probes {
             let key = match *probe {
-                Probe::Name(dir, ref name) => LockKey::Name(dir, self.config.name_key.hash(name)),
+                Probe::Name(dir, ref name) | Probe::Binding(dir, ref name) => {
+                    LockKey::Name(dir, self.config.name_key.hash(name))
+                }
                 Probe::Node(file) | Probe::Linkable(file) => LockKey::Access(file),
                 Probe::Empty(it) | Probe::Parent(it) | Probe::Changed(it) => LockKey::Inode(it),
                 Probe::Stripe(dir, _) => {

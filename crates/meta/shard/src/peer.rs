@@ -46,6 +46,8 @@ pub enum Message {
     /// From the quota master, from level 4 on: what do the accounts from this one on use?
     Survey(Stamp, Account),
     Surveyed(Stamp, Vec<Usage>),
+    /// From level 5 on. As `Limits`, with the projects' retention times.
+    Terms(Vec<(Account, Amount)>, Vec<(u32, std::time::Duration)>),
 }
 
 #[test]

@@ -378,6 +378,7 @@ impl Turn<'_, '_> {
                 Answer::Usage(Vec::from_iter(self.project_room(id, reader.arrived, project)?))
             }
             Query::Deletions(ref find) => self.find_deletions(id, reader, find)?,
+            Query::Forebears(ref dirs) => self.answer_forebears(dirs)?,
             Query::Retention(project) => Answer::Retention(self.view().retention(project)),
             Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused)?,
             Query::Snapshot { began, ref step } => {

@@ -191,6 +191,14 @@ impl Turn<'_, '_> {
         may_get_room.then_some(Answer::Done).ok_or(Errno::NoSpace)
     }
 
+    pub fn answer_forebears(&self, dirs: &[FileId]) -> Result<Answer, Errno> {
+        if dirs.len() > PAGE_ITEMS {
+            return Err(Errno::Invalid);
+        }
+        let lines = dirs.iter().map(|dir| (*dir, self.view().forebears(*dir)));
+        Ok(Answer::Forebears(lines.filter(|(_, line)| !line.is_empty()).collect()))
+    }
+
     /// An unlink may have been acknowledged while its step here is only prepared, so this waits for those.
     pub fn find_deletions(&mut self, id: OpId, reader: &Reader, find: &FindDeletions) -> Answering {
         if find.dirs.len() > PAGE_ITEMS {

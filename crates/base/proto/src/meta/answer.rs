@@ -111,6 +111,8 @@ pub enum Answer {
     Retention(Duration),
     Snapshot(SnapshotPage),
     Capability(Capability),
+    /// For each directory that has any, the latest first.
+    Forebears(Vec<(FileId, Vec<FileId>)>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.

@@ -173,6 +173,9 @@ pub enum Query {
     /// From level 4 on. Lets a regular file's owner compact it, whatever its mode, and even while it
     /// runs. Answer: `Capability`.
     Migrate(FileId),
+    /// From level 5 on. The ids that these directories, whose home is here, had before they were removed and
+    /// restored. Answer: `Forebears`.
+    Forebears(Vec<FileId>),
 }
 
 impl Query {

@@ -28,6 +28,9 @@ impl Writer<'_> {
                 // It has been restored since the leader chose it.
                 _ if inode.attr.links > 0 => {}
                 Orphan::Unnamed if inode.reserved_links > 0 => self.begin_grace(file),
+                _ if self.header.last_deletion > 0 && self.view().is_kept(file) => {
+                    self.shelve(inode)
+                }
                 Orphan::Doomed | Orphan::Unnamed => self.remove(inode),
                 Orphan::Kept | Orphan::Shelved => self.shelve(inode),
             }

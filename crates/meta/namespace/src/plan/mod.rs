@@ -12,6 +12,8 @@ mod orders;
 mod stripes;
 mod trash;
 
+use std::time::Duration;
+
 use shoal_proto::level::Level;
 use shoal_proto::meta::Change;
 use shoal_proto::quota::{QUOTA_MASTER, SetLimit, SetPolicy};
@@ -63,6 +65,8 @@ pub struct Setting<'a> {
     pub may_widen: bool,
     /// A new directory gets this shard for its home.
     pub keeps_new_directory: bool,
+    /// Of all projects. With zero no name is kept.
+    pub longest_retention: Duration,
     pub is_short_of_space: bool,
 }
 
@@ -180,6 +184,8 @@ struct Place<'a> {
     summary: Summary,
     name: &'a Name,
     entry: Option<Entry>,
+    /// Of its stripe along with `entry`, if that is on another shard and the name may be kept.
+    version: Option<u64>,
 }
 
 struct Planner<'a> {
@@ -201,16 +207,28 @@ use ask;
 
 impl Planner<'_> {
     fn ask(&mut self, shard: ShardId, probe: Probe) -> Planned<Fact> {
-        let fact = if shard == self.setting.shard {
-            probe.read(self.setting.view)
-        } else if let Some(guess) = probe.guess().filter(|_| self.setting.attempts == 0) {
-            guess
-        } else {
-            self.gather([(shard, probe.clone())])?;
-            self.setting.heard[&(shard, probe.clone())].clone()
+        let may_guess = shard != self.setting.shard && self.setting.attempts == 0;
+        let fact = match probe.guess().filter(|_| may_guess) {
+            Some(guess) => guess,
+            None => self.read(shard, probe.clone())?,
         };
         self.steps.push((shard, Step::Expect(probe, fact.clone())));
         Ok(fact)
+    }
+
+    /// As [`Self::ask`], but the plan does not rest on the fact.
+    fn read(&self, shard: ShardId, probe: Probe) -> Planned<Fact> {
+        if shard == self.setting.shard {
+            return Ok(probe.read(self.setting.view));
+        }
+        self.gather([(shard, probe.clone())])?;
+        Ok(self.setting.heard[&(shard, probe)].clone())
+    }
+
+    /// An inode as it has lately been. A plan that rested on that would not commute with unlinks of its other names.
+    fn glance(&self, file: FileId) -> Planned<Option<Summary>> {
+        let fact = self.read(file.shard(), Probe::Node(file))?;
+        Ok(if let Fact::Node(node) = fact { node } else { None })
     }
 
     /// Halts for all of these that are unknown at once, instead of for one after another.
@@ -259,8 +277,11 @@ impl Planner<'_> {
     }
 
     fn place<'n>(&mut self, shard: ShardId, dir: FileId, name: &'n Name) -> Planned<Place<'n>> {
-        if shard != self.setting.shard {
-            self.gather([(shard, Probe::Node(dir)), (shard, Probe::Name(dir, name.clone()))])?;
+        let is_elsewhere = shard != self.setting.shard;
+        let probe =
+            if is_elsewhere && self.files_deletions() { Probe::Binding } else { Probe::Name };
+        if is_elsewhere {
+            self.gather([(shard, Probe::Node(dir)), (shard, probe(dir, name.clone()))])?;
         }
         let summary = ask!(self, shard, Node(dir)).ok_or(Errno::NotFound)?;
         require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
@@ -268,8 +289,14 @@ impl Planner<'_> {
             return Err(Stop::Halt(Halt::Moved(summary.stripes)));
         }
         self.may(&summary, Rights::EXECUTE)?;
-        let entry = ask!(self, shard, Name(dir, name.clone()));
-        Ok(Place { shard, dir, summary, name, entry })
+        let (entry, version) = match self.read(shard, probe(dir, name.clone()))? {
+            Fact::Name(entry) => (entry, None),
+            Fact::Binding(entry, version) => (entry, Some(version)),
+            other => unreachable!("{other:?} answers another probe"),
+        };
+        // The plan does not rest on the version, which any other name of the stripe moves.
+        self.steps.push((shard, Step::Expect(Probe::Name(dir, name.clone()), Fact::Name(entry))));
+        Ok(Place { shard, dir, summary, name, entry, version })
     }
 
     fn may(&self, node: &Summary, rights: Rights) -> Planned<()> {
@@ -279,17 +306,12 @@ impl Planner<'_> {
 
     /// The step that unlinks or renames `file` checks this too, so only a plan that has failed once looks.
     fn require_mutable(&mut self, file: FileId) -> Planned<()> {
-        let Setting { shard, attempts, level, view, heard, .. } = *self.setting;
-        if attempts == 0 || level < Level::FOUR {
+        if self.setting.attempts == 0 || self.setting.level < Level::FOUR {
             return Ok(());
         }
-        let asked = (file.shard(), Probe::Node(file));
-        self.gather([asked.clone()])?;
-        // Only a refusal rests on the fact, or unlinks of one file's names would no longer commute.
-        match if asked.0 == shard { asked.1.read(view) } else { heard[&asked].clone() } {
-            Fact::Node(Some(node)) if node.is_immutable => {
-                self.node(file).and(Err(Errno::NotPermitted.into()))
-            }
+        // Only a refusal rests on the fact.
+        match self.glance(file)? {
+            Some(node) if node.is_immutable => self.node(file).and(Err(Errno::NotPermitted.into())),
             _ => Ok(()),
         }
     }

@@ -122,7 +122,7 @@ impl Planner<'_> {
         require(only.is_none_or(|file| file == entry.file), Errno::Stale)?;
         self.may_alter(&place)?;
         self.discard(entry, as_directory, Step::Unlink)?;
-        self.keep(&place);
+        self.keep(&place)?;
         self.bind(&place, None);
         Ok(Outcome::Done)
     }
@@ -145,9 +145,11 @@ impl Planner<'_> {
             repeats += usize::from(is_of_dir);
             !is_of_dir || repeats == 1
         });
+        let doubtful = places.iter().filter(|(place, _)| self.may_be_kept_longer(place));
+        self.gather(doubtful.map(|(_, file)| (file.shard(), Probe::Node(*file))))?;
         for (place, file) in places {
             self.steps.push((file.shard(), Step::Unlink(file)));
-            self.keep(&place);
+            self.keep(&place)?;
             self.bind(&place, None);
         }
         Ok(Outcome::Done)
@@ -168,7 +170,7 @@ impl Planner<'_> {
         });
         if let Expiry::Remove { .. } = expiry {
             self.steps.push((file.shard(), Step::Unlink(file)));
-            self.keep(&place);
+            self.keep(&place)?;
             self.bind(&place, None);
         }
         Ok(Outcome::Done)
@@ -199,7 +201,7 @@ impl Planner<'_> {
         }
         if let (Some(replaced), None) = (to.entry, returning) {
             self.discard(replaced, moving.kind == Kind::Directory, Step::Replaced)?;
-            self.keep(&to);
+            self.keep(&to)?;
         }
         self.steps.extend(renamed);
         self.bind(&from, returning);
@@ -313,6 +315,7 @@ mod tests {
                 serial,
                 may_widen: false,
                 keeps_new_directory: false,
+                longest_retention: Default::default(),
                 is_short_of_space: false,
             };
             setting.change(SessionId(1), &Caller::root(), &create).unwrap().outcome

@@ -63,7 +63,7 @@ impl Planner<'_> {
         };
         let node = ask!(self, file.shard(), Node(*file));
         require(node.is_none_or(|node| node.is_unlinked || node.kind != kind), Errno::Stale)?;
-        self.bind(&Place { shard, dir, summary, name, entry }, None);
+        self.bind(&Place { shard, dir, summary, name, entry, version: None }, None);
         Ok(Outcome::Done)
     }
 

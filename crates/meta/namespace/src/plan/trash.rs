@@ -1,25 +1,55 @@
 //! The rules for keeping deleted files, and for restoring them.
 
 use bytes::Bytes;
+use shoal_proto::level::Level;
 use shoal_proto::meta::XattrMode;
-use shoal_proto::undelete::{Deletion, DeletionId};
+use shoal_proto::undelete::{Deletion, DeletionId, Filing};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
 
-use super::{Place, Planned, Planner, require};
+use super::{Place, Planned, Planner, Setting, require};
 use crate::tables::KEPT_DIRECTORIES;
 use crate::{Inode, Keep, Outcome, Step};
 
 impl Planner<'_> {
     /// Must follow the steps that take the name at `place` from its inode.
-    pub(super) fn keep(&mut self, place: &Place<'_>) {
+    pub(super) fn keep(&mut self, place: &Place<'_>) -> Planned<()> {
+        let Some(entry) = place.entry.filter(|_| !self.setting.longest_retention.is_zero()) else {
+            return Ok(());
+        };
         let project = place.summary.access.project;
-        if let Some(entry) = place.entry
-            && !self.setting.view.retention(project).is_zero()
-        {
+        let filing = self.files_deletions().then(|| self.filing(place, entry.file)).transpose()?;
+        let may_be_a_way = filing.is_some() && entry.kind == Kind::Directory;
+        let time = self.setting.view.retention(filing.map_or(project, |it| it.project));
+        if may_be_a_way || !time.is_zero() {
             let (dir, name, deleted_by) = (place.dir, place.name.clone(), self.caller.uid);
-            let keep = Keep { dir, name, entry, project, deleted_by };
+            let keep = Keep { dir, name, entry, project, deleted_by, filing };
             self.steps.push((entry.file.shard(), Step::Keep(keep)));
         }
+        Ok(())
+    }
+
+    /// Whether a name that goes may be kept with a [`Filing`].
+    pub(super) fn files_deletions(&self) -> bool {
+        self.setting.level >= Level::FIVE && !self.setting.longest_retention.is_zero()
+    }
+
+    /// Whether an inode's own project might keep it for longer than that of its directory at `place` does.
+    pub(super) fn may_be_kept_longer(&self, place: &Place<'_>) -> bool {
+        let Setting { view, longest_retention, .. } = *self.setting;
+        self.files_deletions() && view.retention(place.summary.access.project) < longest_retention
+    }
+
+    fn filing(&self, place: &Place<'_>, file: FileId) -> Planned<Filing> {
+        let (view, mut project) = (self.setting.view, place.summary.access.project);
+        if self.may_be_kept_longer(place)
+            && let Some(node) = self.glance(file)?
+            && view.retention(node.access.project) > view.retention(project)
+        {
+            project = node.access.project;
+        }
+        let own_version = || view.attr(place.dir).map_or(0, |it| it.version);
+        let version = place.version.unwrap_or_else(own_version);
+        Ok(Filing { project, rank: (place.summary.stripes.count(), version) })
     }
 
     /// Gives a deleted file its name again, in `dir`. The file's shard coordinates that, because only a
@@ -41,6 +71,9 @@ impl Planner<'_> {
         let (file, project) = (deletion.entry.file, self.project_after(&deletion, &place)?);
         let (entry, outcome) = if deletion.entry.kind == Kind::Directory {
             let attr = self.remake_directory(file, dir, project)?;
+            if self.setting.level >= Level::FIVE {
+                self.here(Step::Succeed { old: file, heir: attr.file })?;
+            }
             (attr.entry(), Outcome::Created { dir: place.summary.clone().into(), attr })
         } else {
             (deletion.entry, Outcome::Done)

@@ -395,6 +395,7 @@ impl Turn<'_, '_> {
             serial: op.serial,
             may_widen: self.config.may_widen() && self.cx.now < op.began + WIDENING_TIME,
             keeps_new_directory: op.expects_crowd,
+            longest_retention: self.namespace.ledger().longest_retention(),
             is_short_of_space: self.cx.is_short_of_space,
         };
         match &op.task {

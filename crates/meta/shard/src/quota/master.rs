@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_namespace::{Count, Record, Round, View};
+use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, Grace, QUOTA_MASTER};
@@ -269,9 +270,18 @@ impl Turn<'_, '_> {
         let accounts = self.view().accounts_with_policies().into_iter();
         let mut limits =
             Vec::from_iter(accounts.map(|it| (it, self.view().policy(it).working_limit())));
+        let retentions = Vec::from_iter(limits.iter().filter_map(|(account, _)| match *account {
+            Account::Project(project) => Some((project, self.view().retention_setting(project)?)),
+            _ => None,
+        }));
         limits.retain(|(_, limit)| *limit != Amount::UNLIMITED);
+        // The next round tells the times too, but it may wait for a shard that is down.
+        let terms = match self.config.level >= Level::FIVE && !retentions.is_empty() {
+            true => Message::Terms(limits, retentions),
+            false => Message::Limits(limits),
+        };
         for shard in std::mem::take(&mut self.leader.quotas.master.joiners) {
-            self.send(shard, Message::Limits(limits.clone()));
+            self.send(shard, terms.clone());
         }
     }
 }

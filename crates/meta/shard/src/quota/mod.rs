@@ -6,6 +6,7 @@ mod survey;
 mod unlinked;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 pub use master::Master;
 use serde::{Deserialize, Serialize};
@@ -73,8 +74,11 @@ impl Turn<'_, '_> {
         self.namespace.ledger().standing().has_joined
     }
 
-    pub fn on_limits(&mut self, limits: Vec<(Account, Amount)>) {
+    pub fn on_limits(&mut self, limits: Vec<(Account, Amount)>, retentions: Vec<(u32, Duration)>) {
         if !self.namespace.ledger().standing().has_joined {
+            if !retentions.is_empty() {
+                self.leader.log.note(Record::Retentions(retentions));
+            }
             self.leader.log.note(Record::Joined(limits));
         }
     }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::full_disks::FullDisks;
-use shoal_proto::meta::{Change, Query, Refusal};
+use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
+use shoal_proto::undelete::{Deletion, FindDeletions};
 use shoal_proto::{Errno, FileId, Kind, ShardId};
 use shoal_shard::Input;
 
@@ -60,6 +61,7 @@ fn on_a_full_metadata_disk_a_create_waits_for_another_shards_kept_files() {
         world.pass(TRASH_PERIOD);
         world.answer_recalls();
     }
+    world.pass(TRASH_PATIENCE);
     assert_eq!(world.finish(&call).0, Err(Errno::NoSpace.into()));
 }
 
@@ -146,4 +148,50 @@ fn a_failover_neither_ends_a_writers_wait_nor_doubles_it() {
     world.fail_over(ShardId(0));
     assert!(be_refused_for(&mut world, TRASH_PATIENCE / 4));
     assert!(!is_there(&world, file));
+}
+
+fn deletions_in(world: &mut World, dir: FileId, knows_level_5: bool) -> Vec<Deletion> {
+    let find =
+        FindDeletions { dirs: vec![dir], first_serial: 0, since: TRASH_PATIENCE, knows_level_5 };
+    let shards = world.shards();
+    let ask = |shard| match world.query(shard, Query::Deletions(find.clone())) {
+        Ok(Answer::Deletions { page, next: None }) => page,
+        other => panic!("{other:?}"),
+    };
+    shards.flat_map(ask).collect()
+}
+
+#[test]
+fn the_deletions_of_a_name_rank_as_they_happened_on_whichever_shards() {
+    let mut world = keeping_world(4);
+    let (results, drafts) = (world.mkdir(ROOT, "results"), world.split_dir(ROOT, "drafts"));
+    let mut files = Vec::new();
+    for turn in 0..20 {
+        files.push(world.make(drafts, &turn.to_string(), Kind::File).attr.file);
+        world.change(rename(drafts, &turn.to_string(), results, "result")).unwrap();
+        if turn % 3 == 1 {
+            world.change(Change::Unlink { dir: results, name: name("result") }).unwrap();
+        }
+        if turn == 9 {
+            world.change(Change::Split { dir: results, stripes: 0 }).unwrap();
+        }
+    }
+    let mut deletions = deletions_in(&mut world, results, true);
+    deletions.sort_by_key(|it| it.filing.unwrap().rank);
+    assert_eq!(Vec::from_iter(deletions.iter().map(|it| it.entry.file)), files);
+    let for_old_mount = deletions_in(&mut world, results, false);
+    assert!(for_old_mount.len() == 20 && for_old_mount.iter().all(|it| it.filing.is_none()));
+}
+
+#[test]
+fn a_new_shard_knows_the_retention_times_as_soon_as_it_takes_changes() {
+    let mut world = keeping_world(2);
+    // No round of the quota master's can end.
+    world.deaf = Some(ShardId(1));
+    world.change(Change::SetLimit(SetLimit::hard(Account::User(5), None, Some(9)))).unwrap();
+    world.pass(TRASH_PERIOD);
+    let new = world.add_shard();
+    world.tell_of_shards(ShardId(0), 3);
+    world.pass(4 * TRASH_PERIOD);
+    assert_eq!(world.view(new).retention(0), world.view(ShardId(0)).retention(0));
 }

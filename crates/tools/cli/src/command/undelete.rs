@@ -70,23 +70,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     while let Some(Outcome { path, result }) =
         outcomes.read().context("stopped early; the same command restores the rest")?
     {
+        let failure = result.err().map(|errno| explain_failure(&path, errno));
         let path = escaped(&top.join(OsStr::from_bytes(&path)));
         match result {
             Ok(()) => summary.restored += 1,
             Err(Errno::Exists) => summary.taken += 1,
             Err(_) => summary.failed += 1,
         }
-        match result {
-            Ok(()) if args.verbose => progress.suspend(|| printed(writeln!(stdout(), "{path}")))?,
-            Ok(()) => progress.inc(1),
-            Err(errno) => progress.suspend(|| eprintln!("shoal: {path}: not restored: {errno}")),
+        match failure {
+            None if args.verbose => progress.suspend(|| printed(writeln!(stdout(), "{path}")))?,
+            None => progress.inc(1),
+            Some(why) => progress.suspend(|| eprintln!("shoal: {path}: {why}")),
         }
     }
     drop(progress);
     args.output.print(&summary)?;
 
     let Summary { restored, taken, failed } = summary;
-    ensure!(failed == 0, "some files were not restored, and are still kept");
+    ensure!(failed == 0, "not everything was restored");
     ensure!(
         restored > 0 || taken == 0,
         "nothing is overwritten, so move the other file away first"
@@ -120,6 +121,17 @@ fn starting_point(path: &Path) -> anyhow::Result<(PathBuf, File, Vec<Name>)> {
     let names = existing.strip_prefix(top)?.iter().chain(missing);
     let names = names.map(|name| Name::new(name.as_bytes())).collect::<Result<_, _>>()?;
     Ok((top.into(), dir, names))
+}
+
+fn explain_failure(path: &[u8], errno: Errno) -> String {
+    match errno {
+        _ if path.last().is_none_or(|last| *last == b'/') => format!("not searched: {errno}"),
+        Errno::NotPermitted => {
+            format!("not restored: {errno}; ask its owner, whoever deleted it, or root")
+        }
+        Errno::Stale => "not restored: it has expired, or has come back elsewhere".into(),
+        _ => format!("not restored: {errno}"),
+    }
 }
 
 fn explain(error: io::Error) -> anyhow::Error {

@@ -1,0 +1,138 @@
+//! Gathers the first names of some directories, as many as fit in memory.
+//!
+//! Shards give deletions in no useful order, and the latest of a name can be told only once all are read. So a
+//! search reads all, keeps the least names, and leaves the rest to the next search.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use shoal_client::{Charge, ListingMemory};
+use shoal_proto::undelete::Deletion;
+use shoal_proto::{Errno, Kind, Name};
+
+use super::ITEM_BYTES;
+
+/// So many items are charged for at a time.
+const STEP_ITEMS: usize = 1024;
+const MOST_STEPS: usize = 128;
+
+/// A directory's place among those that are searched, and a name in it.
+pub type Key = (usize, Name);
+
+/// What is known of one name.
+#[derive(Default)]
+pub struct History {
+    /// It is on the wanted path, or a listing has shown a directory.
+    pub may_be_directory: bool,
+    /// With the age of its directory's id. Of files that are no directories only the latest is here.
+    deletions: Vec<(usize, Deletion)>,
+}
+
+pub struct Window {
+    memory: ListingMemory,
+    pub names: BTreeMap<Key, History>,
+    /// The first name that did not fit.
+    pub end: Option<Key>,
+    items: usize,
+    most_steps: usize,
+    pub charges: Vec<Charge>,
+}
+
+/// The greatest is the latest. Only deletions from before level 5 have nothing but a clock to tell.
+fn order((age, deletion): &(usize, Deletion)) -> impl Ord + use<> {
+    let Deletion { filing, deleted_at, id, .. } = deletion;
+    (Reverse(*age), filing.map(|it| it.rank), *deleted_at, id.serial)
+}
+
+impl History {
+    /// The latest first.
+    pub fn into_deletions(mut self) -> Vec<Deletion> {
+        self.deletions.sort_by_key(|it| Reverse(order(it)));
+        self.deletions.into_iter().map(|(_, deletion)| deletion).collect()
+    }
+
+    pub fn add(&mut self, age: usize, deletion: Deletion) {
+        let is_file = |it: &(usize, Deletion)| it.1.entry.kind != Kind::Directory;
+        let new = (age, deletion);
+        match is_file(&new).then(|| self.deletions.iter_mut().find(|it| is_file(it))).flatten() {
+            Some(rival) if order(rival) < order(&new) => *rival = new,
+            Some(_) => {}
+            None => {
+                // Most names have no other.
+                self.deletions.reserve_exact(usize::from(self.deletions.is_empty()));
+                self.deletions.push(new);
+            }
+        }
+    }
+}
+
+impl Window {
+    pub fn new(memory: &ListingMemory) -> Self {
+        let (names, end, items, charges) = Default::default();
+        Self { memory: memory.clone(), names, end, items, most_steps: MOST_STEPS, charges }
+    }
+
+    /// Whether no name of that directory can get in any more.
+    pub fn ends_before(&self, dir: usize) -> bool {
+        self.end.as_ref().is_some_and(|end| end.0 < dir)
+    }
+
+    /// Invariant: the window has all that it was told of each name before `end`, and it never gives up its first.
+    pub fn note(&mut self, key: Key, tell: impl FnOnce(&mut History)) -> Result<(), Errno> {
+        if self.end.as_ref().is_some_and(|end| key >= *end) {
+            return Ok(());
+        }
+        let items = |history: &History| history.deletions.len().max(1);
+        self.items -= self.names.get(&key).map_or(0, items);
+        let history = self.names.entry(key).or_default();
+        tell(history);
+        self.items += items(history);
+
+        while self.items > self.charges.len() * STEP_ITEMS {
+            if self.names.len() == 1 {
+                self.charges.push(self.memory.charge(STEP_ITEMS * ITEM_BYTES)?);
+            } else if self.charges.len() < self.most_steps {
+                self.grow();
+            } else if let Some((key, history)) = self.names.pop_last() {
+                (self.items, self.end) = (self.items - items(&history), Some(key));
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the user's memory has run out, it leaves half to the listings and the subdirectories.
+    fn grow(&mut self) {
+        match self.memory.charge(STEP_ITEMS * ITEM_BYTES) {
+            Ok(charge) => self.charges.push(charge),
+            Err(_) => {
+                self.most_steps = self.charges.len().div_ceil(2);
+                self.charges.truncate(self.most_steps);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_latest_file_of_a_name_is_told_by_its_rank_and_not_by_a_clock() {
+    use shoal_proto::undelete::{DeletionId, Filing};
+    use shoal_proto::{Access, Entry, FileId, Timestamp};
+
+    let deletion = |file, rank: Option<(u16, u64)>, seconds| Deletion {
+        id: DeletionId { dir: FileId::ROOT, serial: 1 },
+        name: Name::new("result").unwrap(),
+        entry: Entry { file: FileId(file), kind: Kind::File },
+        access: Access::new(0, 0, 0o644),
+        project: 0,
+        deleted_by: 0,
+        deleted_at: Timestamp { seconds, nanos: 0 },
+        filing: rank.map(|rank| Filing { project: 0, rank }),
+        is_only_a_way: false,
+    };
+    let mut history = History::default();
+    history.add(0, deletion(1, Some((1, 50)), 30));
+    history.add(0, deletion(2, Some((4, 9)), 10));
+    history.add(0, deletion(3, Some((4, 8)), 20));
+    history.add(0, deletion(4, None, 40));
+    history.add(1, deletion(5, Some((4, 99)), 50));
+    assert_eq!(history.into_deletions(), [deletion(2, Some((4, 9)), 10)]);
+}

@@ -1,0 +1,170 @@
+//! What a project keeps stays within reach, and what does not come back is named.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use shoal_client::{Budget, Client};
+use shoal_proto::meta::{NewNode, RenameMode, SetAttr, Table};
+use shoal_proto::{Caller, Errno, FileId, Kind};
+
+use super::{COLLECTION_MS, DAY, count_rows, undelete};
+use crate::user::{tell_of, users};
+
+const PROJECT: u32 = 17;
+
+/// Tells `story` with `/home/ocean` as the top of the only project that keeps deleted files.
+fn tell(story: impl AsyncFn(&Client, &Caller) + Copy + 'static) {
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let [user] = users(cluster);
+        let done = user.begin(async move |client: &Client| {
+            let root = &Caller::root();
+            client.set_retention(root, PROJECT, DAY).await.unwrap();
+            for dir in ["/home", "/home/ocean"] {
+                make(client, root, dir, Kind::Directory).await;
+            }
+            let set = SetAttr { project: Some(PROJECT), ..SetAttr::default() };
+            client.paths(root).set_attr("/home/ocean", set).await.unwrap();
+            story(client, root).await;
+        });
+        assert!(cluster.world.run_until(900_000, || !done.is_empty()));
+    });
+}
+
+async fn make(client: &Client, caller: &Caller, path: &str, kind: Kind) -> FileId {
+    client.paths(caller).make(path, NewNode::new(kind, 0o777)).await.unwrap().file
+}
+
+/// Makes a file, and unlinks it.
+async fn discard(client: &Client, caller: &Caller, path: &str) -> FileId {
+    let file = make(client, caller, path, Kind::File).await;
+    client.paths(caller).unlink(path).await.unwrap();
+    file
+}
+
+async fn file_at(client: &Client, path: &str) -> Result<FileId, Errno> {
+    Ok(client.paths(&Caller::root()).resolve(path).await?.file)
+}
+
+async fn outcomes(client: &Client, caller: &Caller, path: &str) -> Vec<String> {
+    let all = undelete(client, caller, path, Budget::unlimited()).await;
+    all.into_iter().map(|(path, result)| format!("{path} {result:?}")).collect()
+}
+
+async fn outlast_grace() {
+    tokio::time::sleep(Duration::from_millis(COLLECTION_MS)).await;
+}
+
+#[test]
+fn a_project_comes_back_with_the_directories_above_it_and_no_others() {
+    tell(async |client, root| {
+        let file = discard(client, root, "/home/ocean/result").await;
+        make(client, root, "/home/other", Kind::Directory).await;
+        discard(client, root, "/home/other/scratch").await;
+        for dir in ["/home/ocean", "/home/other", "/home"] {
+            client.paths(root).rmdir(dir).await.unwrap();
+        }
+        outlast_grace().await;
+        let restored = ["home Ok(())", "home/ocean Ok(())", "home/ocean/result Ok(())"];
+        assert_eq!(outcomes(client, root, "").await, restored);
+        assert_eq!(file_at(client, "/home/ocean/result").await, Ok(file));
+        assert_eq!(client.paths(root).stat("/home/ocean").await.unwrap().access.project, PROJECT);
+    });
+}
+
+#[test]
+fn a_kept_name_keeps_its_file_whichever_name_goes_last_and_no_longer() {
+    tell(async |client, root| {
+        let (path, paths) = ("/home/ocean/result", || client.paths(root));
+        discard(client, root, path).await;
+        let file = make(client, root, path, Kind::File).await;
+        paths().link(path, "/staged").await.unwrap();
+        paths().unlink(path).await.unwrap();
+        let set = SetAttr { project: Some(0), ..SetAttr::default() };
+        paths().set_attr("/staged", set).await.unwrap();
+        paths().unlink("/staged").await.unwrap();
+        outlast_grace().await;
+        assert_eq!(outcomes(client, root, "").await, ["home/ocean/result Ok(())"]);
+        assert_eq!(file_at(client, path).await, Ok(file));
+
+        paths().unlink(path).await.unwrap();
+        client.set_retention(root, PROJECT, Duration::ZERO).await.unwrap();
+        outlast_grace().await;
+        assert_eq!(count_rows(client, Table::Inodes).await, 3, "only the directories are left");
+    });
+}
+
+#[test]
+fn the_rest_of_a_restored_directory_follows_it_through_a_move_a_chmod_and_a_second_removal() {
+    tell(async |client, root| {
+        let paths = || client.paths(root);
+        make(client, root, "/home/ocean/run", Kind::Directory).await;
+        discard(client, root, "/home/ocean/run/urgent").await;
+        let rest = discard(client, root, "/home/ocean/run/rest").await;
+        paths().rmdir("/home/ocean/run").await.unwrap();
+        assert_eq!(outcomes(client, root, "/home/ocean/run/urgent").await.len(), 1);
+
+        paths().rename("/home/ocean/run", "/saved", RenameMode::Replace).await.unwrap();
+        paths()
+            .set_attr("/saved", SetAttr { mode: Some(0o1775), ..SetAttr::default() })
+            .await
+            .unwrap();
+        paths().unlink("/saved/urgent").await.unwrap();
+        paths().rmdir("/saved").await.unwrap();
+        let restored = ["saved Ok(())", "saved/rest Ok(())", "saved/urgent Ok(())"];
+        assert_eq!(outcomes(client, root, "").await, restored);
+        assert_eq!(file_at(client, "/saved/rest").await, Ok(rest));
+    });
+}
+
+#[test]
+fn an_owner_is_told_which_directory_stands_in_the_way() {
+    tell(async |client, root| {
+        let [alice, bob, stranger] = [1001, 1002, 1003].map(|id| Caller::new(id, id));
+        make(client, &alice, "/home/ocean/shared", Kind::Directory).await;
+        discard(client, &bob, "/home/ocean/shared/thesis").await;
+        client.paths(&alice).rmdir("/home/ocean/shared").await.unwrap();
+        for path in ["/home", "/home/ocean/shared/thesis"] {
+            assert_eq!(outcomes(client, &bob, path).await, ["home/ocean/shared Err(NotPermitted)"]);
+            assert_eq!(outcomes(client, &stranger, path).await, [""; 0]);
+        }
+        assert_eq!(outcomes(client, &alice, "/home").await, ["home/ocean/shared Ok(())"]);
+
+        let set_mode = async |mode| {
+            let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+            client.paths(root).set_attr("/home/ocean", set).await.unwrap();
+        };
+        set_mode(0o700).await;
+        for path in ["/home", "/home/ocean/shared/thesis"] {
+            assert_eq!(outcomes(client, &bob, path).await, ["home/ocean/ Err(Denied)"]);
+        }
+        set_mode(0o755).await;
+        assert_eq!(outcomes(client, &bob, "/home").await, ["home/ocean/shared/thesis Ok(())"]);
+    });
+}
+
+#[test]
+fn a_tree_with_more_deletions_than_fit_in_memory_comes_back_in_one_run() {
+    const FILES: usize = 5000;
+    tell(async |client, root| {
+        let dirs = ["/home/ocean/0", "/home/ocean/1"];
+        for dir in dirs {
+            make(client, root, dir, Kind::Directory).await;
+        }
+        let path = |number: usize| format!("{}/{number}", dirs[number % 2]);
+        let discard_twice = async |number| {
+            discard(client, root, &path(number)).await;
+            (number, discard(client, root, &path(number)).await)
+        };
+        let latest: Vec<_> =
+            stream::iter(0..FILES).map(discard_twice).buffered(200).collect().await;
+        for dir in dirs {
+            client.paths(root).rmdir(dir).await.unwrap();
+        }
+        let all = undelete(client, root, "", Budget::new(1 << 20)).await;
+        assert!(all.len() == FILES + 2 && all.iter().all(|(_, result)| result.is_ok()));
+        for (number, file) in latest.into_iter().step_by(7) {
+            assert_eq!(file_at(client, &path(number)).await, Ok(file));
+        }
+    });
+}
