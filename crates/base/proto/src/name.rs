@@ -72,7 +72,11 @@ pub struct NameHash(#[serde(with = "postcard::fixint::le")] pub u64);
 impl NameKey {
     /// XXH3-64 of the whole name. This is part of the stored format.
     pub fn hash(self, name: &Name) -> NameHash {
-        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), self.0))
+        self.hash_bytes(name.as_bytes())
+    }
+
+    pub fn hash_bytes(self, name: &[u8]) -> NameHash {
+        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name, self.0))
     }
 }
 

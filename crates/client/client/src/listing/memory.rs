@@ -4,7 +4,6 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use shoal_proto::meta::Listed;
 use shoal_proto::{Entry, Errno, HashMap, codec};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -26,6 +25,7 @@ struct Pool {
     /// A listing's pages beyond so many bytes go to the disk, within this budget.
     disk: Option<(usize, Budget)>,
     in_flight: Semaphore,
+    sorting: Semaphore,
     /// By a hash of their bytes.
     pages: Mutex<HashMap<u64, Weak<Encoded>>>,
 }
@@ -60,14 +60,18 @@ impl ListingMemory {
     }
 
     fn with_disk(budget: Budget, disk: Option<(usize, Budget)>) -> Self {
-        let in_flight = Semaphore::new(PAGES_IN_FLIGHT);
-        Self(Arc::new(Pool { budget, disk, in_flight, pages: Mutex::default() }))
+        let [in_flight, sorting] = [PAGES_IN_FLIGHT; 2].map(Semaphore::new);
+        Self(Arc::new(Pool { budget, disk, in_flight, sorting, pages: Mutex::default() }))
     }
 
     /// Waits until so many `pages` may be asked for.
     pub(super) async fn room_to_fetch(&self, pages: usize) -> SemaphorePermit<'_> {
-        let room = self.0.in_flight.acquire_many(pages.min(PAGES_IN_FLIGHT) as u32);
-        room.await.expect("the semaphore is never closed")
+        room_in(&self.0.in_flight, pages).await
+    }
+
+    /// Waits until so many `pages` may be decoded at once.
+    pub(super) async fn room_to_sort(&self, pages: usize) -> SemaphorePermit<'_> {
+        room_in(&self.0.sorting, pages).await
     }
 
     /// Sets room aside for names that are kept elsewhere.
@@ -76,10 +80,13 @@ impl ListingMemory {
     }
 
     /// Adds the page's bytes to those that its listing has `kept`.
-    pub(super) fn keep(&self, page: &[Listed], kept: &mut usize) -> Result<Names, Errno> {
+    pub(super) fn keep<'a>(
+        &self,
+        page: impl Iterator<Item = (&'a [u8], Entry)>,
+        kept: &mut usize,
+    ) -> Result<Names, Errno> {
         let _charge = self.charge(BYTES_PER_PAGE)?;
-        let names = Vec::from_iter(page.iter().map(|listed| (&listed.name, listed.entry)));
-        let bytes = codec::encode(&names);
+        let bytes = codec::encode(&Vec::from_iter(page));
         *kept += bytes.len();
         let hash = foldhash::quality::FixedState::default().hash_one(&bytes);
         let known = self.0.pages.lock().get(&hash).and_then(Weak::upgrade);
@@ -97,6 +104,11 @@ impl ListingMemory {
         self.0.pages.lock().insert(hash, Arc::downgrade(&encoded));
         Ok(Names { encoded, _charge })
     }
+}
+
+async fn room_in(room: &Semaphore, pages: usize) -> SemaphorePermit<'_> {
+    let room = room.acquire_many(pages.min(PAGES_IN_FLIGHT) as u32);
+    room.await.expect("the semaphore is never closed")
 }
 
 impl Names {
@@ -131,6 +143,7 @@ impl Drop for Encoded {
 
 #[cfg(test)]
 mod tests {
+    use shoal_proto::meta::Listed;
     use shoal_proto::{FileId, Kind, Name};
 
     use super::*;
@@ -146,7 +159,10 @@ mod tests {
             ListingMemory::overflowing(Budget::new(1 << 20), 1 << 19, Budget::new(4 << 20));
         let list = |pages: std::ops::Range<u64>| -> Result<Vec<_>, _> {
             let mut kept = 0;
-            pages.map(|number| memory.keep(&page(number), &mut kept)).collect()
+            let keep = |page: Vec<Listed>| {
+                memory.keep(page.iter().map(|it| (it.name.as_bytes(), it.entry)), &mut kept)
+            };
+            pages.map(page).map(keep).collect()
         };
         let listings = [(); 3].map(|()| list(0..40).unwrap());
         for (number, names) in (0..).zip(&listings[2]) {

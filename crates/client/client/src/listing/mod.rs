@@ -7,6 +7,7 @@
 //! A split directory is first read as it is, which logs nothing and which a crowd can share. That is a
 //! snapshot if no stripe's version has moved by the end. Otherwise the shards take one.
 
+mod by_cookie;
 mod memory;
 mod recent;
 
@@ -19,6 +20,7 @@ use shoal_proto::meta::{CutId, Intent, Listed, PAGE_ITEMS, Page, Query};
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, Stripes};
 use tokio::sync::mpsc;
 
+pub use by_cookie::ByCookie;
 pub use memory::ListingMemory;
 use memory::{Names, decode};
 
@@ -294,6 +296,7 @@ impl Lister {
                 None => snapshot.unfinished.remove(shard),
             };
             let (after, end) = (after.flatten(), end(&snapshot.pages) + names.len() as u64);
+            let names = names.iter().map(|listed| (listed.name.as_bytes(), listed.entry));
             let names = self.memory.keep(names, &mut snapshot.kept_bytes)?;
             snapshot.pages.push(KeptPage { round, shard: *shard, after, names, end });
         }

@@ -1,9 +1,9 @@
-//! Open directories. Each is a snapshot of its names, which the kernel reads by position.
+//! Open directories. Each is a snapshot of its names, which the kernel reads by cookie.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
+use shoal_client::{Attributes, ByCookie, Charge, Client, Listing, ListingMemory};
 use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
 use shoal_scan::Scan;
 use shoal_scan::undelete::Wanted;
@@ -13,6 +13,7 @@ use super::scans::Feed;
 use crate::fence::Fence;
 use crate::handles::Handles;
 use crate::moves::Moves;
+use crate::ports::Capability;
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Handle, Ino, Thread, unless_gone};
@@ -31,7 +32,7 @@ struct OpenDirectory {
     opener: Caller,
     memory: ListingMemory,
     /// Absent until the first read, as many open a directory only to name files relative to it.
-    listing: Mutex<Option<Listing>>,
+    listing: Mutex<Option<ByCookie>>,
     scan: Mutex<Option<Feed>>,
     _charge: Charge,
 }
@@ -61,31 +62,35 @@ impl Directories {
         Ok(self.open.insert(|_| directory.into()))
     }
 
-    /// Offers the names from `position` on, each with the position after it, until `add` says that it
+    /// Offers the names after `cookie`, each with its own, until `add` says that it
     /// is full. Going to the start, as `rewinddir` does, takes a new snapshot.
     pub async fn read(
         &self,
         handle: Handle,
-        mut position: u64,
+        mut cookie: u64,
         mut add: impl FnMut(&[u8], Entry, u64) -> bool,
     ) -> Result<(), Errno> {
         let directory = self.open.get(handle)?;
         let mut listing = directory.listing.lock().await;
-        let kept = listing.take().filter(|_| position > 0);
+        let kept = listing.take().filter(|_| cookie > 0);
         let listing = listing.insert(match kept {
             Some(listing) => listing,
-            None => directory.list(&self.sb.client).await?,
+            None => {
+                let listing = directory.list(&self.sb.client).await?;
+                let key = self.sb.client.map().name_key;
+                listing.by_cookie(key, &directory.memory).await?
+            }
         });
-        let dots = [(&b"."[..], directory.dir), (b"..", listing.parent())];
-        let dots = dots.map(|(name, file)| (name, Entry { file, kind: Kind::Directory }));
+        let dot = |file| Entry { file, kind: Kind::Directory };
+        let dots = [(&b"."[..], dot(directory.dir), 1), (b"..", dot(listing.parent()), 2)];
         loop {
-            let names = match position.checked_sub(dots.len() as u64) {
-                Some(position) => listing.read(position).await?,
-                None => dots[position as usize..].into(),
+            let names = match cookie {
+                0 | 1 => dots[cookie as usize..].into(),
+                _ => listing.read(cookie)?,
             };
-            let mut is_full_with = |&(name, entry): &(&[u8], Entry)| {
-                position += 1;
-                add(name, entry, position)
+            let mut is_full_with = |&(name, entry, own): &(&[u8], Entry, u64)| {
+                cookie = own;
+                add(name, entry, own)
             };
             if names.is_empty() || names.iter().any(&mut is_full_with) {
                 return Ok(());
@@ -100,8 +105,13 @@ impl Directories {
         handle: Handle,
         options: shoal_scan::Options,
     ) -> Result<(), Errno> {
-        let (directory, caller) =
-            (self.open.get(handle)?, Request::begin(&self.sb, thread).await?.caller);
+        let (directory, request) =
+            (self.open.get(handle)?, Request::begin(&self.sb, thread).await?);
+        // The shards know nothing of capabilities.
+        if request.is_confined_root(Capability::OverrideModes) {
+            return Err(Errno::Unsupported);
+        }
+        let caller = request.caller;
         let user = self.sb.users.get(caller.uid);
         // A scan would show what other mounts cover.
         if !self.sb.processes.has_nothing_covered(thread, user.is_trusted()).await {

@@ -4,6 +4,7 @@ mod access;
 mod busy_moves;
 mod held;
 mod links;
+mod listings;
 mod moves;
 mod races;
 mod split;

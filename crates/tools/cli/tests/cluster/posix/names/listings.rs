@@ -1,0 +1,45 @@
+//! A listing that is resumed through another descriptor, as an NFS gateway does for each request.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
+use std::mem::MaybeUninit;
+use std::path::Path;
+
+use rustix::fs::RawDir;
+use shoal_testkit::cluster;
+
+/// Up to 100 names after `cookie`, which is moved past them.
+fn resume(dir: &Path, cookie: &mut u64) -> Vec<String> {
+    let (mut dir, mut buffer) = (File::open(dir).unwrap(), [MaybeUninit::uninit(); 4096]);
+    dir.seek(SeekFrom::Start(*cookie)).unwrap();
+    let (mut entries, mut names) = (RawDir::new(dir, &mut buffer), Vec::new());
+    while let Some(entry) = entries.next().filter(|_| names.len() < 100) {
+        let entry = entry.unwrap();
+        names.push(entry.file_name().to_str().unwrap().into());
+        *cookie = entry.next_entry_cookie();
+    }
+    names
+}
+
+#[test]
+fn a_listing_that_is_opened_again_and_resumed_shows_each_lasting_name_once() {
+    let cluster = cluster!(mounts: 2);
+    let dirs = [0, 1].map(|number| cluster.mount(number));
+    let lasting = BTreeSet::from_iter((0..1500).map(|number| format!("rank{number}")));
+    lasting.iter().for_each(|name| drop(File::create(dirs[0].join(name)).unwrap()));
+
+    let (mut cookie, mut seen) = (0, Vec::new());
+    for request in 0.. {
+        let names = resume(&dirs[request % 2], &mut cookie);
+        let Some(last) = names.last() else { break };
+        match request % 3 {
+            0 => fs::remove_file(dirs[1].join(last)).unwrap(),
+            _ => (0..9)
+                .for_each(|it| fs::write(dirs[1].join(format!("{it}.{request}")), "").unwrap()),
+        }
+        seen.extend(names.into_iter().filter(|name| lasting.contains(name)));
+    }
+    let distinct = BTreeSet::from_iter(&seen).len();
+    assert_eq!([seen.len(), distinct], [lasting.len(); 2]);
+}
