@@ -66,7 +66,7 @@ impl Reader {
             merge(cursor.stripes, pages.collect())
         }));
         if self.with_attrs {
-            self.complete(&mut round).await;
+            self.complete(cursors, &mut round).await;
         }
         round
     }
@@ -92,8 +92,8 @@ impl Reader {
         Ok(StripePage { stripes: page.dir.stripes, names: page.names, is_last: page.is_last })
     }
 
-    /// Gives every name its attributes, and leaves out those whose inode has gone since.
-    async fn complete(&self, round: &mut [Progress]) {
+    /// Gives every name its attributes, and leaves out those that have gone since.
+    async fn complete(&self, cursors: &[&Cursor], round: &mut [Progress]) {
         let is_lacking = |it: &Listed| it.attr.as_ref().is_none_or(|it| it.stripes.is_split());
         let names = round.iter().flat_map(|progress| match progress {
             Progress::Read { names, .. } => &names[..],
@@ -101,19 +101,39 @@ impl Reader {
         });
         let lacking = names.filter(|it| is_lacking(it)).map(|it| it.entry.file).collect();
         let attrs = self.whole_attrs(lacking).await;
-        for progress in round {
+        for (cursor, progress) in cursors.iter().zip(round) {
             let Progress::Read { names, .. } = progress else { continue };
-            match &attrs {
-                Ok(attrs) => names.retain_mut(|listed| {
-                    if is_lacking(listed) {
+            let completed = match &attrs {
+                Ok(attrs) => {
+                    for listed in names.iter_mut().filter(|it| is_lacking(it)) {
                         listed.attr = attrs.get(&listed.entry.file).cloned();
                     }
-                    listed.attr.as_ref().is_some_and(|attr| attr.links > 0)
-                }),
-                Err(errno) if names.iter().any(is_lacking) => *progress = Progress::Failed(*errno),
-                Err(_) => {}
+                    self.look_up_again(cursor.dir, names).await
+                }
+                Err(errno) if names.iter().any(is_lacking) => Err(*errno),
+                Err(_) => Ok(()),
+            };
+            if let Err(errno) = completed {
+                *progress = Progress::Failed(errno);
             }
         }
+    }
+
+    /// A name whose inode has gone since the name was read may stand for another by now.
+    async fn look_up_again(&self, dir: FileId, names: &mut Vec<Listed>) -> Result<(), Errno> {
+        let gone = names.iter_mut().filter(|it| it.attr.as_ref().is_none_or(|it| it.links == 0));
+        let lookups = Vec::from_iter(gone.map(|listed| async move {
+            listed.attr = match self.client.stat_at(&self.caller, dir, &listed.name).await {
+                Ok(attr) => Some(attr),
+                Err(Errno::NotFound | Errno::Stale) => None,
+                Err(errno) => return Err(errno),
+            };
+            listed.entry = listed.attr.as_ref().map_or(listed.entry, Attr::entry);
+            Ok(())
+        }));
+        try_join_all(lookups).await?;
+        names.retain(|listed| listed.attr.is_some());
+        Ok(())
     }
 
     /// A split directory's are summed over its stripes.

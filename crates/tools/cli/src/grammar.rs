@@ -40,17 +40,26 @@ pub fn parse(words: impl IntoIterator<Item = OsString>) -> Result<Cli, clap::Err
 
 /// Users of `find` and `lfs find` write `-name` for `--name`, and `!` before it for its opposite.
 fn respell(find: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
-    let mut respelt = Vec::<OsString>::new();
-    for word in words {
-        let is_named = |option: &&clap::Arg| {
-            let names =
-                option.get_long().into_iter().flat_map(|it| [format!("-{it}"), format!("--{it}")]);
-            names.chain(option.get_short().map(|it| format!("-{it}"))).any(|name| word == *name)
-        };
-        let long = find.get_arguments().find(is_named).and_then(clap::Arg::get_long);
-        let not = long.and_then(|_| respelt.pop_if(|last| last == "!" || last == "-not"));
-        let not = not.map_or("", |_| command::find::criteria::NOT);
-        respelt.push(long.map_or(word, |long| format!("--{not}{long}").into()));
+    let option_named = |word: &OsString| {
+        find.get_arguments().find_map(|option| {
+            let long = option.get_long()?;
+            let names = [format!("-{long}"), format!("--{long}")].into_iter();
+            let mut names = names.chain(option.get_short().map(|it| format!("-{it}")));
+            names.any(|name| *word == *name).then(|| (long, option.get_action().takes_values()))
+        })
+    };
+    let (mut respelt, mut words) = (Vec::<OsString>::new(), words.into_iter().peekable());
+    while let Some(word) = words.next() {
+        let is_not = word == "!" || word == "-not";
+        let negated = words.next_if(|next| is_not && option_named(next).is_some());
+        let not = negated.as_ref().map_or("", |_| command::find::criteria::NOT);
+        match option_named(negated.as_ref().unwrap_or(&word)) {
+            Some((long, takes_value)) => {
+                respelt.push(format!("--{not}{long}").into());
+                respelt.extend(words.next_if(|_| takes_value));
+            }
+            None => respelt.push(word),
+        }
     }
     respelt
 }

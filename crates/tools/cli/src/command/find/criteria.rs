@@ -30,7 +30,7 @@ type Parse = fn(&str) -> anyhow::Result<Test>;
 const OPTIONS: [(&str, Option<char>, &str, &str, Parse); 13] = [
     ("name", Some('n'), "PATTERN", "The last part of its path matches this shell pattern", |it| Ok(Test::Name(CString::new(it)?))),
     ("type", Some('t'), "f|d|l", "It is a file, a directory or a symlink", kind),
-    ("size", Some('s'), "[+-]N", "Its size in bytes, or in k, M, G or T", |it| bound(it).map(Test::Size)),
+    ("size", Some('s'), "[+-]N", "Its size in bytes, or in k, M, G or T", |it| bound(it, crate::size::parse).map(Test::Size)),
     ("atime", Some('A'), "[+-]N", "The whole days since it was read", |it| age(it, ACCESSED, DAY_S)),
     ("mtime", Some('M'), "[+-]N", "The whole days since it was modified", |it| age(it, MODIFIED, DAY_S)),
     ("ctime", Some('C'), "[+-]N", "The whole days since it was changed", |it| age(it, CHANGED, DAY_S)),
@@ -115,17 +115,20 @@ fn kind(letter: &str) -> anyhow::Result<Test> {
     }))
 }
 
-fn bound(text: &str) -> anyhow::Result<Bound> {
+fn bound(text: &str, parse: impl Fn(&str) -> anyhow::Result<u64>) -> anyhow::Result<Bound> {
     let (side, number) = match text.split_at_checked(1) {
         Some(("+", number)) => (Ordering::Greater, number),
         Some(("-", number)) => (Ordering::Less, number),
         _ => (Ordering::Equal, text),
     };
-    Ok(Bound(side, crate::size::parse(number)?))
+    Ok(Bound(side, parse(number)?))
 }
 
 fn age(text: &str, clock: Clock, unit_s: i64) -> anyhow::Result<Test> {
-    Ok(Test::Age { clock, unit_s, bound: bound(text)? })
+    let advice = |_| {
+        anyhow::anyhow!("give a whole number with no unit: -mtime counts days, and -mmin minutes")
+    };
+    Ok(Test::Age { clock, unit_s, bound: bound(text, |number| number.parse().map_err(advice))? })
 }
 
 fn user(text: &str) -> anyhow::Result<Test> {

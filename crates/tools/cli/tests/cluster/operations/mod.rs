@@ -8,6 +8,7 @@ mod old_disks;
 mod pools;
 mod removal;
 mod replicas;
+mod searches;
 mod servers;
 mod space;
 mod trees;
