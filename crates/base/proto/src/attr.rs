@@ -77,6 +77,9 @@ pub struct Attr {
     /// Release 0.4's repair raised it before it made holes of lost bytes. A handle from before then may read no more.
     #[serde(skip)]
     pub salvages: u16,
+    /// From level 5 on. A user has asked for the very count of stripes that this directory has.
+    #[serde(skip)]
+    pub has_fixed_width: bool,
 }
 
 crate::optional_fields!(Attr {
@@ -85,7 +88,8 @@ crate::optional_fields!(Attr {
     orphan,
     born,
     is_immutable,
-    salvages
+    salvages,
+    has_fixed_width
 });
 
 impl Attr {
@@ -121,6 +125,7 @@ impl Attr {
             parent: is_directory.then_some(parent),
             is_mtime_set: false,
             has_automatic_width: false,
+            has_fixed_width: false,
             orphan: Orphan::Doomed,
             born: None,
             is_immutable: false,
@@ -154,7 +159,14 @@ impl Attr {
 
     /// Whether this split directory may get more stripes.
     pub fn may_widen(&self) -> bool {
-        self.stripes.is_split() && (self.has_automatic_width || self.stripes.fills_ring())
+        self.stripes.is_split() && self.may_spread()
+    }
+
+    /// Whether this is a directory that may split or widen by itself.
+    pub fn may_spread(&self) -> bool {
+        let is_automatic =
+            !self.stripes.is_split() || self.has_automatic_width || self.stripes.fills_ring();
+        self.kind == Kind::Directory && is_automatic && !self.has_fixed_width
     }
 
     pub fn entry(&self) -> Entry {

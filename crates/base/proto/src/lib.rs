@@ -48,3 +48,6 @@ pub use time::{Time, Timestamp};
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// See [`HashMap`].
 pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// What a mount logs for each file whose writes it drops with nobody to tell. `shoal local down` looks for it.
+pub const LOST_WRITES: &str = "writes are lost, and no program was told";

@@ -65,7 +65,11 @@ impl Call<'_> {
             }
             Request::Unlink { path, .. } => {
                 let (dir, name) = self.walk_to_parent(path).await?;
-                bypass.unlink(peer, dir, &name).await.and(Ok(Reply::Done))?
+                bypass
+                    .unlink(peer, dir, &name)
+                    .await?
+                    .and(Some(Reply::Done))
+                    .ok_or(Stop::Declined)?
             }
             Request::Remove { dir, names, how } => {
                 let names =

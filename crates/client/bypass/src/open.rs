@@ -30,7 +30,11 @@ pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<Raw
 /// As `openat(2)`.
 pub fn open_at(at: c_int, path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
     let is_plain = match flags & libc::O_ACCMODE {
-        _ if flags & (libc::O_PATH | libc::O_DIRECTORY) != 0 => false,
+        _ if flags & (libc::O_PATH | libc::O_DIRECTORY | libc::O_TMPFILE | libc::O_NOATIME)
+            != 0 =>
+        {
+            false
+        }
         libc::O_RDONLY => flags & libc::O_TRUNC == 0,
         access => access != libc::O_ACCMODE,
     };

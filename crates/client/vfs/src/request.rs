@@ -27,6 +27,13 @@ impl<'a> Request<'a> {
         Ok(Self { sb, thread, caller, own, lookups })
     }
 
+    /// For an `open` with these `flags`. The kernel has checked who may use `O_NOATIME`.
+    pub async fn begin_open(sb: &'a Superblock, thread: Thread, flags: i32) -> Result<Self, Errno> {
+        let mut request = Self::begin(sb, thread).await?;
+        request.caller.leaves_atimes |= flags & libc::O_NOATIME != 0;
+        Ok(request)
+    }
+
     /// For a request that comes in the midst of a call, and must not hide the others from each other.
     pub fn pass_on(self) {
         self.sb.lookups.record(self.thread.id, self.lookups);

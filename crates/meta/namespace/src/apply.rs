@@ -425,6 +425,11 @@ impl Writer<'_> {
                 inode.attr.has_automatic_width = true;
                 INODES.put(self.store, &dir, &inode);
             }
+            Step::FixWidth(dir) => {
+                let mut inode = self.existing(dir);
+                inode.attr.has_fixed_width = true;
+                INODES.put(self.store, &dir, &inode);
+            }
             Step::AddStripe { mut attr, names } => {
                 (attr.size, attr.links) = (0, 2);
                 self.adopt(&mut attr, names);

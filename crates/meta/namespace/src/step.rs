@@ -144,6 +144,8 @@ pub enum Step {
         old: FileId,
         heir: FileId,
     },
+    /// From level 5 on. Sets [`Attr::has_fixed_width`].
+    FixWidth(FileId),
 }
 
 /// What only `fsck --repair` does.
@@ -307,6 +309,7 @@ impl Step {
             | Self::Update(..)
             | Self::AddStripe { .. }
             | Self::AllowWidening(_)
+            | Self::FixWidth(_)
             | Self::RemoveStripe(_)
             | Self::Inherit(_)
             | Self::Pin(_)

@@ -105,7 +105,9 @@ impl Footprint {
                 self.take_whole(dir);
                 self.spoils.extend([Scope::NamesIn(dir), Scope::One(Subdirs(dir))]);
             }
-            Step::AllowWidening(dir) => self.claims.push((Subject::Node(dir), Exclusive)),
+            Step::AllowWidening(dir) | Step::FixWidth(dir) => {
+                self.claims.push((Subject::Node(dir), Exclusive))
+            }
             Step::Watch(file) => self.spoil([Inode(file)]),
             Step::Idle { file, .. } => self.claims.push((Subject::Node(file), Exclusive)),
             // The count of stored bytes falls, on which no plan rests.

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
 use shoal_proto::pool::PoolName;
+use shoal_proto::timeouts::FAILOVER_LIMIT;
 
 use crate::error::At;
 use crate::plan::{self, Plan};
@@ -20,8 +21,8 @@ use crate::{Error, Node, Place, Role, Shape, folder};
 
 /// Long enough for hundreds of nodes to start on two busy cores.
 const TIMEOUT: Duration = Duration::from_secs(180);
-/// How long a mount gets to flush its files and end its session before it is killed.
-const MOUNT_FAREWELL: Duration = Duration::from_secs(5);
+/// How long a mount gets to stop before it is killed. It gives up saving its files sooner.
+const MOUNT_FAREWELL: Duration = Duration::from_secs(FAILOVER_LIMIT.as_secs() * 3 / 2);
 /// How long a node that has just been started is watched for refusing its config or its disk.
 const FIRST_STEPS: Duration = Duration::from_millis(300);
 /// How long a restored cluster gets to become healthy, before it is taken to need a repair.
@@ -195,7 +196,7 @@ impl Cluster {
     }
 
     /// Unmounts and stops everything. Servers are killed outright, which loses nothing: they
-    /// acknowledge only what they have synced.
+    /// acknowledge only what they have synced. Fails, with everything stopped, if a mount could not save a write.
     pub fn down(&self) -> Result<(), Error> {
         let everyone: Vec<_> = self.nodes.iter().collect();
         self.signal(&everyone, Signal::SIGCONT)?;
@@ -268,9 +269,21 @@ impl Cluster {
     }
 
     fn unmount(&self, mounts: &[&Node]) -> Result<(), Error> {
+        // The daemons are not our children, so only their logs tell how they have ended.
+        let losses =
+            |node| self.log_tail(node, usize::MAX).matches(shoal_proto::LOST_WRITES).count();
+        let earlier = Vec::from_iter(mounts.iter().map(|node| losses(node)));
+        self.signal(mounts, Signal::SIGCONT)?;
         self.signal(mounts, Signal::SIGTERM)?;
-        self.wait_until_gone(mounts, MOUNT_FAREWELL).or_else(|_| self.end(mounts))?;
-        mounts.iter().try_for_each(|node| clear(node.place.path()))
+        let ended = self.wait_until_gone(mounts, MOUNT_FAREWELL);
+        self.end(mounts)?;
+        mounts.iter().try_for_each(|node| clear(node.place.path()))?;
+        match mounts.iter().zip(earlier).find(|(node, earlier)| losses(node) > *earlier) {
+            Some((node, _)) => {
+                Err(Error::Unsaved { node: node.name.clone(), log: node.log.clone() })
+            }
+            None => ended,
+        }
     }
 
     fn end(&self, nodes: &[&Node]) -> Result<(), Error> {

@@ -38,6 +38,8 @@ pub enum Error {
     Listen { node: String, address: SocketAddr, cause: io::Error },
     #[error("{node} stopped by itself. The end of {log}:\n{tail}")]
     Exited { node: String, log: PathBuf, tail: String },
+    #[error("{node} could not save some writes before it stopped; {log} names the files")]
+    Unsaved { node: String, log: PathBuf },
     #[error("{node} could not be restored: {complaint}")]
     Unrestored { node: String, complaint: String },
     #[error("gave up after {after:?}: {obstacle}")]

@@ -104,13 +104,24 @@ pub struct NewNode {
     /// From level 4 on. The session gets [`Delegation::CREATOR`] of a regular file.
     #[serde(skip)]
     pub is_delegated: bool,
+    /// From level 5 on. No link may name the file of a [`Change::CreateUnnamed`].
+    #[serde(skip)]
+    pub stays_unnamed: bool,
 }
 
-crate::optional_fields!(NewNode { is_delegated });
+crate::optional_fields!(NewNode { is_delegated, stays_unnamed });
 
 impl NewNode {
     pub fn new(kind: Kind, mode: u16) -> Self {
-        Self { kind, mode, umask: 0, device: 0, target: Bytes::new(), is_delegated: false }
+        Self {
+            kind,
+            mode,
+            umask: 0,
+            device: 0,
+            target: Bytes::new(),
+            is_delegated: false,
+            stays_unnamed: false,
+        }
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_client::{Manner, WriteCall};
-use shoal_proto::Errno;
+use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::{Access, Errno};
 use tokio::time::{Instant, sleep};
 
 use super::OpenFile;
@@ -117,12 +118,24 @@ impl OpenFile {
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             let allocate = async { self.file.allocate_for(call, end).await.and(Ok(end..end)) };
             self.edit((end..end, end), None, allocate).await?;
+        } else if !punches {
+            Box::pin(self.clear_setuid(call)).await?;
         }
         if !self.file.is_beside_pages() {
             return Ok(());
         }
         self.file.save().await?;
         self.inode.resizer.while_frozen(Box::pin(self.file.announce(called))).await
+    }
+
+    /// Only a commit that writes can clear the setuid bits. A hole far past the end counts, and changes no byte.
+    async fn clear_setuid(&self, call: &WriteCall) -> Result<(), Errno> {
+        let attr = self.file.stat().await?;
+        if attr.access.mode & (Access::SETUID | Access::SETGID) != 0 && attr.size < MAX_FILE_BYTES {
+            self.file.punch_for(call, MAX_FILE_BYTES - 1, 1).await?;
+            self.file.save().await?;
+        }
+        Ok(())
     }
 
     /// For each `close` of a descriptor.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_client::{Charge, Create, File, OpenFlags, RunHold, Sought};
+use shoal_proto::level::Level;
 use shoal_proto::meta::NewNode;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
 use shoal_proto::{Caller, Errno, FileId, Kind, Rights};
@@ -39,7 +40,7 @@ impl Files {
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino, flags: i32) -> Result<OpenReply, Errno> {
-        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        let (sb, caller) = (&*self.sb, Request::begin_open(&self.sb, thread, flags).await?.caller);
         // An alias would have pages of its own. This has the kernel walk the path again.
         let (file, how) = (ino.own_file().ok_or(Errno::Stale)?, open_flags(flags));
         if how.rights.contains(Rights::WRITE) {
@@ -69,7 +70,7 @@ impl Files {
         (mode, umask): (u16, u16),
         flags: i32,
     ) -> Result<(InodeReply, OpenReply), Errno> {
-        let (sb, request) = (&*self.sb, Request::begin(&self.sb, thread).await?);
+        let (sb, request) = (&*self.sb, Request::begin_open(&self.sb, thread, flags).await?);
         let create = Some(Create { mode, umask, exclusive: flags & libc::O_EXCL != 0 });
         let (how, uid) = (OpenFlags { create, ..open_flags(flags) }, request.caller.uid);
         let charge = sb.users.get(uid).charge_handle()?;
@@ -90,7 +91,8 @@ impl Files {
     ) -> Result<(InodeReply, OpenReply), Errno> {
         let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
         let charge = sb.users.get(caller.uid).charge_handle()?;
-        let node = NewNode { umask, ..NewNode::new(Kind::File, mode) };
+        let stays_unnamed = flags & libc::O_EXCL != 0 && sb.client.map().has_level(Level::FIVE);
+        let node = NewNode { umask, stays_unnamed, ..NewNode::new(Kind::File, mode) };
         let open = sb.client.open_unnamed(&caller, sb.file(dir), node, open_flags(flags));
         let file = self.fence.change(thread.id, open).await?;
         sb.inodes().show_unplaced(file.id().into(), file.id());
@@ -249,7 +251,7 @@ impl Files {
     }
 
     fn note_unsaved(&self, file: FileId) {
-        tracing::error!(inode = file.0, "writes are lost, and no program was told");
+        tracing::error!(inode = file.0, "{}", shoal_proto::LOST_WRITES);
         let mut files = self.unsaved.lock();
         if files.len() < MOST_NAMED {
             files.insert(file);

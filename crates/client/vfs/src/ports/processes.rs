@@ -267,6 +267,8 @@ impl Intent {
         };
         match (flags & libc::O_CREAT != 0, flags & libc::O_EXCL != 0) {
             (true, true) => Self::CreateNew,
+            // A lookup that brings the open along would move the access time.
+            _ if flags & libc::O_NOATIME != 0 => Self::Look,
             (true, false) => Self::Create(rights),
             _ if flags & UNUSUAL == 0 => Self::Open(rights),
             _ => Self::Look,

@@ -38,7 +38,7 @@ impl Writer<'_> {
             }
         }
         self.adopt(&mut inode.attr, arriving);
-        inode.attr.stripes = stripes;
+        (inode.attr.stripes, inode.attr.has_fixed_width) = (stripes, false);
         inode.attr.version += 1;
         INODES.put(self.store, &dir, &inode);
     }

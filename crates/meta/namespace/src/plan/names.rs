@@ -72,7 +72,8 @@ impl Planner<'_> {
 
         let entry = Entry { file: FileId::new(shard, serial), kind: Kind::File };
         let mut attr = Attr::new(entry, self.new_access(&summary, node), dir, now);
-        (attr.links, attr.orphan, attr.layout) = (0, Orphan::Unnamed, summary.layout);
+        let orphan = if node.stays_unnamed { Orphan::Doomed } else { Orphan::Unnamed };
+        (attr.links, attr.orphan, attr.layout) = (0, orphan, summary.layout);
         attr.record_birth();
         self.here(Step::Make(Inode::new(attr.clone(), Default::default())))?;
         Ok(Outcome::Created { dir: summary.into(), attr })

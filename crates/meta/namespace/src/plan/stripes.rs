@@ -30,7 +30,10 @@ impl Planner<'_> {
         let shards = self.setting.shards.max(dir.shard().0 + 1);
         let stripes = Stripes::new(if count == 0 { shards } else { count }, shards);
         if summary.stripes.count() == stripes.count() {
-            return Ok(Outcome::Done);
+            if count != 1 && stripes.fills_ring() {
+                return Ok(Outcome::Done);
+            }
+            return self.fix_width(dir);
         }
         match summary.stripes.is_split() {
             true if count == 0 => self.widen(dir, shards),
@@ -39,10 +42,21 @@ impl Planner<'_> {
         }
     }
 
+    /// Has a directory keep the stripes that it has.
+    fn fix_width(&mut self, dir: FileId) -> Planned {
+        let home = self.setting.view.attr(dir).ok_or(Errno::Stale)?;
+        if !home.may_spread() {
+            return Ok(Outcome::Done);
+        }
+        require(self.setting.level >= Level::FIVE, Errno::Unsupported)?;
+        self.here(Step::FixWidth(dir))
+    }
+
     pub(super) fn split_by_itself(&mut self, dir: FileId, count: u16) -> Planned {
         if self.own_node(dir)?.stripes.is_split() {
             return self.widen(dir, count);
         }
+        require(self.setting.view.attr(dir).is_some_and(|it| it.may_spread()), Errno::Exists)?;
         let stripes = Stripes::around(dir, count, self.setting.shards, self.setting.unavailable);
         require(stripes.is_split(), Errno::WouldBlock)?;
         self.split(dir, stripes)?;
@@ -116,7 +130,7 @@ impl Planner<'_> {
     pub(super) fn add_stripes(&mut self, home: &Attr, stripes: Stripes, mut arrivals: Arrivals) {
         let old = BTreeSet::from_iter(home.stripes.shards(home.file));
         for shard in stripes.shards(home.file).filter(|shard| !old.contains(shard)) {
-            let attr = Attr { stripes, parent: None, ..home.clone() };
+            let attr = Attr { stripes, parent: None, has_fixed_width: false, ..home.clone() };
             let names = arrivals.remove(&shard).unwrap_or_default();
             self.steps.push((shard, Step::AddStripe { attr, names }));
         }

@@ -9,7 +9,7 @@ use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
 use shoal_namespace::{Step, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
-use shoal_proto::{Attr, FileId, Kind, NameHash, SessionId, ShardId, Stripes, Time, mark};
+use shoal_proto::{Attr, FileId, NameHash, SessionId, ShardId, Stripes, Time, mark};
 
 use super::{ChangeOp, Task};
 use crate::Config;
@@ -125,7 +125,7 @@ impl Turn<'_, '_> {
         let home = (dir.shard() == id && id.0 < shards).then(|| self.view().attr(dir))??;
         let has_room = match home.stripes.is_split() {
             true => home.may_widen() && self.config.may_widen(),
-            false => home.kind == Kind::Directory && home.size <= MAX_NAMES_TO_SPLIT,
+            false => home.may_spread() && home.size <= MAX_NAMES_TO_SPLIT,
         };
         (has_room && home.stripes.count() < shards).then_some(home)
     }

@@ -2,14 +2,20 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use serde_json::Value;
-use shoal_testkit::{Role, TestCluster, cluster, run, with_squatter};
+use shoal_testkit::{Role, TestCluster, cluster, run, signal, with_squatter};
+
+use crate::posix::with_own_descriptors;
 
 fn local(cluster: &TestCluster, arguments: &str) -> Command {
     let mut command = cluster.tool(&format!("local {arguments}"));
@@ -217,4 +223,48 @@ fn root_mounts_without_a_helper_and_a_user_mounts_with_one_only_to_read() {
     let mut both = Command::new("unshare");
     both.args(["-m", "sh", "-ec", script]).args([cluster.local().program(), cluster.local().dir()]);
     assert_eq!(run(&mut both).lines().filter(|line| *line == "works").count(), 3);
+}
+
+/// Runs `story` while only the mount has a write to `/draft`, and all object servers are down.
+fn beside_unsaved_write(cluster: &TestCluster, story: impl FnOnce()) {
+    cluster.names(Role::Object).into_iter().for_each(|name| cluster.kill(name));
+    let (tell, told) = mpsc::sync_channel(0);
+    let write = move || {
+        let mut draft = fs::File::create(cluster.mount(0).join("draft")).unwrap();
+        draft.write_all(&[7; 200_000]).unwrap();
+        tell.send(()).unwrap();
+        let _until_the_story_ends = tell.send(());
+    };
+    thread::scope(move |scope| {
+        scope.spawn(|| with_own_descriptors(write));
+        told.recv().unwrap();
+        story();
+    });
+}
+
+#[test]
+fn down_waits_for_a_mount_that_is_still_saving() {
+    let cluster = cluster!(mounts: 1);
+    beside_unsaved_write(&cluster, || {
+        let mut down = local(&cluster, "down").spawn().unwrap();
+        thread::sleep(Duration::from_secs(7));
+        assert_eq!(down.try_wait().unwrap(), None);
+        // Or the command could go on to stop the servers while the last of them starts.
+        signal(&down, Signal::SIGSTOP);
+        cluster.names(Role::Object).into_iter().for_each(|it| cluster.local().start(it).unwrap());
+        signal(&down, Signal::SIGCONT);
+        assert!(down.wait().unwrap().success());
+    });
+    cluster.up();
+    assert!(fs::read(cluster.mount(0).join("draft")).unwrap() == [7; 200_000]);
+}
+
+#[test]
+fn down_stops_everything_but_fails_if_a_mount_could_not_save_a_write() {
+    let cluster = cluster!(mounts: 1);
+    beside_unsaved_write(&cluster, || {
+        let complaint = cluster.local().down().unwrap_err().to_string();
+        assert!(complaint.contains("mount0 could not save"), "{complaint}");
+    });
+    assert_eq!(down(&cluster).len(), nodes(&cluster).len());
 }

@@ -227,3 +227,19 @@ fn orders_answer_in_json_too_and_a_reader_that_leaves_early_hears_no_complaint()
         assert_eq!(String::from_utf8_lossy(&said), "");
     }
 }
+
+#[test]
+fn a_directory_that_was_given_one_stripe_keeps_it_until_its_owner_asks_for_more() {
+    let cluster = cluster!(mounts: 1);
+    let count =
+        |dir| column(&cluster.json(&format!("getdirstripe /{dir}"))["stripes"], "shard").len();
+    cluster.json("setdirstripe -c 1 /narrow");
+    fs::create_dir(cluster.mount(0).join("plain")).unwrap();
+    for dir in ["narrow", "plain"].map(|dir| cluster.mount(0).join(dir)) {
+        (0..1100).for_each(|name| fs::write(dir.join(name.to_string()), "").unwrap());
+    }
+    eventually("the other has split", Duration::from_secs(60), || count("plain") > 1);
+    assert_eq!(count("narrow"), 1);
+    cluster.json("setdirstripe -c 2 /narrow");
+    assert_eq!(count("narrow"), 2);
+}

@@ -302,3 +302,31 @@ fn a_long_asynchronous_append_keeps_its_order() {
         assert!(counts == 1 && fs::read(&path).unwrap() == bytes);
     }
 }
+
+#[test]
+fn a_read_with_o_noatime_leaves_the_access_time() {
+    let cluster = cluster!(mounts: 2);
+    let long_ago = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000);
+    let is_moved_by = |name, flags: &str, preload: Option<_>| {
+        let [here, there] = on_both(&cluster, name);
+        fs::write(&there, "text").unwrap();
+        File::open(&there).unwrap().set_times(FileTimes::new().set_accessed(long_ago)).unwrap();
+        let mut dd = super::Launcher { preload }.command("dd");
+        run(dd.arg(format!("if={}", here.display())).arg(format!("iflag={flags}")));
+        fs::metadata(here).unwrap().accessed().unwrap() != long_ago
+    };
+    assert!(is_moved_by("read", "fullblock", None));
+    assert!(!is_moved_by("backed up", "noatime", None));
+    assert!(!is_moved_by("preloaded", "noatime", crate::preload::preloaded().preload));
+}
+
+#[test]
+fn anothers_fallocate_clears_the_setuid_bits_though_it_keeps_the_size() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    fs::write(&there, "text").unwrap();
+    chmod(&there, 0o6777);
+    assert!(user_may("1", r#"fallocate --keep-size -l 1M "$0""#, &here));
+    let seen = fs::metadata(there).unwrap();
+    assert_eq!((seen.mode() & 0o7777, seen.size()), (0o777, 4));
+}

@@ -96,3 +96,15 @@ fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
     });
     confined.join().unwrap();
 }
+
+#[test]
+fn the_unlink_of_an_open_file_is_left_to_the_kernel_which_shows_it_in_proc() {
+    let cluster = cluster!(mounts: 1);
+    let here = cluster.mount(0);
+    await_service(&here);
+    let (top, _open) = (File::open(&here).unwrap(), File::create(here.join("draft")).unwrap());
+    fs::rename(here.join("draft"), here.join("log")).unwrap();
+    std::os::unix::fs::symlink("log", here.join("other")).unwrap();
+    assert_eq!(unlink_at(top.as_raw_fd(), c"other"), Some(Ok(())));
+    assert_eq!(unlink_at(top.as_raw_fd(), c"log"), None);
+}

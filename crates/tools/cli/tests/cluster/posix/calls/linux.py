@@ -41,6 +41,12 @@ def unnamed(here: Path, there: Path) -> None:
         os.link(f"/proc/self/fd/{file}", str(number), dst_dir_fd=os.open(here, os.O_RDONLY))
         os.close(file)
         assert (there / str(number)).read_text() == "text"
+    file = os.open(here, os.O_TMPFILE | os.O_RDWR | os.O_EXCL, 0o600)
+    os.write(file, b"text")
+    with refused(errno.ENOENT):
+        os.link(f"/proc/self/fd/{file}", "exclusive", dst_dir_fd=os.open(here, os.O_RDONLY))
+    os.fsync(file)
+    assert os.pread(file, 9, 0) == b"text"
 
 
 def ranges(here: Path, there: Path) -> None:
