@@ -180,11 +180,6 @@ impl Client {
         })
     }
 
-    /// Whether a name that is to be opened or else made in `dir` had better be taken for absent, without a lookup.
-    pub fn expects_new_names(&self, dir: FileId) -> bool {
-        self.peek(|cache, _| cache.habits.is_filling(dir))
-    }
-
     /// Whether [`Self::directory_access`] would need no request.
     pub fn has_access_cached(&self, dir: FileId) -> bool {
         self.peek(|cache, now| cache.access(now, dir)).is_some()

@@ -32,7 +32,8 @@ pub enum Retry {
     Moved,
     /// The directory of this name was not the one that the kernel was about to take for removed.
     Displace(Name),
-    /// A create found this in its way, which the kernel can be told only by a lookup.
+    /// A create found this in its way, which the kernel can be told only by a lookup. Never a regular file: nothing
+    /// proves that a lookup is of the same call, and a later call would write to a file that has lost the name.
     Create(FileId, Name, Box<Attr>),
     Link(Box<Relink>),
 }
@@ -73,8 +74,6 @@ pub struct RecentLookups {
     pub retry: Option<Retry>,
     /// The thread's last request was a [`Purpose::Step`](crate::ports::Purpose::Step) on this inode.
     pub checked: Option<FileId>,
-    /// The last name was said to be absent without asking, to an `open` that would take an old file too.
-    pub is_guess: bool,
 }
 
 impl Lookups {

@@ -23,10 +23,8 @@ pub(crate) fn for_waiters(sb: &Superblock, caller: &Caller, dir: FileId) {
     let (client, processes, caller) = (sb.client.clone(), sb.processes.clone(), caller.clone());
     tokio::spawn(async move {
         let calls = processes.path_calls(caller.uid, waiting).await;
-        let is_looked_up = |call: &PathCall| match call.intent {
-            Intent::Create(_) => !client.expects_new_names(dir),
-            intent => intent == Intent::Change,
-        };
+        let is_looked_up =
+            |call: &PathCall| matches!(call.intent, Intent::Create(_) | Intent::Change);
         let names = calls
             .into_iter()
             .filter(is_looked_up)

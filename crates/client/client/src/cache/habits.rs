@@ -43,14 +43,9 @@ impl Habits {
         }
     }
 
-    /// Whether the next name that is to be opened or else made in `dir` is likely absent.
-    pub fn is_filling(&self, dir: FileId) -> bool {
-        self.filling.contains(&dir)
-    }
-
     /// Whether all of the next few lookups in `dir` will likely miss.
     pub fn expects_only_misses(&self, now: Time, dir: FileId) -> bool {
-        self.mixed_until <= now && self.is_filling(dir)
+        self.mixed_until <= now && self.filling.contains(&dir)
     }
 
     pub fn note_hit_among_misses(&mut self, now: Time) {

@@ -168,23 +168,17 @@ impl Files {
     ) -> Result<File, Errno> {
         let (client, caller, dir) = (&self.sb.client, &request.caller, self.sb.file(*dir));
         prefetch::for_waiters(&self.sb, caller, dir);
-        // The kernel takes what a create opens for new, and so would neither truncate it nor tell watchers the truth.
-        let mut is_guess = request.lookups.is_guess;
         loop {
-            let create = how.create.map(|it| Create { exclusive: it.exclusive || is_guess, ..it });
-            let met = match client.open_at(caller, dir, name, OpenFlags { create, ..how }).await {
-                Err(Errno::Exists) if std::mem::take(&mut is_guess) && how.create != create => {
-                    client.walk(caller, dir, name, Some(how.rights)).await.ok().and_then(|it| it.1)
-                }
+            let met = match client.open_at(caller, dir, name, how).await {
                 // The kernel takes the file for new, and so would not apply `fs.protected_regular`.
                 Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
-                    Some(file.attr().clone())
+                    return Err(request.retry(Retry::Plain));
                 }
                 // The name is a symlink or a special file by now, unless that has gone again.
                 Err(Errno::Loop | Errno::Unsupported) => {
                     match client.walk(caller, dir, name, None).await {
                         Err(Errno::NotFound) => None,
-                        found => found?.1,
+                        found => found?.1.filter(|it| it.kind != Kind::File),
                     }
                 }
                 opened => return opened,

@@ -47,6 +47,12 @@ pub(super) async fn lookup(
             false => relink.names.clear(),
         }
     }
+    // The second try of a create has ended short of its name.
+    if found.is_none_or(|it| !matches!(it.entry.kind, Kind::Directory | Kind::Symlink))
+        && !is_met(&request, dir, name)
+    {
+        request.lookups.retry.take_if(|it| matches!(it, Retry::Create(..)));
+    }
     request.lookups.extend(dir, name, found);
     request.pass_on();
     shown.map(|(_, reply)| reply)
@@ -81,8 +87,7 @@ async fn find(
     dir: FileId,
     name: &Name,
 ) -> Result<Walked, Errno> {
-    request.lookups.is_guess = false;
-    let is_met = matches!(&request.lookups.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name));
+    let is_met = is_met(request, dir, name);
     let purpose = match sb.client.is_walk_cached(dir, name) && !is_met {
         true => Purpose::Stat,
         false => request.purpose().await,
@@ -91,16 +96,6 @@ async fn find(
         Purpose::ExclusiveCreate if may_add(sb, request, dir).await => return Err(Errno::NotFound),
         // The kernel then asks once more, and that is known to be the last time.
         Purpose::Recheck(_) if is_met => return Err(Errno::NotFound),
-        // If the name exists after all, the create sends the kernel back to ask again.
-        Purpose::Create(_)
-            if request.lookups.retry.is_none()
-                && sb.client.expects_new_names(dir)
-                && !sb.client.is_cached(dir, name)
-                && may_add(sb, request, dir).await =>
-        {
-            request.lookups.is_guess = true;
-            return Err(Errno::NotFound);
-        }
         _ => {}
     }
     let rights = match purpose {
@@ -114,17 +109,17 @@ async fn find(
         {
             Ok((met.entry(), Some(*met)))
         }
-        // The second try goes on at the link's target, where a wrong guess would need a third.
-        (Ok(link @ (Entry { kind: Kind::Symlink, .. }, _)), Some(_)) => {
-            request.lookups.retry = Some(Retry::Plain);
-            Ok(link)
-        }
         (Ok((_, None)), _) if request.lookups.is_second_try() => {
             let attr = Box::pin(sb.client.stat_at(caller, dir, name)).await?;
             Ok((attr.entry(), Some(attr)))
         }
         (found, _) => found,
     }
+}
+
+/// Whether a create has sent the kernel back to look up this very name.
+fn is_met(request: &Request<'_>, dir: FileId, name: &Name) -> bool {
+    matches!(&request.lookups.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name))
 }
 
 /// Whether the kernel will send a create if this lookup is answered "absent". It shows that answer to nobody, and

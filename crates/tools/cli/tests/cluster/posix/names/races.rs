@@ -165,3 +165,19 @@ fn a_starved_program_never_finds_a_name_absent_that_is_exchanged() {
     let status = |it: &Daemon| fs::read_to_string(format!("/proc/{}/status", it.0.id())).unwrap();
     assert_eq!(starved.iter().filter(|it| status(it).contains("(zombie)")).count(), 0);
 }
+
+/// The kernel tries a call once more for all the file systems on its path together.
+#[test]
+fn a_create_through_a_symlink_into_another_mount_succeeds_and_spares_what_was_renamed_away() {
+    let cluster = cluster!(mounts: 3);
+    let [home, scratch, other] = [0, 1, 2].map(|number| cluster.mount(number));
+    fs::write(other.join("out"), "first").unwrap();
+    symlink(scratch.join("out"), other.join("link")).unwrap();
+    assert!(!home.join("absent").exists() && !scratch.join("absent").exists());
+    let rewritten = fs::write(home.join("link"), "first");
+    fs::rename(other.join("out"), other.join("kept")).unwrap();
+    fs::write(scratch.join("out"), "second").unwrap();
+    assert_eq!(fs::read_to_string(other.join("kept")).unwrap(), "first");
+    assert_eq!(fs::read_to_string(other.join("out")).unwrap(), "second");
+    rewritten.unwrap();
+}
