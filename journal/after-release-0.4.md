@@ -1,0 +1,26 @@
+# What became of the work after release 0.4
+
+Release 0.4 is commit a1be90ae. The work that followed it mixed fixes, features and speed work, and failed CI for [one flaky test](bugs/flaky-request-counts.md). Testers then showed dozens of bugs in 0.4, so release 0.5 takes only fixes.
+
+## What stayed, and what went
+
+Commit 6de98403 has all of that work. To pick only its fixes was the other option, but they were interleaved with the rest. Reverting one of these commits brings its part back:
+
+| commit | takes out |
+|---|---|
+| 9316b743 | Several networks, the jobs of PBS, LSF and Flux, and the mount option `fsid` |
+| 15beb599 | Speed work: lone messages from a mount's own thread, fewer looks at callers, large reads outside the arena, batched scans, smaller consistency slices, pings after a rest, a slow server's right of way with its limit of 0.7 s, and lingering and paged delegations |
+| aa746d81 | Kept files that give way by owner |
+
+These fixes stayed: [a repair that gave up data](bugs/repair-gives-up-data.md), [repaired files that read as zeros](bugs/repaired-file-reads-zeros.md), [a drain that never ended](narrowing.md), [a migration through a read-only mount](bugs/migrate-through-read-only-bind.md), and a metadata server's growing memory.
+The drain's cure rests on a feature, the narrowing of placement groups, so that stayed too.
+
+The journal's pages and measured results stayed as they were written. **Those that name a commit after a1be90ae measured a build with the speed work,** and do not hold for release 0.5.
+
+## Level 5
+
+That work had added to level 4, which release 0.4 had closed. The additions that stayed are in level 5. Release 0.5 serves levels 4 and 5, and refuses mounts of 0.3.
+
+So the fix for `old-library-shows-rdev` went: only the preload library of 0.3 showed that bug, and 0.5 does not serve it.
+
+**The bugs of a cluster that mixes 0.3 and 0.4 are not cured by this.** A site on 0.3 still has to pass through 0.4, whose code cannot change. [The changelog](../CHANGELOG.md#upgrade-from-04) tells how to avoid them.

@@ -1,0 +1,13 @@
+# An owner could migrate and undelete through a read-only bind mount
+
+Rank 4. Breaks P53. Fixed.
+
+**How it showed.** [An independent check of pools](../pools.md) (a model) migrated a file through such a mount.
+
+**Cause.** Those commands reach the daemon by `getxattr` and `ioctl`, which the kernel lets through a read-only mount.
+
+**Fix.** The command first calls `removexattr`, which the kernel refuses there, and the daemon requires that call.
+
+**Test.** `the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount`. Nobody has seen it fail without the fix.
+
+**Cost.** One more call for each step. The command and the daemon must be of the same release.
