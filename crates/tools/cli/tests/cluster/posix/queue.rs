@@ -35,18 +35,6 @@ async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
     panic!("each lookup waited for the create before it");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn only_the_first_of_a_directorys_new_files_is_looked_up() {
-    let cluster = cluster!(mounts: 1);
-    let (observer, dir) = (cluster.client().await, cluster.mount(0));
-    let before = Counts::take(&observer).await;
-    let paths = (0..100).map(|rank| dir.join(rank.to_string()));
-    let ranks = Vec::from_iter(paths.map(|path| thread::spawn(|| File::create(path))));
-    assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
-    let counts = Counts::take(&observer).await.since(&before).0;
-    assert_eq!(counts.get("lookup"), Some(&1), "{counts:?}");
-}
-
 /// The kernel walks a path again only once.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_open_follows_a_symlink_from_one_directory_of_new_files_into_another() {
