@@ -133,6 +133,50 @@ fn a_tree_comes_back_amid_failovers_within_its_grace_period_and_after_it() {
     }
 }
 
+fn fill_disks(cluster: &Cluster) {
+    for host in cluster.hosts_of(Some(Role::Object)) {
+        cluster.servers[&host].drive.set_fragment_room(1);
+    }
+}
+
+/// Tells the shards for half a minute that a write finds no room.
+async fn be_refused(client: &Client) {
+    for _ in 0..60 {
+        let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused: true });
+        join_all(client.map().shard_ids().map(|it| client.query(it, &root, query.clone()))).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[test]
+fn an_earlier_file_does_not_pass_for_one_that_has_given_way() {
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let [user] = users(cluster);
+        let discard = user.begin(async |client: &Client| {
+            let root = Caller::root();
+            client.set_retention(&root, 0, DAY).await.unwrap();
+            for (path, len) in [("/result", 1), ("/result", 2 << 20), ("/other", 2 << 20)] {
+                let file = client
+                    .paths(&root)
+                    .open(path, OpenFlags::READ_WRITE.create(0o644))
+                    .await
+                    .unwrap();
+                file.write(0, &vec![7; len]).await.unwrap();
+                file.close().await.unwrap();
+                client.paths(&root).unlink(path).await.unwrap();
+            }
+        });
+        finish(cluster, discard);
+        fill_disks(cluster);
+        let restore = user.begin(async |client: &Client| {
+            be_refused(client).await;
+            undelete(client, &Caller::root(), "", Budget::unlimited()).await
+        });
+        assert_eq!(finish(cluster, restore), [("result".into(), Err(Errno::Stale))]);
+    });
+}
+
 #[test]
 fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
     for is_full in [false, true] {
@@ -145,10 +189,11 @@ fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
             let [inodes, objects] = finish(cluster, user.begin(count));
             assert!(inodes == 1 + FILES && objects > 0);
             if is_full {
-                for host in cluster.hosts_of(Some(Role::Object)) {
-                    cluster.servers[&host].drive.set_fragment_room(1);
-                }
+                fill_disks(cluster);
                 cluster.world.run_for(30_000);
+                let kept = finish(cluster, user.begin(count));
+                assert_eq!(kept, [inodes, objects], "no write has needed the room");
+                finish(cluster, user.begin(be_refused));
                 // A file that lies with its inode takes no room on an object server.
                 assert_eq!(finish(cluster, user.begin(count)), [inodes - objects, 0]);
             }

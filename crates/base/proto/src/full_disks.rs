@@ -14,10 +14,10 @@ pub struct Positions(BTreeMap<PlacementGroupId, u16>);
 /// The positions of full servers, in the pools whose writes have no pool with room to spill into.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FullDisks {
-    /// All of those positions. Writers may well get round them, so they lack room only once a write is refused.
+    /// All of those positions. They lack room only once a write is refused.
     pub all: Positions,
-    /// Those that no write can get round, and those that a rebuild must fill.
-    pub blocking: Positions,
+    /// Those that a rebuild or a drain must fill.
+    pub rebuilt: Positions,
 }
 
 impl Positions {
@@ -50,7 +50,7 @@ impl Extend<(PlacementGroupId, u8)> for Positions {
 impl FullDisks {
     /// A server that is down does not count as full: an outage ends without any file giving way.
     pub fn of(map: &ClusterMap) -> Self {
-        let takes_writes = |id| map.nodes.get(id).is_some_and(|node| node.up && node.stays());
+        let takes_writes = |id: &_| map.nodes.get(id).is_some_and(|node| node.up && node.stays());
         let servers = map.groups.servers.iter().filter(|(id, it)| it.is_full && takes_writes(id));
         let servers = BTreeSet::from_iter(servers.map(|(id, _)| *id));
         let mut found = Self::default();
@@ -63,17 +63,14 @@ impl FullDisks {
         };
         let groups = |pool: &Pool| map.groups.in_pool(pool.name);
         let has_full_server = |pool: &Pool| groups(pool).any(|(_, it)| !full_in(it).is_empty());
-        let takes_no_object = |pool: &Pool| {
-            groups(pool).all(|(_, it)| it.owners.len() - full_in(it).len() <= pool.promise.parity)
-        };
         let pools = Pools::of(map);
         for pool in pools.iter().filter(|pool| pools.overflow_of(pool).all(has_full_server)) {
-            let is_blocked = takes_no_object(pool) && pools.overflow_of(pool).all(takes_no_object);
             for (id, group) in groups(pool) {
-                let is_rebuilt =
-                    |at| group.is_catching_up(at) && group.former.iter().any(|it| it.0 == at);
+                // A move that only evens out the disks can wait, as the former owner has the fragments.
+                let is_left = |at| group.former.iter().any(|it| it.0 == at && !takes_writes(&it.1));
+                let is_rebuilt = |at| group.is_catching_up(at) && is_left(at);
                 let full = full_in(group).into_iter().map(|at| (id, at));
-                found.blocking.extend(full.clone().filter(|it| is_blocked || is_rebuilt(it.1)));
+                found.rebuilt.extend(full.clone().filter(|it| is_rebuilt(it.1)));
                 found.all.extend(full);
             }
         }

@@ -32,9 +32,16 @@ pub struct Deletion {
     /// Only in an answer: no project keeps this directory, but it may lead to files that one does.
     #[serde(skip)]
     pub is_only_a_way: bool,
+    /// From level 5 on. The time by its shard's retention clock, which no other shard's need agree with.
+    #[serde(skip)]
+    pub kept_from: Option<Timestamp>,
+    /// From level 5 on. The file was dropped for a full disk. The deletion stays for its time, or an earlier file
+    /// of the name would pass for the latest.
+    #[serde(skip)]
+    pub has_given_way: bool,
 }
 
-crate::optional_fields!(Deletion { filing, is_only_a_way });
+crate::optional_fields!(Deletion { filing, is_only_a_way, kept_from, has_given_way });
 
 /// What a deletion has from level 5 on. Such a deletion keeps its inode whichever name that loses last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +54,11 @@ pub struct Filing {
 }
 
 impl Deletion {
+    /// From when its age counts.
+    pub fn date(&self) -> Timestamp {
+        self.kept_from.unwrap_or(self.deleted_at)
+    }
+
     /// The right to write in the directory is not enough, or a user could read what another has deleted on purpose.
     pub fn may_be_undone_by(&self, caller: &Caller) -> bool {
         caller.owns(&self.access) || caller.uid == self.deleted_by

@@ -24,8 +24,10 @@ impl Session {
             let outcome = self.query(shard, Caller::root(), Vec::new(), query.clone());
             async move { timeout(INSPECTION_TIMEOUT, outcome).await.map(|it| it.result) }
         };
+        // Below level 5 no shard tells the others of a refusal.
+        let first = if is_refused && !map.has_level(Level::FIVE) { shards } else { 1 };
         let mut is_any_silent = false;
-        for turns in [0..1, 1..shards] {
+        for turns in [0..first, first..shards] {
             let mut answers = FuturesUnordered::from_iter(turns.map(ask));
             while let Some(answer) = answers.next().await {
                 match answer {

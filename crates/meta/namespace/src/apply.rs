@@ -113,6 +113,10 @@ impl Namespace {
         self.header.unwrap_or_default().last_deletion > 0
     }
 
+    pub fn retention_clock(&self) -> Option<Timestamp> {
+        self.header?.retention_clock
+    }
+
     pub fn last_ticket(&self) -> Ticket {
         Ticket(self.header.unwrap_or_default().last_ticket)
     }
@@ -171,7 +175,11 @@ impl Namespace {
         let header = self.header.unwrap_or_default();
         let (discards, budget, lock_budget) = (Discards::default(), Budget::FULL, Budget::FULL);
         let mut writer = Writer { shard: self, store, now, header, discards, budget, lock_budget };
-        let applied = records.into_iter().map(|record| writer.apply(record)).collect();
+        let mut records = records.into_iter().peekable();
+        if let Some(reading) = records.next_if(|it| matches!(it, Record::RetentionClock(_))) {
+            writer.apply(reading);
+        }
+        let applied = records.map(|record| writer.apply(record)).collect();
         let Writer { header, discards, .. } = writer;
         self.replies.delete_forgotten(store);
         self.uses.delete_fenced(store);
@@ -244,6 +252,8 @@ impl Writer<'_> {
             }
             Record::Undelegate(old) => old.into_iter().for_each(|it| self.undelegate(it, &[])),
             Record::ExpireDeletions(ids) => ids.into_iter().for_each(|id| self.expire(id)),
+            Record::GiveWay(ids) => ids.into_iter().for_each(|id| self.give_way(id)),
+            Record::RetentionClock(reading) => self.header.retention_clock = Some(reading),
             Record::ReleaseRetained => {
                 self.discards.overwritten.extend(self.shard.backups.release(self.store))
             }

@@ -86,6 +86,10 @@ pub enum Record {
     ReleaseRetained,
     /// From level 5 on, just before `Joined`: for how long these projects keep deleted files.
     Retentions(Vec<(u32, std::time::Duration)>),
+    /// From level 5 on. The reading of the retention clock, ahead of an entry's other records. It has no [`Applied`].
+    RetentionClock(Timestamp),
+    /// From level 5 on. The files of these deletions are dropped, and the deletions stay.
+    GiveWay(Vec<DeletionId>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
@@ -238,6 +242,8 @@ pub struct Discards {
     pub relinked: Vec<FileId>,
     /// What inodes without a name have come to count for, in order.
     pub recharged: Vec<(FileId, Charge)>,
+    /// The accounts of inodes that have come to count for less.
+    pub refunded: BTreeSet<[Account; 3]>,
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.
     pub reaped: Vec<Object>,

@@ -124,9 +124,12 @@ pub struct Header {
     /// The serial of the latest row in `DELETIONS`.
     #[serde(skip)]
     pub last_deletion: u64,
+    /// From level 5 on. The last logged reading of the clock by which deletions age.
+    #[serde(skip)]
+    pub retention_clock: Option<shoal_proto::Timestamp>,
 }
 
-shoal_proto::optional_fields!(Header { last_deletion });
+shoal_proto::optional_fields!(Header { last_deletion, retention_clock });
 
 /// What is left to reclaim of a file.
 #[derive(Debug, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ pub(crate) fn expiry_key(deletion: &Deletion) -> ExpiryKey {
         Some(filing) => filing.project,
         None => deletion.project,
     };
-    (project, order((deletion.id, deletion.deleted_at)))
+    (project, order((deletion.id, deletion.date())))
 }
 
 fn order((id, time): Dated) -> (u64, u64) {
@@ -105,7 +105,7 @@ impl View<'_> {
 
     /// The deletion, if its file can still get the name back.
     pub(crate) fn undoable(self, id: DeletionId) -> Result<Deletion, Errno> {
-        let deletion = self.deletion(id).ok_or(Errno::Stale)?;
+        let deletion = self.deletion(id).filter(|it| !it.has_given_way).ok_or(Errno::Stale)?;
         let Entry { file, kind } = deletion.entry;
         if kind == Kind::Directory {
             return KEPT_DIRECTORIES.get(self.0, &file).and(Some(deletion)).ok_or(Errno::Stale);
@@ -139,18 +139,17 @@ impl View<'_> {
         }
         let next = page.drain(PAGE_ITEMS.min(page.len())..).next().map(|it| it.id);
         page.retain_mut(|deletion| {
-            let Deletion { entry, filing, deleted_at, .. } = *deletion;
+            let (entry, filing, date) = (deletion.entry, deletion.filing, deletion.date());
             if !find.knows_level_5 {
-                deletion.filing = None;
+                (deletion.filing, deletion.kept_from) = (None, None);
             } else if entry.kind == Kind::Directory {
                 if HEIRS.get(self.0, &entry.file).is_some() {
                     return false;
                 }
                 let time = filing.map(|it| self.retention(it.project));
-                deletion.is_only_a_way =
-                    time.is_some_and(|it| it.is_zero() || deleted_at + it < now);
+                deletion.is_only_a_way = time.is_some_and(|it| it.is_zero() || date + it < now);
             }
-            deleted_at + find.since >= now
+            date + find.since >= now && (find.knows_level_5 || !deletion.has_given_way)
         });
         (page, next)
     }

@@ -152,6 +152,7 @@ impl View<'_> {
     /// The next page of what earlier leaders had yet to clear away.
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
+            refunded: Default::default(),
             undelegated: Vec::new(),
             ended_uses: Vec::new(),
             writers: Vec::new(),

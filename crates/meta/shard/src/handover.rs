@@ -25,7 +25,8 @@ impl Turn<'_, '_> {
             && let Some(locks) = leader.cache_locks.hand_over(now, MOST_LOCKS)
         {
             leader.log.note(Record::Handover(Handover { term: leader.term(), locks }));
-            leader.log.propose_all(now, self.cx.wall, self.cx.proposals);
+            let clocks = self.clocks();
+            self.leader.log.propose_all(now, clocks, self.cx.proposals);
         }
     }
 

@@ -184,7 +184,7 @@ impl Leader {
             widenings: Widenings::default(),
             collector: Collector::default(),
             census: Census::new(now, namespace),
-            trash: Trash::new(now),
+            trash: Trash::new(now, namespace),
             backup: BackupDuties::default(),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
@@ -366,6 +366,8 @@ impl Turn<'_, '_> {
             }
             Message::Limits(limits) => self.on_limits(limits, Vec::new()),
             Message::Terms(limits, retentions) => self.on_limits(limits, retentions),
+            Message::Fallen(accounts) => self.leader.quotas.surveyor.on_fallen(accounts),
+            Message::WriteRefused => self.leader.trash.on_refusal(self.cx.now),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),
             Message::Holdings(round, holdings) => {
@@ -422,6 +424,7 @@ impl Turn<'_, '_> {
         for (file, charge) in discards.recharged.drain(..) {
             self.leader.quotas.unlinked.recharge(file, charge);
         }
+        self.leader.quotas.falls.note(std::mem::take(&mut discards.refunded));
         self.leader.collector.add(self.cx.now, discards);
     }
 
@@ -461,7 +464,8 @@ impl Turn<'_, '_> {
         }
         self.poll_locks();
         self.redeliver();
-        self.leader.log.propose(now, self.cx.wall, self.cx.proposals);
+        let clocks = self.clocks();
+        self.leader.log.propose(now, clocks, self.cx.proposals);
         self.cx.outputs.extend(self.leader.tally.delays.take().map(Output::Waited));
     }
 
@@ -475,6 +479,9 @@ impl Turn<'_, '_> {
             leader.locks_freed_at = leader.log.end();
         }
         let mut leftovers = leader.collector.leftovers(View(self.cx.store));
+        if !leftovers.unlinked.is_empty() {
+            leader.trash.inherit_graces(self.cx.now);
+        }
         let charged = |file: &FileId| Some((*file, self.charge_of(*file)?));
         leftovers.recharged = leftovers.unlinked.iter().filter_map(charged).collect();
         self.discard(leftovers);

@@ -33,6 +33,13 @@ pub struct Handling {
     pub lingers_until: Time,
 }
 
+/// What an entry tells of the time.
+#[derive(Clone, Copy, Default)]
+pub struct Clocks {
+    pub wall: Timestamp,
+    pub retention: Option<Timestamp>,
+}
+
 pub struct Log {
     thresholds: Thresholds,
     /// Each with its bulk.
@@ -86,7 +93,7 @@ impl Log {
     }
 
     /// Proposes every record, unless all of them can wait for the next turn.
-    pub fn propose(&mut self, now: Time, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+    pub fn propose(&mut self, now: Time, clocks: Clocks, proposals: &mut Vec<Vec<u8>>) {
         let Some(due) = self.due else { return };
         let has_room = self.unproposed.len() < self.thresholds.batch_records;
         let under_way = self.unapplied.len() - self.unproposed.len();
@@ -95,16 +102,16 @@ impl Log {
         } else if has_room && under_way >= BUSY_RECORDS && now < self.last_proposal + BUSY_PERIOD {
             mark!("records gathered behind a busy log");
         } else {
-            self.propose_all(now, wall, proposals);
+            self.propose_all(now, clocks, proposals);
         }
     }
 
-    pub fn propose_all(&mut self, now: Time, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+    pub fn propose_all(&mut self, now: Time, clocks: Clocks, proposals: &mut Vec<Vec<u8>>) {
         (self.due, self.last_proposal) = (None, now);
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
             let records = records.by_ref().take(self.thresholds.batch_records).collect();
-            encode(wall, records, &mut |batch, entry| {
+            encode(clocks, records, &mut |batch, entry| {
                 self.proposed.push_back(batch);
                 proposals.push(entry);
             });
@@ -159,21 +166,24 @@ impl Log {
 }
 
 /// Makes one entry of the records. Only if that turns out too long, which is rare, several.
-fn encode(wall: Timestamp, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Batch, Vec<u8>)) {
-    let (records, bulk): (Vec<_>, Vec<_>) = records.into_iter().unzip();
+fn encode(clocks: Clocks, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Batch, Vec<u8>)) {
+    let mut all = (Vec::from_iter(clocks.retention.map(Record::RetentionClock)), Vec::new());
+    let readings = all.0.len();
+    all.extend(records);
+    let (records, bulk) = all;
     // Growing it would copy the file data again.
     let mut entry =
         Vec::with_capacity(RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize);
-    let batch = Batch { wall, records };
+    let batch = Batch { wall: clocks.wall, records };
     codec::encode_into(&batch, &mut entry);
     if entry.len() <= BATCH_BYTES || bulk.len() == 1 {
         return take(batch, entry);
     }
     let share = bulk.len().div_ceil(entry.len() / BATCH_BYTES + 1);
     drop(entry);
-    let mut records = batch.records.into_iter().zip(bulk).peekable();
+    let mut records = batch.records.into_iter().skip(readings).zip(bulk).peekable();
     while records.peek().is_some() {
-        encode(wall, records.by_ref().take(share).collect(), take);
+        encode(clocks, records.by_ref().take(share).collect(), take);
     }
 }
 
@@ -182,7 +192,7 @@ fn records_wait_only_behind_a_busy_log_and_only_for_a_moment() {
     let (mut log, mut entries) = (Log::new(Thresholds::SHIPPED), Vec::new());
     let mut entries_after = |log: &mut Log, records, now| {
         (0..records).for_each(|_| log.note(Record::FreeLocks));
-        log.propose(Time(now), Timestamp::default(), &mut entries);
+        log.propose(Time(now), Clocks::default(), &mut entries);
         entries.len()
     };
     assert_eq!(

@@ -48,6 +48,10 @@ pub enum Message {
     Surveyed(Stamp, Vec<Usage>),
     /// From level 5 on. As `Limits`, with the projects' retention times.
     Terms(Vec<(Account, Amount)>, Vec<(u32, std::time::Duration)>),
+    /// To the quota master, from level 5 on: the use of these accounts has fallen since the last survey.
+    Fallen(Vec<Account>),
+    /// From level 5 on. A writer has just said that full disks have refused it.
+    WriteRefused,
 }
 
 #[test]

@@ -2,28 +2,36 @@
 //!
 //! The leader holds none of them in memory. It reads each project's oldest from the store, a page at a time.
 
+mod clock;
 mod search;
 
 use std::time::Duration;
 
-use shoal_namespace::{Dated, Record, Step, View};
+use shoal_namespace::{Dated, Namespace, Record, Step, View};
+use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
 use shoal_proto::timeouts::{READER_GRACE, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{FindDeletions, Orphan};
-use shoal_proto::{Errno, FileId, HashMap, Time, Timestamp};
+use shoal_proto::{Errno, FileId, HashMap, ShardId, Time, Timestamp};
 
+use self::clock::RetentionClock;
 use self::search::{Need, Search};
 use crate::leader::{Blocked, Turn};
+use crate::peer::Message;
 use crate::query::{Answering, Reader};
 use crate::waits::OpId;
 
 /// By then the object servers have deleted an expired file's objects, and the map tells how full they are.
 const SWEEP_TIME: Duration = Duration::from_secs(15);
+/// For how long a writer's word that it was refused counts. A writer that waits says so again in each period.
+const REFUSAL_TIME: Duration = TRASH_PERIOD.saturating_mul(6);
 
 pub struct Trash {
+    /// Runs from level 5 on, once a project keeps deleted files.
+    clock: Option<RetentionClock>,
     next_look: Time,
-    /// The end of the log after the last [`Record::ExpireDeletions`]. One is under way at a time.
+    /// The end of the log after the records of the last look. The next look waits for those.
     logged_at: u64,
     /// The last deletion of each project whose time was over. A scan from there passes few deleted rows.
     cursors: HashMap<u32, Dated>,
@@ -43,8 +51,9 @@ pub struct Trash {
 
 impl Trash {
     /// For a new leader, which cannot tell what has just expired under the last.
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, namespace: &Namespace) -> Self {
         Self {
+            clock: namespace.retention_clock().map(|it| RetentionClock::new(it, now)),
             next_look: now,
             logged_at: 0,
             cursors: HashMap::default(),
@@ -53,21 +62,31 @@ impl Trash {
             refused_until: now,
             unconfirmed_since: None,
             sweeping_until: now + READER_GRACE + SWEEP_TIME,
-            inherited_until: now + READER_GRACE,
+            inherited_until: now,
         }
     }
 
+    /// This leader has found files that were unlinked under an earlier one.
+    pub fn inherit_graces(&mut self, now: Time) {
+        self.inherited_until = now + READER_GRACE;
+    }
+
+    /// Some shard has told all that a write was refused.
+    pub fn on_refusal(&mut self, now: Time) {
+        self.refused_until = now + REFUSAL_TIME;
+    }
+
     /// Up to a page of the deletions whose retention time is over.
-    fn take_expired(&mut self, view: View<'_>, wall: Timestamp) -> Vec<Dated> {
-        // The clock may have been set back.
-        self.cursors.retain(|_, (_, deleted_at)| *deleted_at <= wall);
+    fn take_expired(&mut self, view: View<'_>, time: Timestamp) -> Vec<Dated> {
+        // Below level 5 the clock may have been set back.
+        self.cursors.retain(|_, (_, deleted_at)| *deleted_at <= time);
         let mut due = Vec::new();
         for (project, retention) in view.expiry_times() {
             if due.len() == PAGE_ITEMS {
                 break;
             }
             let (first, room) = (self.cursors.get(&project).copied(), PAGE_ITEMS - due.len());
-            let oldest = view.oldest_deletions(project, first, wall - retention, room);
+            let oldest = view.oldest_deletions(project, first, time - retention, room);
             self.cursors.extend(oldest.last().map(|last| (project, *last)));
             due.extend(oldest);
         }
@@ -77,7 +96,8 @@ impl Trash {
 
 impl Turn<'_, '_> {
     pub fn expire_deletions(&mut self) {
-        let (now, wall) = (self.cx.now, self.cx.wall);
+        self.start_retention_clock();
+        let (now, time) = (self.cx.now, self.retention_time());
         let (trash, log) = (&mut self.leader.trash, &self.leader.log);
         trash.short_since.take_if(|_| !self.cx.is_short_of_space);
         if !self.namespace.has_had_deletions()
@@ -88,29 +108,40 @@ impl Turn<'_, '_> {
         }
         self.review_need();
         self.hasten_reaping();
+        self.save_retention_clock();
 
-        let view = View(self.cx.store);
-        let (trash, log) = (&mut self.leader.trash, &mut self.leader.log);
-        let mut due = trash.take_expired(view, wall);
+        let (view, trash) = (View(self.cx.store), &mut self.leader.trash);
+        let mut due = trash.take_expired(view, time);
+        let expired = due.len();
         let has_more = due.len() == PAGE_ITEMS
-            || trash.search.as_mut().is_some_and(|it| it.advance(view, (now, wall), &mut due));
+            || trash.search.as_mut().is_some_and(|it| it.advance(view, (now, time), &mut due));
         if !has_more {
             trash.next_look = now + TRASH_PERIOD;
         }
         if let Some(latest) = due.iter().map(|(_, deleted_at)| *deleted_at).max() {
             // A file that expires within its grace period keeps its room until that is over.
-            let grace = if wall < latest + READER_GRACE { READER_GRACE } else { Duration::ZERO };
+            let grace = if time < latest + READER_GRACE { READER_GRACE } else { Duration::ZERO };
             trash.sweeping_until = trash.sweeping_until.max(now + grace + SWEEP_TIME);
-            log.note(Record::ExpireDeletions(due.into_iter().map(|(id, _)| id).collect()));
-            trash.logged_at = log.end();
+            let mut ids = Vec::from_iter(due.into_iter().map(|(id, _)| id));
+            // A full disk of the shard's own needs the room of the deletions too.
+            let may_stay = self.config.level >= Level::FIVE && !self.cx.is_short_of_space;
+            if may_stay && ids.len() > expired {
+                self.log_for_trash(Record::GiveWay(ids.split_off(expired)));
+            }
+            self.log_for_trash(Record::ExpireDeletions(ids));
         }
+    }
+
+    fn log_for_trash(&mut self, record: Record) {
+        self.leader.log.note(record);
+        self.leader.trash.logged_at = self.leader.log.end();
     }
 
     /// Invariant: no file gives way on a client's word alone. A writer may be refused for an outage, or by a pool
     /// that it insists on, and dropping files would then help nobody.
     fn review_need(&mut self) {
         let (now, trash, disks) = (self.cx.now, &mut self.leader.trash, &self.config.full_disks);
-        let full = if now < trash.refused_until { &disks.all } else { &disks.blocking };
+        let full = if now < trash.refused_until { &disks.all } else { &disks.rebuilt };
         let need = match self.cx.is_short_of_space {
             true => Some(Need::Rows),
             false => (!full.is_empty()).then(|| Need::Fragments(full.clone())),
@@ -131,15 +162,31 @@ impl Turn<'_, '_> {
 
     /// Whether this shard keeps any file, or has had one expire that may still take room.
     fn has_kept_files(&self) -> bool {
-        let (trash, view, end) = (&self.leader.trash, self.view(), self.cx.wall);
+        self.is_sweeping() || self.has_deletions()
+    }
+
+    fn has_deletions(&self) -> bool {
+        let (trash, view, end) = (&self.leader.trash, self.view(), self.retention_time());
         let has_deletions = |(project, _): &(u32, Duration)| {
             !view.oldest_deletions(*project, trash.cursors.get(project).copied(), end, 1).is_empty()
         };
-        self.is_sweeping() || view.expiry_times().iter().any(has_deletions)
+        view.expiry_times().iter().any(has_deletions)
     }
 
     fn is_sweeping(&self) -> bool {
         self.namespace.has_had_deletions() && self.cx.now < self.leader.trash.sweeping_until
+    }
+
+    /// A writer asks no further than the first shard that may make room, but the oldest files may lie on any.
+    fn spread_refusal(&mut self) {
+        let now = self.cx.now;
+        if now + REFUSAL_TIME < self.leader.trash.refused_until + TRASH_PERIOD {
+            return;
+        }
+        self.leader.trash.on_refusal(now);
+        if self.config.level >= Level::FIVE {
+            (0..self.config.shards).for_each(|it| self.send(ShardId(it), Message::WriteRefused));
+        }
     }
 
     /// Notes that a write was refused, and tells whether deleted files of this shard may yet make room for it.
@@ -147,19 +194,21 @@ impl Turn<'_, '_> {
         let (now, trash) = (self.cx.now, &mut self.leader.trash);
         let is_confirmed = !self.config.full_disks.all.is_empty();
         trash.unconfirmed_since.take_if(|_| is_confirmed || now >= trash.refused_until);
-        trash.refused_until = now + 3 * TRASH_PERIOD;
         if !is_confirmed {
+            trash.on_refusal(now);
             // A writer hears of a full disk before the map does, and of new room after it.
             let since = *trash.unconfirmed_since.get_or_insert(now);
             return now < since + SWEEP_TIME && self.has_kept_files();
         }
+        self.spread_refusal();
         self.review_need();
         let (view, is_sweeping) = (View(self.cx.store), self.is_sweeping());
+        let time = self.retention_time();
         let Some(search) = &mut self.leader.trash.search else { return false };
-        if search.is_over(view, self.cx.wall) {
+        if search.is_over(view, time) {
             search.repeat_if_older(now, TRASH_PATIENCE);
         }
-        is_sweeping || !search.is_over(view, self.cx.wall)
+        is_sweeping || !search.is_over(view, time)
     }
 
     /// Holds back the `ENOSPC` of a change that `began` then, while deleted files give way on the shard's own disk.
@@ -213,7 +262,7 @@ impl Turn<'_, '_> {
                 }
             }
         }
-        let (page, next) = self.view().deletions(find, self.cx.wall);
+        let (page, next) = self.view().deletions(find, self.retention_time());
         Ok(Answer::Deletions { page, next })
     }
 }

@@ -9,7 +9,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind};
 
-use super::{DAY, undelete};
+use super::{DAY, be_refused, fill_disks, undelete};
 use crate::user::{tell_of, users};
 
 const KEEPING: u32 = 7;
@@ -195,7 +195,8 @@ fn undelete_brings_back_what_a_model_does() {
     let seed = std::cell::Cell::new(0);
     tell_of(1..7, |cluster| {
         cluster.world.run_for(15_000);
-        let ([user], mut rng) = (users(cluster), Rng::with_seed(seed.replace(seed.get() + 1)));
+        let ([user, writer], mut rng) =
+            (users(cluster), Rng::with_seed(seed.replace(seed.get() + 1)));
         let mut faults = rng.fork();
         let done = user.begin(async move |client: &Client| {
             client.set_retention(&Caller::root(), KEEPING, DAY).await.unwrap();
@@ -210,15 +211,19 @@ fn undelete_brings_back_what_a_model_does() {
             model.restore_tree(0);
             model.undelete(client, "").await;
         });
+        let mut _refused = None;
         for turn in 0..200 {
             if cluster.world.run_until(faults.u64(2000..8000), || !done.is_empty()) {
+                assert!(turn > 10, "the calls have ended before the faults");
                 return;
             }
             match turn {
                 3 => cluster.add_server(Role::Meta),
                 // No file of the model takes room there.
-                6 => (cluster.hosts_of(Some(Role::Object)).iter())
-                    .for_each(|host| cluster.servers[host].drive.set_fragment_room(1)),
+                6 => {
+                    fill_disks(cluster);
+                    _refused = Some(writer.begin(be_refused));
+                }
                 _ => {
                     let server = faults.choice(cluster.hosts_of(Some(Role::Meta))).unwrap();
                     cluster.kill(server);

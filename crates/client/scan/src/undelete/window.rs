@@ -26,6 +26,8 @@ pub struct History {
     pub may_be_directory: bool,
     /// With the age of its directory's id. Of files that are no directories only the latest is here.
     deletions: Vec<(usize, Deletion)>,
+    /// Whether any of its files has not given way.
+    has_kept_file: bool,
 }
 
 pub struct Window {
@@ -45,8 +47,9 @@ fn order((age, deletion): &(usize, Deletion)) -> impl Ord + use<> {
 }
 
 impl History {
-    /// The latest first.
+    /// The latest first. A file that has given way counts only where an earlier one could be taken for it.
     pub fn into_deletions(mut self) -> Vec<Deletion> {
+        self.deletions.retain(|(_, it)| self.has_kept_file || !it.has_given_way);
         self.deletions.sort_by_key(|it| Reverse(order(it)));
         self.deletions.into_iter().map(|(_, deletion)| deletion).collect()
     }
@@ -54,6 +57,7 @@ impl History {
     pub fn add(&mut self, age: usize, deletion: Deletion) {
         let is_file = |it: &(usize, Deletion)| it.1.entry.kind != Kind::Directory;
         let new = (age, deletion);
+        self.has_kept_file |= is_file(&new) && !new.1.has_given_way;
         match is_file(&new).then(|| self.deletions.iter_mut().find(|it| is_file(it))).flatten() {
             Some(rival) if order(rival) < order(&new) => *rival = new,
             Some(_) => {}
@@ -127,6 +131,8 @@ fn the_latest_file_of_a_name_is_told_by_its_rank_and_not_by_a_clock() {
         deleted_at: Timestamp { seconds, nanos: 0 },
         filing: rank.map(|rank| Filing { project: 0, rank }),
         is_only_a_way: false,
+        kept_from: None,
+        has_given_way: false,
     };
     let mut history = History::default();
     history.add(0, deletion(1, Some((1, 50)), 30));

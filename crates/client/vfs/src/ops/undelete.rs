@@ -27,7 +27,8 @@ pub(super) async fn begin(
         return Err(Errno::Unsupported);
     }
     // The kernel checks none of these for an `ioctl`.
-    if request.is_confined_root(Capability::Administer) {
+    let powers = [Capability::Administer, Capability::OverrideModes, Capability::ActAsOwner];
+    if powers.into_iter().any(|it| request.is_confined_root(it)) {
         return Err(Errno::NotPermitted);
     }
     let user = sb.users.get(request.caller.uid);

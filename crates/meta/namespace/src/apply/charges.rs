@@ -26,6 +26,9 @@ impl Writer<'_> {
 
     pub(super) fn recharge(&mut self, inode: &Inode, before: Charge, after: Charge) {
         self.shard.ledger.recharge(before, after);
+        if before.0 != after.0 || !after.1.covers(before.1) {
+            self.discards.refunded.insert(before.0);
+        }
         if inode.counts_unlinked {
             self.discards.recharged.push((inode.attr.file, after));
         }

@@ -37,7 +37,6 @@ impl Writer<'_> {
             self.restate(self.charge_of(&inode), &inode);
             inode.attr.access
         };
-        let (deleted_at, is_only_a_way) = (self.now, false);
         let deletion = Deletion {
             id,
             name,
@@ -45,12 +44,18 @@ impl Writer<'_> {
             access,
             project,
             deleted_by,
-            deleted_at,
+            deleted_at: self.now,
             filing,
-            is_only_a_way,
+            is_only_a_way: false,
+            kept_from: self.header.retention_clock,
+            has_given_way: false,
         };
-        EXPIRIES.put(self.store, &expiry_key(&deletion), &(id, self.now));
-        DELETIONS.put(self.store, &id, &deletion);
+        self.store_deletion(&deletion);
+    }
+
+    fn store_deletion(&mut self, deletion: &Deletion) {
+        EXPIRIES.put(self.store, &expiry_key(deletion), &(deletion.id, deletion.date()));
+        DELETIONS.put(self.store, &deletion.id, deletion);
     }
 
     /// Nobody has this kept inode open any more.
@@ -112,6 +117,12 @@ impl Writer<'_> {
         }
     }
 
+    pub(super) fn give_way(&mut self, id: DeletionId) {
+        let Some(deletion) = self.view().deletion(id) else { return };
+        self.expire(id);
+        self.store_deletion(&Deletion { has_given_way: true, ..deletion });
+    }
+
     /// A deletion that kept this inode has expired.
     fn let_go(&mut self, file: FileId) {
         let inode = self.view().inode(file).filter(|_| !self.view().is_kept(file));
@@ -126,7 +137,8 @@ impl Writer<'_> {
     fn forget(&mut self, deletion: &Deletion) {
         EXPIRIES.delete(self.store, &expiry_key(deletion));
         DELETIONS.delete(self.store, &deletion.id);
-        if deletion.filing.is_some() && deletion.entry.kind != Kind::Directory {
+        let is_file = deletion.entry.kind != Kind::Directory;
+        if deletion.filing.is_some() && is_file && !deletion.has_given_way {
             self.count_kept_name(deletion.entry.file, -1);
         }
     }

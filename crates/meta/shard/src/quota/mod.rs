@@ -1,6 +1,7 @@
 //! A leader's part in quotas: holding a change back while an allowance does not cover it, asking the
 //! quota master for more, and logging its rounds.
 
+mod falls;
 mod master;
 mod survey;
 mod unlinked;
@@ -8,6 +9,7 @@ mod unlinked;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use falls::Falls;
 pub use master::Master;
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Charge, Count, Record, Round, Shortfall, Step};
@@ -62,6 +64,7 @@ pub struct Quotas {
     /// The round in the log, and the position after it.
     logging: Option<(Allotment, u64)>,
     pub unlinked: Unlinked,
+    pub falls: Falls,
     /// These have work only on the [`QUOTA_MASTER`].
     pub master: Master,
     pub surveyor: Surveyor,
@@ -143,6 +146,7 @@ impl Turn<'_, '_> {
             self.leader.waits.signal(Event::Joined);
         }
         self.ask_master();
+        self.tell_falls();
         self.advance_master();
     }
 

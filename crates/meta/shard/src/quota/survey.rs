@@ -27,6 +27,10 @@ const ROOM_AGE: Duration = Duration::from_secs(1);
 pub struct Surveyor {
     page: Option<Page>,
     soft_limits_due: Time,
+    /// The accounts whose use has fallen on some shard. If one is in its grace, a survey is due.
+    fallen: BTreeSet<Account>,
+    /// Such a survey waits until then, so that a long `rm` leaves the shards time for other work.
+    rests_until: Time,
     /// Somebody waits for the projects' use.
     are_projects_wanted: bool,
     /// What the projects used at the last survey that ended, and when that began.
@@ -53,6 +57,10 @@ impl Surveyor {
         self.soft_limits_due = Time::default();
     }
 
+    pub fn on_fallen(&mut self, accounts: Vec<Account>) {
+        self.fallen.extend(accounts);
+    }
+
     pub fn on_answer(&mut self, from: ShardId, stamp: Stamp, usage: Vec<Usage>) {
         let Some(page) = self.page.as_mut().filter(|page| page.stamp == stamp) else { return };
         if page.awaited.remove(&from) {
@@ -66,6 +74,7 @@ impl Surveyor {
 impl Turn<'_, '_> {
     pub fn answer_survey(&mut self, master: ShardId, stamp: Stamp, first: Account) {
         if self.is_serving() && self.leader.collector.knows_all() {
+            self.leader.quotas.falls.on_survey();
             let usage = self.usage(&Caller::root(), first, u16::MAX);
             self.send(master, Message::Surveyed(stamp, usage));
         }
@@ -118,6 +127,11 @@ impl Turn<'_, '_> {
         if self.leader.quotas.surveyor.page.is_some() || !self.is_serving() {
             return None;
         }
+        let fallen = std::mem::take(&mut self.leader.quotas.surveyor.fallen);
+        if fallen.into_iter().any(|it| self.view().policy(it).graces() != [Grace::Unused; 2]) {
+            let surveyor = &mut self.leader.quotas.surveyor;
+            surveyor.soft_limits_due = surveyor.soft_limits_due.min(surveyor.rests_until);
+        }
         if self.leader.quotas.surveyor.soft_limits_due <= self.cx.now {
             let grace_time = self.view().shortest_grace_time();
             let period = grace_time.map_or(LONGEST_PERIOD, |it| it / 4);
@@ -153,6 +167,7 @@ impl Turn<'_, '_> {
         }
         let surveyor = &mut self.leader.quotas.surveyor;
         (surveyor.projects, surveyor.are_projects_wanted) = (Some((projects, began)), false);
+        surveyor.rests_until = self.cx.now + (2 * (self.cx.now - began)).min(SHORTEST_PERIOD);
         self.leader.waits.signal(Event::Surveyed);
         None
     }

@@ -15,6 +15,8 @@ pub struct Unlinked {
     holders: BTreeMap<FileId, BTreeSet<SessionId>>,
     /// Those that have no holder, and their sum, by their accounts.
     unheld: BTreeMap<[Account; 3], (Amount, BTreeSet<FileId>)>,
+    /// The accounts that have lately got more of those.
+    fallen: BTreeSet<[Account; 3]>,
 }
 
 impl Unlinked {
@@ -54,6 +56,10 @@ impl Unlinked {
         }
     }
 
+    pub fn take_fallen(&mut self) -> BTreeSet<[Account; 3]> {
+        std::mem::take(&mut self.fallen)
+    }
+
     pub fn unheld_charges(&self) -> impl Iterator<Item = Charge> {
         self.unheld.iter().map(|(accounts, (sum, _))| Charge(*accounts, *sum))
     }
@@ -79,6 +85,7 @@ impl Unlinked {
             let (sum, files) = self.unheld.entry(accounts).or_default();
             *sum += amount;
             files.insert(file);
+            self.fallen.insert(accounts);
         }
     }
 

@@ -58,10 +58,10 @@ impl Search {
         }
     }
 
-    /// Whether every deletion up to `wall` has been judged.
-    pub fn is_over(&self, view: View<'_>, wall: Timestamp) -> bool {
+    /// Whether every deletion up to `time` has been judged.
+    pub fn is_over(&self, view: View<'_>, time: Timestamp) -> bool {
         view.expiry_times().iter().all(|(project, _)| {
-            view.oldest_deletions(*project, self.cursors.get(project).copied(), wall, 1).is_empty()
+            view.oldest_deletions(*project, self.cursors.get(project).copied(), time, 1).is_empty()
         })
     }
 
@@ -76,12 +76,12 @@ impl Search {
     pub fn advance(
         &mut self,
         view: View<'_>,
-        (now, wall): (Time, Timestamp),
+        (now, time): (Time, Timestamp),
         due: &mut Vec<Dated>,
     ) -> bool {
         let mut rows_left = PAGE_ITEMS.saturating_sub(due.len());
         for (project, retention) in view.expiry_times() {
-            let end = wall - shortened(retention, now - self.began);
+            let end = time - shortened(retention, now - self.began);
             let first = self.cursors.get(&project).copied();
             for (id, deleted_at) in view.oldest_deletions(project, first, end, rows_left.max(1)) {
                 let Some(takes_room) = self.takes_room(view, id, &mut rows_left) else {
@@ -99,7 +99,10 @@ impl Search {
     fn takes_room(&mut self, view: View<'_>, id: DeletionId, rows: &mut usize) -> Option<bool> {
         *rows = rows.checked_sub(1)?;
         let Need::Fragments(full) = &self.need else { return Some(true) };
-        let attr = view.deletion(id).and_then(|it| view.attr(it.entry.file));
+        let attr = view
+            .deletion(id)
+            .filter(|it| !it.has_given_way)
+            .and_then(|it| view.attr(it.entry.file));
         let Some(attr) = attr.filter(|it| it.links == 0) else { return Some(false) };
         let first = self.unfinished.take_if(|it| it.0 == id).map(|(_, object)| object);
         let (objects, next) = view.objects_of(attr.file, first, *rows + 1);

@@ -8,7 +8,7 @@ use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{Deletion, FindDeletions};
-use shoal_proto::{Errno, FileId, Kind, ShardId};
+use shoal_proto::{Errno, FileId, Kind, ShardId, Timestamp};
 use shoal_shard::Input;
 
 use crate::limits::{commit, extent};
@@ -55,14 +55,14 @@ fn on_a_full_metadata_disk_a_create_waits_for_another_shards_kept_files() {
     let is_elsewhere = |it: &String| world.locate(dir, &name(it)) != kept.shard();
     let elsewhere = (1..100).map(|it| it.to_string()).find(is_elsewhere).unwrap();
     world.is_short_of_space = true;
-    let call = world.begin(create(dir, &elsewhere, Kind::File));
+    let (call, began) = (world.begin(create(dir, &elsewhere, Kind::File)), world.now);
     while is_there(&world, kept) {
         assert!(world.poll(&call).is_none(), "the create was refused while a file was kept");
         world.pass(TRASH_PERIOD);
         world.answer_recalls();
     }
-    world.pass(TRASH_PATIENCE);
-    assert_eq!(world.finish(&call).0, Err(Errno::NoSpace.into()));
+    world.pass(began + TRASH_PATIENCE + 2 * TRASH_PERIOD - world.now);
+    assert_eq!(world.poll(&call).unwrap().result, Err(Errno::NoSpace.into()));
 }
 
 /// A kept file of `count` objects. The last lies in `group`, and the others in a group whose disks never fill.
@@ -84,12 +84,12 @@ fn discard_in(world: &mut World, text: &str, group: u32, count: u64) -> FileId {
     file
 }
 
-/// The first server of `group` is full, and writers can get round it unless it `is_blocking`.
-fn fill(world: &mut World, group: u32, is_blocking: bool) {
+/// The first server of `group` is full. If it `is_rebuilt`, it needs room though no write is refused.
+fn fill(world: &mut World, group: u32, is_rebuilt: bool) {
     let mut disks = FullDisks::default();
     disks.all.extend([(PlacementGroupId(group), 0)]);
-    disks.blocking.extend(is_blocking.then_some((PlacementGroupId(group), 0)));
-    world.input(ShardId(0), Input::FullDisks(disks.into()));
+    disks.rebuilt.extend(is_rebuilt.then_some((PlacementGroupId(group), 0)));
+    world.shards().for_each(|it| world.input(it, Input::FullDisks(disks.clone().into())));
 }
 
 /// Plays a refused writer for `span`. Returns whether it was told to wait all that time.
@@ -127,13 +127,16 @@ fn only_the_files_that_lie_on_a_full_disk_give_way() {
 }
 
 #[test]
-fn a_full_disk_that_writers_get_round_costs_no_file_until_one_is_refused() {
-    let mut world = keeping_world(1);
+fn a_full_disk_costs_no_file_until_a_writer_tells_some_shard_that_it_is_refused() {
+    let mut world = keeping_world(2);
     let file = discard_in(&mut world, "file", 0, 1);
     fill(&mut world, 0, false);
     world.pass(TRASH_PATIENCE);
     assert!(is_there(&world, file));
-    be_refused_for(&mut world, TRASH_PATIENCE / 4);
+    for _ in 0..40 {
+        _ = world.query(ShardId(1 - file.shard().0), Query::RoomInTrash { is_refused: true });
+        world.pass(TRASH_PERIOD);
+    }
     assert!(!is_there(&world, file));
 }
 
@@ -194,4 +197,32 @@ fn a_new_shard_knows_the_retention_times_as_soon_as_it_takes_changes() {
     world.tell_of_shards(ShardId(0), 3);
     world.pass(4 * TRASH_PERIOD);
     assert_eq!(world.view(new).retention(0), world.view(ShardId(0)).retention(0));
+}
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[test]
+fn a_wrong_wall_clock_neither_shortens_nor_lengthens_the_time_of_kept_files() {
+    let (mut world, shard, retention) = (keeping_world(1), ShardId(0), Duration::from_secs(70));
+    let hard = SetLimit::hard(Account::Project(0), None, None);
+    world.change(Change::SetLimit(SetLimit { retention: Some(retention), ..hard })).unwrap();
+    let mut files = Vec::new();
+    for (turn, years) in [1, 0, 2, 3].into_iter().enumerate() {
+        files.push(discard(&mut world, ROOT, &turn.to_string()));
+        world.wall_lead = years * YEAR;
+        if turn % 2 == 1 {
+            world.fail_over(shard);
+        }
+        world.pass(2 * TRASH_PERIOD);
+    }
+    world.pass(retention / 2);
+    assert_eq!(deletions_in(&mut world, ROOT, true).len(), files.len());
+
+    // No leader lasts for a whole retention time, and nobody changes anything.
+    world.wall_lead = Duration::ZERO;
+    for _ in 0..3 {
+        world.fail_over(shard);
+        world.pass(retention / 3);
+    }
+    assert_eq!(world.view(shard).oldest_deletions(0, None, Timestamp::default() + 9 * YEAR, 9), []);
 }

@@ -92,6 +92,8 @@ pub struct Call {
 
 pub struct World {
     pub now: Time,
+    /// How far the wall clock is ahead of `now`.
+    pub wall_lead: Duration,
     /// The chance that a message between shards is lost, and that it is delivered twice.
     pub unreliability: f64,
     /// A shard that gets no messages from the others.
@@ -175,6 +177,7 @@ impl World {
         let server = |id| Server::new(Config { level, ..config(ShardId(id), shards, seed) });
         let mut world = Self {
             now: Time::default(),
+            wall_lead: Duration::ZERO,
             unreliability: 0.0,
             deaf: None,
             is_slow: false,
@@ -312,10 +315,7 @@ impl World {
         let (cost, logged) = (Cell::default(), server.log.len());
         let mut cx = Context {
             now: self.now,
-            wall: Timestamp {
-                seconds: self.now.0.as_secs() as i64,
-                nanos: self.now.0.subsec_nanos(),
-            },
+            wall: Timestamp::default() + self.now.0 + self.wall_lead,
             is_confirmed: true,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: self.is_short_of_space,

@@ -141,7 +141,9 @@ fn explain(error: io::Error) -> anyhow::Error {
             "undelete does not work where a part of the file system is mounted read-only"
         }
         Some(libc::EROFS) => "the mount is read-only",
-        Some(libc::EPERM) => "root needs CAP_SYS_ADMIN to undelete",
+        Some(libc::EPERM) => {
+            "root needs CAP_SYS_ADMIN, CAP_DAC_OVERRIDE and CAP_FOWNER to undelete"
+        }
         _ => "the mount cannot undelete",
     };
     anyhow::Error::new(error).context(why)

@@ -43,6 +43,25 @@ fn a_soft_limit_turns_hard_after_its_grace_through_failovers_and_a_deletion_rene
 }
 
 #[test]
+fn a_short_clean_up_between_two_surveys_ends_a_grace() {
+    for phase in 0..4 {
+        let (mut world, dir) = world_with_dir(4, 1);
+        set_inodes(&mut world, Account::User(0), None, None);
+        set_inodes(&mut world, ALICE, Some(5), None);
+        made(&mut world, dir, "a", 7);
+        world.pass(GRACE_TIME * (12 + phase) / 16);
+        (0..7).for_each(|n| _ = world.change(unlink(dir, &format!("a{n}"))).unwrap());
+        assert_eq!(made(&mut world, dir, "b", 7), 7);
+        world.pass(GRACE_TIME * 3 / 4);
+        assert_eq!(made(&mut world, dir, "c", 1), 1, "a new grace has begun");
+
+        world.change(unlink(dir, "c0")).unwrap();
+        world.pass(GRACE_TIME * 7 / 8);
+        assert_eq!(made(&mut world, dir, "d", 1), 0, "too small a clean-up renews no grace");
+    }
+}
+
+#[test]
 fn a_default_holds_for_everybody_but_root_and_those_with_limits_of_their_own() {
     let (mut world, dir) = world_with_dir(4, 2);
     let made_by = |world: &mut World, uid, round: &str| {

@@ -142,6 +142,13 @@ fn a_set_id_program_comes_back_only_for_one_who_could_set_its_bits() {
             .args(["-m", "sh", "-c", script])
             .arg(cluster.scratch("shoal"))
             .arg(&there));
+        for lacking in ["sys_admin", "dac_override", "fowner"] {
+            let mut weak_root = Command::new("setpriv");
+            weak_root.args(["--inh-caps=-all", &format!("--bounding-set=-{lacking}")]);
+            weak_root.arg(cluster.scratch("shoal")).args(["undelete", "--since", "1h"]).arg(&there);
+            let said = String::from_utf8(weak_root.output().unwrap().stderr).unwrap();
+            assert!(said.contains("root needs"), "without {lacking}: {said}");
+        }
         assert_eq!(undelete(&cluster, 0, &there), (true, [2, 0, 0]));
     });
 }
