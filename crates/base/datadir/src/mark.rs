@@ -27,6 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// How many disks a host remembers for one server. It takes a slip to have more than one.
 const MOST_DISKS: usize = 16;
+/// More than a disk's life has. Two random lineages are this close once in 16 million times.
+const MOST_SYNCS: u64 = 1 << 40;
 
 /// How far a disk has come. It is on the disk, and synced with what it counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +36,19 @@ pub struct Progress {
     /// Drawn anew for an empty or old disk, so that its count never passes for that of the latest.
     pub lineage: u64,
     pub syncs: u64,
+}
+
+impl Progress {
+    /// The next lineage of a disk that starts without its mark. It tells where the disk had come to,
+    /// so the mark still knows the disk when it is back.
+    fn next_lineage(self) -> Option<u64> {
+        Some(self.lineage.wrapping_add(self.syncs)).filter(|it| ![0, self.lineage].contains(it))
+    }
+
+    /// Whether the disk had come at least as far as `earlier` when it took its [next lineage](Self::next_lineage).
+    fn descends_from(self, earlier: Self) -> bool {
+        (earlier.syncs..MOST_SYNCS).contains(&self.lineage.wrapping_sub(earlier.lineage))
+    }
 }
 
 /// Where the last synced append ended, on a disk whose appends carry no [`Progress`].
@@ -115,7 +130,9 @@ impl Contents {
     /// The place of the known disk that `found` is, or else the verdict on it.
     fn identify(&self, found: &KnownDisk, has: impl Fn(Tail) -> bool) -> Result<usize, Verdict> {
         let is_kin = |known: &KnownDisk| known.progress.lineage == found.progress.lineage;
-        let Some(place) = self.disks.iter().position(is_kin) else {
+        let is_ancestor = |known: &KnownDisk| found.progress.descends_from(known.progress);
+        let kin = self.disks.iter().position(is_kin);
+        let Some(place) = kin.or_else(|| self.disks.iter().position(is_ancestor)) else {
             let is_rival =
                 |known: &KnownDisk| found.formation.is_none_or(|it| known.formation == Some(it));
             return Err(if self.disks.iter().any(is_rival) {
@@ -127,7 +144,7 @@ impl Contents {
         let known = &self.disks[place];
         // A disk that has come further than its mark may have deleted the tail's file.
         let lacks_tail = found.progress == known.progress && !known.tail.is_none_or(has);
-        if found.progress < known.progress || lacks_tail {
+        if kin.is_some() && found.progress < known.progress || lacks_tail {
             Err(Verdict::Old)
         } else if known.birth.is_some() && known.birth != found.birth {
             Err(known.verdict.max(Verdict::Copy))
@@ -179,8 +196,9 @@ impl Mark {
                 KnownDisk { tail: tail.filter(|&tail| has(tail)), verdict, is_undated, ..found }
             }
             Err(verdict) => {
-                let progress = Progress { lineage: store.new_lineage(), syncs: 0 };
-                KnownDisk { progress, verdict, ..found }
+                let next = found.progress.next_lineage().filter(|_| verdict == Verdict::Trusted);
+                let lineage = next.unwrap_or_else(|| store.new_lineage());
+                KnownDisk { progress: Progress { lineage, syncs: 0 }, verdict, ..found }
             }
         };
         match disk.verdict {

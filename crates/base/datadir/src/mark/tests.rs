@@ -47,6 +47,21 @@ fn a_snapshot_stays_old_however_far_it_counts_and_the_latest_disk_stays_trusted(
 }
 
 #[test]
+fn a_mark_that_was_away_for_some_starts_still_tells_the_latest_disk_from_old_ones() {
+    let (host, mut latest) = settled();
+    let mut snapshot = latest;
+    latest.start(&host);
+    let (mut unused, stand_in) = (latest, MemoryMark::default());
+    (0..5).for_each(|_| snapshot.start(&stand_in).note_caught_up());
+    assert_eq!(latest.clone().start(&stand_in).verdict(), Verdict::Old);
+    assert_eq!(snapshot.start(&host).verdict(), Verdict::Old);
+
+    (0..2).for_each(|_| latest.start(&MemoryMark::default()).note_caught_up());
+    assert_eq!(latest.start(&host).verdict(), Verdict::Trusted);
+    assert_eq!(unused.start(&host).verdict(), Verdict::Old);
+}
+
+#[test]
 fn a_disk_is_old_once_its_replacement_has_caught_up() {
     let (host, mut first) = settled();
     let mut second = Disk { birth: 2, ..first };

@@ -73,6 +73,24 @@ fn managers_stop_on_perfect_copies_and_go_on_by_themselves_on_the_originals() {
 }
 
 #[test]
+fn a_cluster_that_has_run_without_its_marks_goes_on_when_they_are_back() {
+    let cluster = cluster!(mounts: 2);
+    let servers = [Role::Manager, Role::Meta, Role::Object].map(|it| cluster.names(it)).concat();
+    let restart_around = |change: &dyn Fn()| {
+        servers.iter().for_each(|server| cluster.kill(server));
+        change();
+        servers.iter().for_each(|server| cluster.restart(server));
+        cluster.wait_until_healthy();
+    };
+    let marks = cluster.local().dir().join("config/marks");
+    let away = marks.with_extension("away");
+    restart_around(&|| fs::rename(&marks, &away).unwrap());
+    save_all(&cluster.mount(0));
+    restart_around(&|| fs::remove_dir_all(&marks).and(fs::rename(&away, &marks)).unwrap());
+    check_saved(&cluster.mount(1), FILES);
+}
+
+#[test]
 fn a_stopped_cluster_that_is_moved_by_tar_opens_whole_with_no_alarm() {
     let cluster = cluster!(mounts: 1);
     save_all(&cluster.mount(0));
