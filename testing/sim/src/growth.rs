@@ -9,10 +9,10 @@ use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
 use shoal_erasure::Servers;
 use shoal_fsck::{Options, Repairs};
-use shoal_proto::data::{Object, SEGMENT_BYTES};
+use shoal_proto::data::{Layout, Object, SEGMENT_BYTES};
 use shoal_proto::manager::{self, ServerStatus, Verb};
 use shoal_proto::map::Role;
-use shoal_proto::meta::{Answer, Query, Row, Table};
+use shoal_proto::meta::{Answer, Query, Row, SetAttr, Table};
 use shoal_proto::object::{Depth, Request};
 use shoal_proto::{Caller, FileId, NodeId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -370,6 +370,34 @@ fn the_first_three_servers_can_be_drained_once_others_have_come() {
     for (seed, first, added) in [(0, "ABC", "DEF"), (1, "ABC", "DEFGHI"), (2, "AAA", "AAAA")] {
         replace_the_first_three(seed, first, added);
     }
+}
+
+#[test]
+fn what_was_buffered_for_wide_groups_is_saved_once_a_drain_has_narrowed_them() {
+    let mut site = Site::new(0, "ABCDEFGHI");
+    let mut bytes = vec![0; 13 << 20];
+    fastrand::Rng::with_seed(0).fill(&mut bytes);
+    // With holes between the writes, so that the buffer has many ranges.
+    bytes.chunks_mut(700_000).for_each(|record| record[..1000].fill(0));
+    let (writer, written) = (User::on(&mut site.cluster, 1), bytes.clone());
+    let file = writer.run(&mut site.cluster, async move |client| {
+        let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
+        let layout = Some(Layout { stripe_bytes: 4 << 20, ..Layout::default() });
+        client.paths(&root).set_attr("/", SetAttr { layout, ..SetAttr::default() }).await.unwrap();
+        let file = client.paths(&root).open("/open", flags).await.unwrap();
+        for (offset, record) in (1000..).step_by(700_000).zip(written.chunks(700_000)) {
+            file.write(offset, &record[1000..]).await.unwrap();
+        }
+        file
+    });
+    let leaving = site.drain_first(5);
+    assert!((0..1000).any(|_| site.is_narrowing()));
+    assert_eq!(writer.run(&mut site.cluster, async |_| file.close().await), Ok(()));
+    site.forget_once_empty(&leaving);
+    as_new_client(&mut site.cluster, async move |client| {
+        let file = client.paths(&Caller::root()).open("/open", DIRECT_READ).await.unwrap();
+        assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
+    });
 }
 
 #[test]

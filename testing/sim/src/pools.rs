@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::data::Layout;
 use shoal_proto::full_disks::FullDisks;
@@ -180,6 +180,130 @@ fn writes_spill_from_a_full_pool_and_a_migration_into_it_fails_and_loses_nothing
             });
             cluster.world.run_for(15_000);
         }
+    });
+}
+
+fn fill(cluster: &Cluster, hosts: &[Host]) {
+    hosts.iter().for_each(|host| cluster.servers[host].drive.set_fragment_room(1));
+}
+
+/// Saves a file while these servers are down for 20 s.
+fn assert_waits_for(cluster: &mut Cluster, user: &User, hosts: &[Host]) {
+    hosts.iter().for_each(|&host| cluster.kill(host));
+    cluster.world.run_for(5000);
+    let mut saved =
+        user.begin(async |client| write(client, 0, all_in(flash())).await.close().await);
+    cluster.world.run_for(15_000);
+    hosts.iter().for_each(|&host| cluster.start(host));
+    cluster.world.run_for(30_000);
+    assert_eq!(saved.try_recv(), Ok(Ok(())));
+}
+
+#[test]
+fn a_spill_waits_for_servers_that_are_down() {
+    tell_of(0..2, |cluster, flash_hosts| {
+        let ([user], hosts) = (users(cluster), cluster.hosts_of(Some(Role::Object)));
+        fill(cluster, flash_hosts);
+        assert_waits_for(cluster, &user, &hosts[..8]);
+    });
+}
+
+#[test]
+fn a_write_waits_for_the_only_servers_that_have_room() {
+    tell_of(0..2, |cluster, flash_hosts| {
+        let ([user], hosts) = (users(cluster), cluster.hosts_of(Some(Role::Object)));
+        fill(cluster, &hosts[..8]);
+        fill(cluster, &flash_hosts[3..]);
+        cluster.world.run_for(15_000);
+        assert_waits_for(cluster, &user, &flash_hosts[..2]);
+    });
+}
+
+#[test]
+fn a_group_that_lacks_the_server_which_is_down_is_no_proof_of_a_full_pool() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let ([user], hosts) = (users(cluster), cluster.hosts_of(Some(Role::Object)));
+        fill(cluster, &hosts[..8]);
+        fill(cluster, &flash_hosts[3..]);
+        cluster.kill(flash_hosts[0]);
+        cluster.world.run_for(15_000);
+        // Each such file begins its search at another group.
+        let layout = Layout { stripe_count: 1, ..all_in(flash()) };
+        for nth in 0..30 {
+            let save = async move |client: &Client| write(client, nth, layout).await.close().await;
+            assert_eq!(user.run(cluster, save), Ok(()));
+        }
+    });
+}
+
+#[test]
+fn the_widest_objects_spill_into_a_narrower_pool() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        (0..2).for_each(|_| cluster.add_server_to(Role::Object, DISK));
+        cluster.world.run_for(15_000);
+        let ([user], mut disks) = (users(cluster), cluster.hosts_of(Some(Role::Object)));
+        await_health(cluster, &user);
+        disks.retain(|host| !flash_hosts.contains(host));
+        fill(cluster, &disks);
+        user.run(cluster, async |client| {
+            let file = write(client, 0, Layout { stripe_bytes: 4 << 20, ..all_in(DISK) }).await;
+            file.write(0, &vec![1; 20 << 20]).await.unwrap();
+            file.close().await.unwrap();
+        });
+    });
+}
+
+#[test]
+fn writes_that_wait_for_one_pool_hold_up_none_to_another() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let [user] = users(cluster);
+        flash_hosts.iter().for_each(|&host| cluster.kill(host));
+        cluster.world.run_for(5000);
+        user.run(cluster, async |client| {
+            let waiting = async {
+                let file = write(client, 0, all_in(flash())).await;
+                file.write(0, &vec![1; 64 << 20]).await.and(file.close().await)
+            };
+            let other = async {
+                sleep(Duration::from_secs(3)).await;
+                write(client, 1, all_in(DISK)).await.close().await
+            };
+            tokio::select! {
+                biased;
+                ended = waiting => panic!("the first write has not waited: {ended:?}"),
+                saved = other => assert_eq!(saved, Ok(())),
+            }
+        });
+    });
+}
+
+#[test]
+fn writes_to_a_pool_that_is_down_give_up_together_beside_others_that_succeed() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let [user] = users(cluster);
+        flash_hosts.iter().for_each(|&host| cluster.kill(host));
+        cluster.world.run_for(5000);
+        let mut ended = user.begin(async |client| {
+            let mut files = Vec::new();
+            for nth in 0..12 {
+                files.push(write(client, nth, all_in(flash())).await);
+            }
+            let save =
+                async |file: File| file.write(0, &vec![1; 3 << 20]).await.and(file.close().await);
+            let others = async {
+                for nth in 12.. {
+                    write(client, nth, all_in(DISK)).await.close().await.unwrap();
+                    sleep(Duration::from_secs(20)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                saved = join_all(files.into_iter().map(save)) => saved,
+                () = others => unreachable!(),
+            }
+        });
+        cluster.world.run_for(135_000);
+        assert_eq!(ended.try_recv(), Ok(vec![Err(Errno::Io); 12]));
     });
 }
 

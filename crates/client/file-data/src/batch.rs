@@ -204,7 +204,7 @@ impl Batch {
     /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
     async fn offer_to_a_pack(&self, target: Target, logged: usize, called: Instant) {
         let Shared { data, capability, state, .. } = &*self.0;
-        let Some(room) = self.room_to_send(logged, called).await else { return };
+        let Some(room) = self.room_to_send(target, logged, called).await else { return };
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
         let (stored, credit) =
             data.0.packer.offer(target, *capability, bytes.clone(), called).await;
@@ -218,7 +218,7 @@ impl Batch {
             );
         };
         state.dirty.stored(chunk, stored);
-        data.0.memory.window.finish(room, false);
+        room.finish(false);
     }
 
     /// Waits for the uploads under way, however they end.
@@ -272,9 +272,10 @@ impl Batch {
 
     /// The time of all chunks counts from the call, lest each take as long again.
     async fn send_sealed(&self, called: Instant) {
-        let next = || self.0.state.lock().sealed.front().map(|it| (it.chunk, it.bytes.len()));
-        while let Some((chunk, len)) = next() {
-            let Some(room) = self.room_to_send(len, called).await else {
+        let next =
+            || self.0.state.lock().sealed.front().map(|it| (it.chunk, it.target, it.bytes.len()));
+        while let Some((chunk, target, len)) = next() {
+            let Some(room) = self.room_to_send(target, len, called).await else {
                 return self.0.state.lock().sealed.clear();
             };
             let state = &mut *self.0.state.lock();
@@ -287,8 +288,10 @@ impl Batch {
 
     /// `None` once the batch has failed, as it does when the call's time is up. Later calls may hold the
     /// room for all of their own limit.
-    async fn room_to_send(&self, len: usize, called: Instant) -> Option<Room> {
-        let room = self.0.data.0.memory.window.room_for(len, called);
+    async fn room_to_send(&self, target: Target, len: usize, called: Instant) -> Option<Room> {
+        let crate::Shared { objects, memory, .. } = &*self.0.data.0;
+        let window = memory.window(&objects.pools(&objects.map()), target.pool());
+        let room = window.room_for(len, called);
         let room = wait_in_line(room, || self.check().is_err());
         self.0.data.unless_hopeless(called, room).await.unwrap_or_else(|errno| {
             self.0.state.lock().failed.get_or_insert(errno);
@@ -312,10 +315,10 @@ impl Batch {
                 .await;
             let mut state = batch.state.lock();
             match stored {
-                Ok(object) => state.dirty.stored(chunk, object.into()),
+                Ok(objects) => state.dirty.stored_as(chunk, &objects),
                 Err(errno) => state.failed = Some(errno),
             }
-            batch.data.0.memory.window.finish(room, objects.have_slack());
+            room.finish(objects.have_slack());
         }));
     }
 }

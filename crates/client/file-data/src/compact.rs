@@ -26,6 +26,20 @@ const RIDDLED_EXTENTS: usize = 1 << 16;
 static ZEROS: [u8; 4096] = [0; _];
 /// How often one copy is offered to a segment that keeps changing.
 const MOST_OFFERS: usize = 50;
+/// The most extents that one commit replaces. A shard takes so many even into its fullest segment.
+const MOST_REPLACED: usize = 8192;
+/// How often a part of a segment is copied again because it has changed under the copy.
+const MOST_RECOPIES: usize = 2;
+
+/// What came of replacing a part of a segment.
+#[derive(Default)]
+struct Replaced {
+    bytes: u64,
+    /// Some bytes were left alone, since a writer or another compaction had replaced them.
+    is_spoiled: bool,
+    /// The offset of the next part.
+    next: Option<u64>,
+}
 
 impl Data {
     /// Compacts a segment, unless it changes meanwhile. This gives up no earlier objects of the
@@ -70,8 +84,7 @@ impl Data {
         replaced
     }
 
-    /// A busy segment changes during every copy. So a copy that is refused is offered again, without
-    /// the bytes that no longer lie where they were read. Returns how many bytes it has replaced.
+    /// Returns how many bytes of the segment it has replaced.
     pub(crate) async fn replace_in(
         &self,
         link: &impl Link,
@@ -79,13 +92,36 @@ impl Data {
         target: Option<Target>,
         is_old: impl Fn(&Extent) -> bool,
     ) -> Result<u64, Errno> {
-        let mut read = Vec::new();
+        let (mut bytes, mut from, mut recopies) = (0, Some(0), 0..MOST_RECOPIES);
+        while let Some(start) = from {
+            let is_due = |extent: &Extent| extent.end() > start && is_old(extent);
+            let replaced = self.replace_part(link, index, target, is_due).await?;
+            bytes += replaced.bytes;
+            if !replaced.is_spoiled || recopies.next().is_none() {
+                (from, recopies) = (replaced.next, 0..MOST_RECOPIES);
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// A busy segment changes during every copy. So a copy that is refused is offered again, without
+    /// the bytes that no longer lie where they were read.
+    async fn replace_part(
+        &self,
+        link: &impl Link,
+        index: u64,
+        target: Option<Target>,
+        is_old: impl Fn(&Extent) -> bool,
+    ) -> Result<Replaced, Errno> {
+        let (mut read, mut next) = (Vec::new(), None);
         let choose = |extents: &[Extent]| {
-            read.extend(extents.iter().filter(|it| is_old(it)).cloned());
+            let mut old = extents.iter().filter(|it| is_old(it));
+            read.extend(old.by_ref().take(MOST_REPLACED).cloned());
+            next = old.next().map(|extent| extent.offset);
             read.clone()
         };
         let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, target, choose).await? else {
-            return Ok(0);
+            return Ok(Replaced::default());
         };
         let mut commit =
             Commit { abandon_below: 0, min_size: 0, ..batch.finish(link.called()).await? };
@@ -95,12 +131,14 @@ impl Data {
             match link.commit(commit.clone()).await {
                 Err(Errno::WouldBlock) => {}
                 committed => {
-                    return committed.map(|_| commit.extents.iter().map(Extent::bytes).sum());
+                    let sum = |extents: &[Extent]| extents.iter().map(Extent::bytes).sum();
+                    let bytes = committed.map(|_| sum(&commit.extents))?;
+                    return Ok(Replaced { bytes, is_spoiled: bytes < sum(&read), next });
                 }
             }
             let page = link.segments(index, 1).await?;
             let Some(now) = page.segments.iter().find(|it| it.index == index) else {
-                return Ok(0);
+                return Ok(Replaced::default());
             };
             let same = now.extents.iter().filter(|&it| clip(&read, &range(it)).eq([it.clone()]));
             commit.extents =

@@ -192,6 +192,32 @@ impl Dirty {
         self.chunks[chunk.0] = Chunk::Stored(stored);
     }
 
+    /// As [`Self::stored`], for a chunk that these `objects` hold one after the other.
+    pub fn stored_as(&mut self, chunk: ChunkId, objects: &[Object]) {
+        self.stored(chunk, objects[0].into());
+        let mut rest = chunk;
+        for pair in objects.windows(2) {
+            rest = self.split(rest, pair[0].len as usize, pair[1].into());
+        }
+    }
+
+    /// Makes another chunk of what a chunk has from `position` on.
+    fn split(&mut self, chunk: ChunkId, position: usize, stored: Stored) -> ChunkId {
+        let rest = ChunkId(self.chunks.len());
+        self.chunks.push(Chunk::Stored(stored));
+        let moved = self.settled.iter().filter_map(|(range, &settled)| match settled {
+            Settled::Sealed(of, shift) if of == chunk && shift.apply(range).end > position => {
+                let first = shift.apply(range).start;
+                let start = range.start + position.saturating_sub(first) as u64;
+                let shift = Shift::between(start, first.saturating_sub(position));
+                Some((start..range.end, Settled::Sealed(rest, shift)))
+            }
+            _ => None,
+        });
+        self.settled.extend(Vec::from_iter(moved));
+        rest
+    }
+
     /// The extents within `wanted` of a file that had `committed` there.
     pub fn overlay(&self, wanted: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
         if wanted.is_empty() {

@@ -1,7 +1,11 @@
 //! The bound on what one client holds of unwritten data, over all its files.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use shoal_proto::pool::{PoolName, Pools};
 
 use crate::window::Window;
 
@@ -9,7 +13,7 @@ use crate::window::Window;
 pub struct Memory {
     half: usize,
     logged: Arc<AtomicUsize>,
-    pub window: Window,
+    windows: Mutex<BTreeMap<PoolName, Arc<Window>>>,
 }
 
 /// One log's share of [`Memory`], given back on drop.
@@ -21,7 +25,13 @@ pub struct Charge {
 impl Memory {
     pub fn new(limit: usize) -> Self {
         let half = (limit / 2).max(1);
-        Self { half, logged: Arc::default(), window: Window::new(half) }
+        Self { half, logged: Arc::default(), windows: Mutex::default() }
+    }
+
+    /// Each pool has an even share, lest chunks that wait for a pool which is down hold up the others.
+    pub fn window(&self, pools: &Pools, pool: PoolName) -> Arc<Window> {
+        let new = || Window::new(self.half / pools.iter().count()).into();
+        self.windows.lock().entry(pools.resolve(pool).name).or_insert_with(new).clone()
     }
 
     pub fn charge(&self) -> Charge {

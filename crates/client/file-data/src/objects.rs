@@ -41,7 +41,8 @@ pub struct Objects {
     /// Those of the map of this epoch.
     pools: Mutex<Option<(u64, Arc<Pools>)>>,
     reads: Outage,
-    writes: Outage,
+    /// One for each pool, since a write to one pool says nothing of the others.
+    writes: Mutex<BTreeMap<PoolName, Arc<Outage>>>,
 }
 
 /// Counts a request toward its server's load until it is answered or dropped.
@@ -136,7 +137,12 @@ impl Objects {
     }
 
     pub fn is_hopeless_to_write(&self, called: Instant) -> bool {
-        is_hopeless(&self.writes, called, CALL_TIMEOUT)
+        self.writes.lock().values().any(|outage| is_hopeless(outage, called, CALL_TIMEOUT))
+    }
+
+    fn outage_of(&self, pool: PoolName) -> Arc<Outage> {
+        let pool = self.pools(&self.map()).resolve(pool).name;
+        self.writes.lock().entry(pool).or_default().clone()
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

@@ -83,6 +83,7 @@ pub struct Plan {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unplaceable {
+    /// It would not fit even if every server were up.
     NoSpace,
     TooFewServers,
 }
@@ -120,7 +121,15 @@ pub fn choose_pool(
     let others = pools.overflow_of(target);
     let plan_or_spill = |wish| match plan_in(target, wish) {
         Err(Unplaceable::NoSpace) => {
-            others.clone().find_map(|pool| plan_in(pool, wish).ok()).ok_or(Unplaceable::NoSpace)
+            let mut why = Unplaceable::NoSpace;
+            for pool in others.clone() {
+                match plan_in(pool, wish) {
+                    Err(Unplaceable::NoSpace) => {}
+                    Err(other) => why = other,
+                    plan => return plan,
+                }
+            }
+            Err(why)
         }
         plan => plan,
     };
@@ -157,8 +166,7 @@ pub fn choose(
         other => other,
     };
 
-    let mut best: Option<Seating> = None;
-    for tried in 0..groups.len() {
+    let seat = |tried: usize, condition: &dyn Fn(NodeId) -> Condition| {
         let nth = (first + tried) % groups.len();
         let (id, group) = (groups[nth], &map.groups.list[groups[nth].0 as usize]);
         // Every server owns each position equally often. So ties go to the same positions for a
@@ -170,28 +178,37 @@ pub fn choose(
             let apart = Spread::of(&map.nodes, group).pick(parity, candidates);
             seating.owners.retain(|(_, at)| apart >> at & 1 == 1);
         }
-        if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
-            best = Some(seating);
-        }
-        let fit = best.as_ref().map_or(0, |best| best.merit().0);
-        if fit >= wanted + parity || (tried >= GROUPS_TRIED && fit >= fewest + parity) {
-            break;
-        }
-    }
-    let best = best.ok_or(Unplaceable::TooFewServers)?;
-    let (fit, usable) = best.merit();
-    let fragments = fit.min(wanted + parity).max(fewest + parity);
-    let missing = fragments.saturating_sub(usable);
-    let down = best.owners.iter().filter(|(condition, _)| *condition == Condition::Down).count();
+        seating
+    };
 
     // With servers down, a fragment may be left to repair while the rest survives a further loss.
     // Of two servers, one has to do.
     let may_skip = usize::from(parity > 1 || pool.servers == 2).min(parity);
-    if missing > down && best.owners.len() >= fragments {
-        return Err(Unplaceable::NoSpace);
-    } else if missing > down.min(may_skip) {
-        return Err(Unplaceable::TooFewServers);
+    let (least, mut best) = (fewest + parity, None::<Seating>);
+    for tried in 0..groups.len() {
+        let seating = seat(tried, &condition);
+        let can_take = seating.merit().1 + seating.down().min(may_skip) >= least;
+        if can_take && best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
+            best = Some(seating);
+        }
+        let fit = best.as_ref().map_or(0, |best| best.merit().0);
+        if fit >= wanted + parity || (tried >= GROUPS_TRIED && fit >= least) {
+            break;
+        }
     }
+    let Some(best) = best else {
+        let once_back = |server| match condition(server) {
+            Condition::Down => Condition::Doubtful,
+            other => other,
+        };
+        let seatings = (0..groups.len()).map(|tried| seat(tried, &once_back));
+        let usable = seatings.filter(|it| it.owners.len() >= least).map(|it| it.merit().1);
+        let is_full = usable.max().is_some_and(|usable| usable < least);
+        return Err(if is_full { Unplaceable::NoSpace } else { Unplaceable::TooFewServers });
+    };
+    let (fit, usable) = best.merit();
+    let fragments = fit.min(wanted + parity).max(least);
+    let missing = fragments.saturating_sub(usable);
     let mask = |owners: &[(Condition, u8)]| owners.iter().map(|(_, at)| 1u16 << at).sum::<u16>();
     let skipped = mask(&best.owners[best.owners.len() - missing..]);
     let positions = mask(&best.owners[..fragments - missing]) | skipped;
@@ -218,6 +235,10 @@ impl Seating {
             positions.map(|at| (condition(group.owners[at]), at as u8)).collect();
         owners.sort_by_key(|&(condition, _)| condition);
         Self { group: id, owners }
+    }
+
+    fn down(&self) -> usize {
+        self.owners.iter().filter(|(condition, _)| *condition == Condition::Down).count()
     }
 
     /// How many owners are fit, and how many can be used at all.

@@ -161,7 +161,7 @@ impl Reader {
                         .is_ok()
                     && let Some(room) = room
                 {
-                    window.finish(room, objects.have_slack());
+                    room.finish(objects.have_slack());
                 }
             });
         }

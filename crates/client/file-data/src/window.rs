@@ -30,6 +30,7 @@ pub struct Window {
 
 /// One transfer's share of a window.
 pub struct Room {
+    window: Arc<Window>,
     permit: OwnedSemaphorePermit,
     /// When the call that makes the transfer began.
     pub called: Instant,
@@ -43,19 +44,22 @@ impl Window {
         Self { least, most, size: Mutex::new(least), room: Arc::new(Semaphore::new(least)) }
     }
 
-    pub async fn room_for(&self, bytes: usize, called: Instant) -> Room {
+    pub async fn room_for(self: Arc<Self>, bytes: usize, called: Instant) -> Room {
         let permit = self.room.clone().acquire_many_owned(bytes.min(self.least) as u32);
         let permit = permit.await.expect("the semaphore is never closed");
-        Room { permit, called, taken: Instant::now() }
+        Room { window: self, permit, called, taken: Instant::now() }
     }
+}
 
-    pub fn finish(&self, Room { mut permit, taken, .. }: Room, servers_have_slack: bool) {
-        let (mut size, bytes) = (self.size.lock(), permit.num_permits());
+impl Room {
+    pub fn finish(self, servers_have_slack: bool) {
+        let Self { window, mut permit, taken, .. } = self;
+        let (mut size, bytes) = (window.size.lock(), permit.num_permits());
         if taken.elapsed() < if servers_have_slack { LONGEST_DELAY } else { PROMPT } {
-            let more = bytes.min(self.most - *size);
-            self.room.add_permits(more);
+            let more = bytes.min(window.most - *size);
+            window.room.add_permits(more);
             *size += more;
-        } else if let Some(less) = permit.split((bytes / 2).min(*size - self.least)) {
+        } else if let Some(less) = permit.split((bytes / 2).min(*size - window.least)) {
             *size -= less.num_permits();
             less.forget();
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{BoxFuture, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use shoal_erasure::{Failure, Read};
 use shoal_proto::data::Object;
@@ -43,8 +43,22 @@ enum Progress {
     Got(Bytes),
     /// Its owner could not say. It is worth asking again later.
     Unknown,
-    /// Its owner says that it is missing, or it failed its checksums.
-    Bad,
+    /// The same, but its owner has answered: it has yet to catch up, or its disk refuses one of the blocks.
+    Unsure,
+    /// Its owner says that it is missing.
+    Missing,
+    /// One of the blocks failed its checksum.
+    Corrupt,
+}
+
+impl Progress {
+    fn is_bad(&self) -> bool {
+        matches!(self, Self::Missing | Self::Corrupt)
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self, Self::Unknown | Self::Unsure)
+    }
 }
 
 impl Objects {
@@ -88,7 +102,11 @@ impl Objects {
             self.ask_around(&map, capability, row, &mut progress).await?;
             drop(credit);
             let pieces = row.solve(&progress);
-            let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
+            if pieces.is_none() && row.may_be_met_in_halves(&progress) {
+                self.report_bad(&map, capability, row, &progress);
+                return self.get_halves(capability, row, called).await;
+            }
+            let hope = progress.iter().filter(|progress| !progress.is_bad()).count();
             let is_too_late =
                 || effort.fail(self.has_seen_an_outage(), READ_TIMEOUT) || self.cluster.has_ended();
             if pieces.is_some() {
@@ -101,10 +119,26 @@ impl Objects {
                 });
             }
             self.await_change(&map, &mut backoff).await;
-            for unknown in progress.iter_mut().filter(|progress| **progress == Progress::Unknown) {
+            for unknown in progress.iter_mut().filter(|progress| progress.is_open()) {
                 *unknown = Progress::Unasked;
             }
         }
+    }
+
+    /// One after the other, so that a row which is lost costs few requests.
+    fn get_halves<'a>(
+        self: &'a Arc<Self>,
+        capability: Capability,
+        row: &'a Row,
+        called: Instant,
+    ) -> BoxFuture<'a, Result<Vec<Bytes>, Errno>> {
+        Box::pin(async move {
+            let Range { start, end } = row.blocks;
+            let half = |blocks| Row { object: row.object, wanted: row.wanted.clone(), blocks };
+            let first = self.get_row(capability, &half(start..start.midpoint(end)), called).await?;
+            let second = self.get_row(capability, &half(start.midpoint(end)..end), called).await?;
+            Ok(first.into_iter().zip(second).map(|(a, b)| [a, b].concat().into()).collect())
+        })
     }
 
     /// Asks for fragments until the row can be solved, or all have answered.
@@ -213,12 +247,18 @@ impl Objects {
             let progress = match self.call(server, row.part_bytes(), get).await {
                 Ok(Read::Blocks(fragment)) => return Ok(Progress::Got(fragment.bytes)),
                 Ok(Read::Referral(lender)) => return Ok(Progress::Referred(lender)),
-                Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt)) => Progress::Bad,
+                Err(Failure::Refused(Refusal::Missing)) => Progress::Missing,
+                Err(Failure::Refused(Refusal::Corrupt)) => Progress::Corrupt,
+                Err(Failure::Refused(Refusal::Unsure)) => Progress::Unsure,
                 Err(Failure::Refused(Refusal::Denied)) => return Err(Errno::Io),
                 _ => Progress::Unknown,
             };
-            // One holder that may yet have it is reason enough to ask again.
-            verdict = verdict.filter(|verdict| *verdict == Progress::Unknown).or(Some(progress));
+            // One holder that may yet have it is reason enough to ask again, or for fewer blocks.
+            verdict = Some(match (verdict, progress) {
+                (None | Some(Progress::Missing), it) | (Some(it), Progress::Missing) => it,
+                (Some(earlier), later) if earlier == later => later,
+                _ => Progress::Unsure,
+            });
         }
         Ok(verdict.unwrap_or(Progress::Unknown))
     }
@@ -261,7 +301,7 @@ impl Objects {
         row: &Row,
         progress: &[Progress],
     ) {
-        for index in (0..progress.len()).filter(|&index| progress[index] == Progress::Bad) {
+        for index in (0..progress.len()).filter(|&index| progress[index].is_bad()) {
             let (objects, map, part) = (self.clone(), map.clone(), row.part(index));
             let Some(owner) = map.groups.holders(part).next() else { continue };
             let mend = Request::Mend { capability: Some(capability), parts: vec![part] };
@@ -318,6 +358,14 @@ impl Row {
     fn is_met(&self, has: impl Fn(usize) -> bool) -> bool {
         let all = 0..usize::from(self.object.placement.fragments());
         self.wanted().all(&has) || all.filter(|&index| has(index)).count() >= self.needed()
+    }
+
+    /// A fragment fails as a whole for one bad block, and other fragments may have theirs elsewhere.
+    fn may_be_met_in_halves(&self, progress: &[Progress]) -> bool {
+        let may_have_some = |index| {
+            matches!(progress[index], Progress::Got(_) | Progress::Corrupt | Progress::Unsure)
+        };
+        self.blocks.len() > 1 && self.is_met(may_have_some)
     }
 
     fn solve(&self, progress: &[Progress]) -> Option<Vec<Bytes>> {

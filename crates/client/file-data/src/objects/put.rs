@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use shoal_erasure::Failure;
-use shoal_proto::data::{Layout, Member, Object, ObjectId};
+use shoal_proto::data::{Layout, MAX_FRAGMENT_BYTES, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::pool::Pool;
@@ -25,6 +26,9 @@ use crate::place::{self, Plan, Target, Unplaceable, Wish};
 /// How long a pack tries for a code while only some servers answer. Those of an outage return within
 /// this of each other, and after a cut that lasts, work has to resume within 15 s.
 const PACK_PATIENCE: Duration = Duration::from_secs(8);
+
+/// The narrowest code takes an object of this size.
+const PIECE_BYTES: usize = MAX_FRAGMENT_BYTES as usize;
 
 /// What is to be stored.
 struct Contents<'a> {
@@ -48,7 +52,8 @@ enum Trouble {
 }
 
 impl Objects {
-    /// Returns once the object is synced on enough servers. Any `credit` is for the first attempt.
+    /// Returns once the bytes are synced on enough servers: as one object, or as several in a row if no
+    /// code that can be had is wide enough for one. Any `credit` is for the first attempt.
     pub async fn put(
         &self,
         capability: Capability,
@@ -57,13 +62,22 @@ impl Objects {
         bytes: Bytes,
         credit: Option<Credit>,
         called: Instant,
-    ) -> Result<Object, Errno> {
-        let (capability, len, bytes) = (Some(capability), bytes.len(), &|_| bytes.clone());
-        self.insist(
-            Contents { capability, layout, target, len, called, members: &[], bytes },
-            credit,
-        )
-        .await
+    ) -> Result<Vec<Object>, Errno> {
+        let capability = Some(capability);
+        let put = |bytes: Bytes, credit: Option<Credit>| async move {
+            let (len, bytes) = (bytes.len(), &|_| bytes.clone());
+            let contents =
+                Contents { capability, layout, target, len, called, members: &[], bytes };
+            self.insist(contents, credit).await
+        };
+        match put(bytes.clone(), credit).await {
+            Err(Errno::TooLarge) => {
+                let pieces = bytes.chunks(PIECE_BYTES).map(|piece| bytes.slice_ref(piece));
+                let puts = Vec::from_iter(pieces.map(|piece| put(piece, None)));
+                try_join_all(puts).await
+            }
+            whole => Ok(vec![whole?]),
+        }
     }
 
     /// As [`Self::put`], but it also fails when there are servers only for plain copies. The members
@@ -84,6 +98,7 @@ impl Objects {
         .await
     }
 
+    /// Fails with `TooLarge` if only pieces of the contents can be placed.
     async fn insist(
         &self,
         contents: Contents<'_>,
@@ -93,8 +108,9 @@ impl Objects {
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
-        let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
-        let mut outage_ended = Duration::ZERO;
+        let outage = &self.outage_of(target.pool());
+        let mut effort = Effort { called, began: Instant::now(), outage };
+        let (mut outage_ended, mut has_waited_for_servers) = (Duration::ZERO, false);
         let mut turn = None;
         loop {
             let credit = match first_credit {
@@ -117,7 +133,15 @@ impl Objects {
             let turn = turn.get_or_insert_with(take);
             let wish =
                 Wish { file, is_pack, layout, target, len, session, turn: *turn, was_refused };
-            let plan = self.plan(&map, wish);
+            let plan = match self.plan(&map, wish) {
+                Err(_) if len > PIECE_BYTES => {
+                    match self.plan(&map, Wish { len: PIECE_BYTES, ..wish }) {
+                        Ok(_) => return Err(Errno::TooLarge),
+                        none => none,
+                    }
+                }
+                plan => plan,
+            };
             let has_too_few = plan == Err(Unplaceable::TooFewServers);
             match plan.or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) if !wish.accepts(plan) => return Err(Errno::Invalid),
@@ -151,7 +175,7 @@ impl Objects {
                     tokio::time::sleep(TRASH_PERIOD).await;
                     continue;
                 }
-                Err(Unplaceable::TooFewServers) => {}
+                Err(Unplaceable::TooFewServers) => has_waited_for_servers = true,
             }
             drop((credit, first_credit.take()));
             // A crowd may have failed with us, and must not all come back at once.
@@ -174,7 +198,7 @@ impl Objects {
             self.await_change(&map, &mut backoff).await;
         }
         tracing::warn!(%file, "too few object servers take writes");
-        Err(if was_refused { Errno::NoSpace } else { Errno::Io })
+        Err(if was_refused && !has_waited_for_servers { Errno::NoSpace } else { Errno::Io })
     }
 
     /// How many bytes of a file make a full object.
@@ -189,12 +213,9 @@ impl Objects {
 
     fn plan_in(&self, map: &ClusterMap, pool: &Pool, wish: Wish) -> Result<Plan, Unplaceable> {
         let (health, now) = (self.health.lock(), Instant::now());
-        let if_short = match wish.was_refused {
-            true => Condition::Full,
+        let if_short = match self.next_serial() >= ObjectId::FIRST_FREEING_SERIAL {
             // Going around them would take a narrower code, and so more room.
-            false if self.next_serial() >= ObjectId::FIRST_FREEING_SERIAL => {
-                Condition::Fit { load: 0 }
-            }
+            true => Condition::Fit { load: 0 },
             false => Condition::Doubtful,
         };
         let choose = |if_avoided| {
@@ -203,8 +224,12 @@ impl Objects {
                     Condition::Doubtful => if_avoided,
                     condition => condition,
                 };
-                let is_short = health.is_short_of_space(map, server, now);
-                if is_short { condition.max(if_short) } else { condition }
+                match health.is_short_of_space(map, server, now) {
+                    // Its return would be of no use.
+                    true if wish.was_refused => Condition::Full,
+                    true => condition.max(if_short),
+                    false => condition,
+                }
             })
         };
         let plan = choose(Condition::Doubtful)?;
@@ -226,9 +251,12 @@ impl Objects {
         why: Unplaceable,
     ) -> Result<Plan, Unplaceable> {
         let mut hopeful = map.clone();
-        let pool = self.pools(map).resolve(wish.target.pool()).name;
-        let nodes =
-            hopeful.nodes.iter_mut().filter(|(id, _)| map.groups.pool_of_server(**id) == pool);
+        let pools = self.pools(map);
+        let target = pools.resolve(wish.target.pool());
+        let others = pools.overflow_of(target).filter(|_| wish.was_refused);
+        let names = Vec::from_iter(others.chain([target]).map(|pool| pool.name));
+        let nodes = hopeful.nodes.iter_mut();
+        let nodes = nodes.filter(|(id, _)| names.contains(&map.groups.pool_of_server(**id)));
         let nodes = nodes.map(|(_, node)| node);
         let mut down: Vec<_> = nodes.filter(|node| node.role == Role::Object && !node.up).collect();
         let turn = wish.turn.objects.checked_rem(down.len());

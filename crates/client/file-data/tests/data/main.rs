@@ -1,6 +1,7 @@
 //! The data path on simulated time, against a shard and object servers that the tests play.
 
 mod caching;
+mod damage;
 mod faults;
 mod model;
 mod packs;

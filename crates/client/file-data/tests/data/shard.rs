@@ -99,6 +99,9 @@ impl File {
 
     fn apply(&mut self, commit: &Commit) -> Result<Committed, Errno> {
         self.refusal.take().map_or(Ok(()), Err)?;
+        if commit.extents.len() > 100_000 {
+            return Err(Errno::Invalid);
+        }
         let old_size = self.size;
         if commit.mode.compacted().is_some_and(|(_, version)| version != self.altered) {
             return Err(Errno::WouldBlock);
