@@ -7,7 +7,7 @@ Rank 1. Breaks P13. Fixed.
 **Cause.** The server restarts after a failed sync. Linux keeps the unwritten pages in its cache and calls them clean, so the start read the batch, and appended behind a hole in the disk. The next reboot cut the log there.
 Managers have the same log. The object store had the same trust if it ended before it had tidied up: it found a fragment in the cache and acknowledged the repeated put, or punched records on the word of an unwritten page of its index.
 
-**Fix.** A start syncs each such file and drops it from the cache before it reads it (`shoal_datadir::reload`). RocksDB was left alone, by reasoning and with no trial: it has no log of its own here, names a file only after its sync, and writes a new manifest at each start.
+**Fix.** A start syncs each such file and drops it from the cache before it reads it (`shoal_datadir::reload`). RocksDB was left alone, by reasoning and with no trial: it has no log of its own here, names a file only after its sync, and writes a new manifest at each start. [A later trial](rocksdb-after-failed-sync.md) agrees.
 
 On Linux 7.3, ext4 gave `EIO` for newly allocated blocks whose write had failed, until it was mounted afresh. The log then takes the way of a bad sector: it is set aside, and put back once it reads.
 

@@ -14,4 +14,4 @@ numbers below 2³², and ends the sessions among them. The first version of that
 
 **Cost.** After an election among the managers, sessions wait for a round of heartbeats and one more entry, or 3 s if most metadata servers are down. With none up, a new leader marks nobody down. Numbers of sessions then take
 5 or 6 bytes in messages and rows, where they took 1 to 3, and `shoal evict` takes a number that was skipped for a session that has ended. The skip is an entry of level 3. Below that, numbers can repeat if no running server
-shows the loss, and managers that have forgotten sessions go on only with their latest disks. A repeat is improbable, not impossible. Object servers still do not compare the bytes of a second put.
+shows the loss, and managers that have forgotten sessions go on only with their latest disks. A repeat is improbable, not impossible. Object servers [now compare](second-put-not-compared.md) the bytes of a second put.

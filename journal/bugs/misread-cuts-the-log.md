@@ -10,4 +10,4 @@ Rank 2. Breaks P13, P66. Fixed.
 
 **Test.** `a_log_is_not_cut_where_it_was_only_misread`, in `crates/base/raft/tests/groups/reading.rs`.
 
-**Cost.** A start after a torn write reads the log's index twice. One with real damage in the newest file takes 10 s more. A fault that lasts longer than that is taken for real.
+**Cost.** A start after a torn write reads the log's index twice. One with real damage in the newest file takes 10 s more. A fault that lasts longer than that is taken for real, but [the uncut log is kept](long-misread-cuts-log.md).

@@ -9,6 +9,8 @@ mod absence;
 mod atimes;
 mod audit;
 mod backups;
+#[cfg(test)]
+mod bad_blocks;
 mod cluster;
 #[cfg(test)]
 mod crowd;

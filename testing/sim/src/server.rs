@@ -192,6 +192,12 @@ impl Drive {
         self.fragments.set_fault(gives_errors.then_some(shoal_object::DiskFault::Errors));
     }
 
+    /// Flips a bit of these bytes, and says whether a fragment has them.
+    #[cfg(test)]
+    pub fn rot_in(&self, sample: &[u8]) -> bool {
+        self.fragments.flip_in(sample)
+    }
+
     /// Flips a bit of some fragment.
     pub fn rot(&self, rng: &mut Rng) {
         self.fragments.flip(rng.u64(..1 << 32));
@@ -302,9 +308,18 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
         Role::Meta => {
             format!("{:?}", shoal_meta::serve(endpoint, &config, platform, drive).await)
         }
-        Role::Object => {
-            format!("{:?}", shoal_object::serve(endpoint, &config, drive.fragments).await)
-        }
+        Role::Object => loop {
+            match shoal_object::serve(endpoint.clone(), &config, drive.fragments.clone()).await {
+                // The tasks of the last run end meanwhile.
+                Err(shoal_object::Error::IndexInDoubt) => sleep(Duration::from_millis(1)).await,
+                Err(shoal_object::Error::Disk { .. })
+                    if shoal_object::Disk::list(&*drive.fragments).is_err() =>
+                {
+                    sleep(Duration::from_secs(1)).await;
+                }
+                end => break format!("{end:?}"),
+            }
+        },
     };
     panic!("{} has stopped: {end}", config.name);
 }

@@ -4,14 +4,16 @@
 //! and which needs no room on a full disk. So are the level and the formation that the directory is
 //! pledged to.
 
+mod anchor;
 pub mod mark;
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, io};
 
+pub use anchor::Anchor;
 use shoal_proto::NodeId;
 use shoal_proto::level::{Level, Levels};
 use shoal_proto::manager::Space;
@@ -94,7 +96,8 @@ pub enum Obstacle {
 /// A directory that no other server can use until this is dropped.
 #[derive(Debug)]
 pub struct DataDir {
-    path: PathBuf,
+    configured_path: PathBuf,
+    anchor: Anchor,
     /// Holds the lock.
     handle: File,
     stamp: Stamp,
@@ -109,8 +112,10 @@ impl DataDir {
             .map_err(|obstacle| ClaimError { path: path.into(), obstacle })
     }
 
-    fn lock_and_stamp(path: &Path, stamp: &Stamp) -> Result<Self, Obstacle> {
-        fs::create_dir_all(path)?;
+    fn lock_and_stamp(configured_path: &Path, stamp: &Stamp) -> Result<Self, Obstacle> {
+        fs::create_dir_all(configured_path)?;
+        let anchor = Anchor::open(configured_path)?;
+        let path = &*anchor;
         let handle = File::open(path)?;
         handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Obstacle::InUse,
@@ -137,14 +142,29 @@ impl DataDir {
             File::create_new(path.join(stamp.to_string()))?;
         }
         // Makes the directory's own name durable, and whatever a killed process left half done.
-        for directory in path.canonicalize()?.ancestors().take(3) {
+        handle.sync_all()?;
+        for directory in configured_path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
-        Ok(Self { path: path.into(), handle, stamp: stamp.clone(), was_stamped })
+        let (configured_path, stamp) = (configured_path.into(), stamp.clone());
+        Ok(Self { configured_path, anchor, handle, stamp, was_stamped })
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    /// Leads to this directory, whatever is mounted or unmounted.
+    pub fn path(&self) -> &Anchor {
+        &self.anchor
+    }
+
+    /// For messages only.
+    pub fn configured_path(&self) -> &Path {
+        &self.configured_path
+    }
+
+    /// Fails if the next start would find another directory.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let (ours, found) = (self.handle.metadata()?, self.configured_path.metadata()?);
+        let is_same = (ours.dev(), ours.ino()) == (found.dev(), found.ino());
+        is_same.then_some(()).ok_or_else(|| io::Error::other("it has been unmounted or moved"))
     }
 
     /// If not, whatever it holds is of unknown origin.
@@ -158,7 +178,7 @@ impl DataDir {
     }
 
     pub fn space(&self) -> io::Result<Space> {
-        space(&self.path)
+        space(&self.anchor)
     }
 }
 

@@ -8,6 +8,7 @@ use std::path::Path;
 
 pub use peers::Peers;
 use shoal_config::NodeConfig;
+pub use shoal_datadir::Anchor;
 use shoal_proto::manager::Space;
 use shoal_raft::Native;
 pub use standing::standing;

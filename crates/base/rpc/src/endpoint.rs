@@ -131,8 +131,12 @@ impl Endpoint {
         let keys = Keys::Server(config.id, config.keys()?);
         let keyring = Keyring::new(keys, Some(config.key_file.clone()));
         let endpoint = Self::new(Env::system(config.source), config.cluster, keyring);
-        let pledge = Arc::new(Pledge::of(config.data_dir.clone()));
-        Ok(Self { requires_tls: config.tls, pledge, ..endpoint })
+        Ok(Self { requires_tls: config.tls, ..endpoint })
+    }
+
+    /// Bound by the pledges in a server's data directory, and making its own there.
+    pub fn pledged_in(self, data_dir: &shoal_datadir::Anchor) -> Self {
+        Self { pledge: Arc::new(Pledge::of(data_dir.clone())), ..self }
     }
 
     pub fn for_client(config: &ClientConfig) -> Result<Self, shoal_config::Error> {

@@ -5,10 +5,11 @@
 //! to another, and the handshake sees to that.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use shoal_datadir::Anchor;
 use shoal_proto::level::{Level, Levels};
 
 /// See [`Switch`](shoal_proto::level::Switch). The default is for those who have no disk of their own.
@@ -17,12 +18,11 @@ pub struct Pledge {
     /// Never above what the disk says.
     level: Mutex<Option<Level>>,
     formation: OnceLock<u64>,
-    data_dir: Option<PathBuf>,
+    data_dir: Option<Anchor>,
 }
 
 impl Pledge {
-    /// Whether the directory can be used at all is for its claim to say.
-    pub(crate) fn of(data_dir: PathBuf) -> Self {
+    pub(crate) fn of(data_dir: Anchor) -> Self {
         let level = shoal_datadir::pledged(&data_dir).unwrap_or_default();
         let formation = shoal_datadir::formation(&data_dir).unwrap_or_default();
         let formation = formation.map(OnceLock::from).unwrap_or_default();

@@ -31,7 +31,8 @@ type Ticket = oneshot::Sender<Reply>;
 /// Runs a manager on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
-    let space = || shoal_node::space(&config.data_dir);
+    let dir = disk.anchor().clone();
+    let (endpoint, space) = (endpoint.pledged_in(&dir), || shoal_node::space(&dir));
     shoal_node::run(NETWORK_THREADS, serve(endpoint, config, Arc::new(disk), space))
 }
 

@@ -35,8 +35,9 @@ const NETWORK_THREADS: usize = 4;
 /// Runs a metadata server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
+    let (endpoint, dir) = (endpoint.pledged_in(disk.anchor()), disk.anchor().clone());
     shoal_node::run(NETWORK_THREADS, async {
-        serve(endpoint, config, Arc::new(disk), Directory::new(config.data_dir.clone())).await
+        serve(endpoint, config, Arc::new(disk), Directory::new(dir)).await
     })
 }
 

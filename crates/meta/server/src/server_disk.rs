@@ -1,12 +1,13 @@
 //! What a metadata server keeps on its disk beside its replicas.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use bytes::Bytes;
 use nix::sys::resource::{UsageWho, getrusage};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shoal_node::Anchor;
 use shoal_proto::codec;
 use shoal_proto::manager::{Ages, Space};
 use shoal_session::Edition;
@@ -47,7 +48,7 @@ pub trait ServerDisk {
 
 /// A real data directory.
 pub struct Directory {
-    path: PathBuf,
+    path: Anchor,
     editions: watch::Sender<Option<Edition>>,
     ages: watch::Sender<Option<Ages>>,
 }
@@ -57,8 +58,8 @@ const AGES_FILE: &str = "ages";
 const SCRATCH_FILE: &str = "scratch";
 
 impl Directory {
-    pub fn new(path: PathBuf) -> Self {
-        let (editions, ages) = (writer(path.join(MAP_FILE)), writer(path.join(AGES_FILE)));
+    pub fn new(path: Anchor) -> Self {
+        let (editions, ages) = (writer(path.clone(), MAP_FILE), writer(path.clone(), AGES_FILE));
         Self { path, editions, ages }
     }
 
@@ -70,13 +71,16 @@ impl Directory {
 }
 
 /// Starts a task that writes the latest value that it is sent.
-fn writer<T: Serialize + Clone + Send + Sync + 'static>(file: PathBuf) -> watch::Sender<Option<T>> {
+fn writer<T: Serialize + Clone + Send + Sync + 'static>(
+    dir: Anchor,
+    file: &'static str,
+) -> watch::Sender<Option<T>> {
     let (values, mut latest) = watch::channel(None::<T>);
     tokio::spawn(async move {
         while latest.changed().await.is_ok() {
             let Some(value) = latest.borrow_and_update().clone() else { continue };
-            if let Err(error) = write(&file, &value).await {
-                tracing::warn!(%error, file = %file.display(), "cannot save the managers' word");
+            if let Err(error) = write(&dir.join(file), &value).await {
+                tracing::warn!(%error, file, "cannot save the managers' word");
             }
         }
     });

@@ -94,6 +94,12 @@ pub fn verify_remnant(object: &Object, index: u8, fragment: &Fragment) -> Result
     intact.then_some(()).ok_or(Corrupt)
 }
 
+/// The checksum of each block of a whole fragment, if the block matches it.
+pub fn good_sums(object: &Object, index: u8, fragment: &Fragment) -> Vec<Option<u64>> {
+    let sums = sums(object, index, 0, &fragment.bytes).zip(&fragment.sums);
+    sums.map(|(sum, &given)| (sum == given).then_some(sum)).collect()
+}
+
 /// Makes these `blocks` of fragment `index` from the same blocks of other fragments.
 ///
 /// # Panics

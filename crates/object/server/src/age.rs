@@ -63,7 +63,7 @@ fn write(disk: &dyn Disk, from: u64, to: u64) -> io::Result<()> {
             // The last sync has failed.
             Some(found) => disk.rename(&name(found), &name(to))?,
             None if from == 0 => drop(disk.create(&name(to))?),
-            // The disk has been unmounted, and what lies beneath must not pass for it.
+            // The directory has been emptied, and must not pass for what it was.
             None => return Err(io::ErrorKind::NotFound.into()),
         }
     }

@@ -107,19 +107,20 @@ impl Collector<'_> {
         } else {
             self.take_damaged_strays().await
         };
-        let (mut dead, mut retained, mut undecided) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut dead, mut wanted, mut undecided) = (Vec::new(), Vec::new(), Vec::new());
         for (fragment, verdict) in self.verdicts(doubts).await {
             match verdict {
-                Some(Verdict::Live) => {}
-                Some(Verdict::Retained) => retained.push(fragment),
+                Some(Verdict::Live) if !self.server.store.index().damaged().contains(&fragment) => {
+                }
+                Some(Verdict::Live | Verdict::Retained) => wanted.push(fragment),
                 Some(Verdict::Dead) => dead.push(fragment),
                 Some(Verdict::Pending) | None => undecided.push(fragment),
             }
         }
         duties.lock().doubt(undecided);
-        // Their owners have stopped trying to rebuild them, so their handover would never end.
-        if !retained.is_empty() {
-            for part in self.damaged_strays(retained).await {
+        // Their owners may be unable to rebuild them without their good blocks, or have stopped trying.
+        if !wanted.is_empty() {
+            for part in self.damaged_strays(wanted).await {
                 // The handover doubts it again until it is gone.
                 _ = timeout(REMNANT_TIMEOUT, hand_over_remnant(self.server, part)).await;
             }

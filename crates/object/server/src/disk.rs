@@ -50,6 +50,11 @@ pub trait Disk: Send + Sync + 'static {
 
     fn space(&self) -> io::Result<Space>;
 
+    /// Fails if the server's next start would be on another disk.
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Where the host notes how far this disk has come.
     fn mark(&self) -> Arc<dyn MarkStore>;
 }

@@ -65,7 +65,7 @@ async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Resul
     }
 }
 
-/// Gives the owner the good blocks of a damaged stray that nobody will rebuild. A later call drops the stray,
+/// Gives the owner the good blocks of a damaged stray that the owner has not rebuilt. A later call drops the stray,
 /// once it has read those blocks back from the owner.
 pub async fn hand_over_remnant(server: &Server, part: Part) -> Result<(), Failure> {
     let Some(map) = server.map() else { return Ok(()) };
@@ -74,7 +74,10 @@ pub async fn hand_over_remnant(server: &Server, part: Part) -> Result<(), Failur
     let owner = server.peers.at(&map, heir.ok_or(Refusal::Unsure)?);
     // The owner refuses this unless it knows that it is the owner.
     owner.list(&Request::Lacking { epoch: group.epoch, parts: vec![part] }).await?;
-    let mut left = good_blocks(part, |block| server.store.get(part, block).err_into()).await?;
+    // A block that this disk will not read may be a good one.
+    let unknown = |refusal| if refusal == Refusal::Unsure { Refusal::Io } else { refusal };
+    let read = |block| server.store.get(part, block).map_err(unknown).err_into();
+    let mut left = good_blocks(part, read).await?;
     let mut theirs = good_blocks(part, |block| owner.get(None, part, block)).await?;
     if left.keys().all(|block| theirs.contains_key(block)) {
         return drop_strays(server, part.group(), group.epoch, vec![part.into()]).await;

@@ -55,6 +55,8 @@ use tokio::time::sleep;
 const NETWORK_THREADS: usize = 2;
 /// About how long a server waits before it opens a session, so that thousands do not at once.
 const SESSION_PAUSE: Duration = Duration::from_secs(2);
+/// Between two attempts to open a store whose disk fails.
+const DISK_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why an object server could not start, or has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -67,15 +69,15 @@ pub enum Error {
     Claim(#[from] ClaimError),
     #[error("cannot read {path}: {cause}")]
     Disk { path: PathBuf, cause: io::Error },
-    #[error("the index was damaged, and has been thrown away; start the server again")]
-    IndexLost,
+    #[error("the index may not match the disk; start the server again")]
+    IndexInDoubt,
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
 }
 
 /// Runs a server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
-    let disk = claim(config)?;
+    let (disk, mut has_served) = (claim(config)?, false);
     loop {
         // Few threads, since a machine may run one server for each of its many disks.
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -85,12 +87,19 @@ pub fn run(config: &NodeConfig) -> Result<(), Error> {
             .build()
             .map_err(Error::Threads)?;
         // Dropping the runtime waits for its work on the disk, so the next starts as after a kill.
-        match runtime
-            .block_on(async { serve(Endpoint::for_node(config)?, config, disk.clone()).await })
-        {
-            Err(Error::IndexLost) => tracing::warn!("starting again, to read the log files"),
+        match runtime.block_on(async {
+            let endpoint = Endpoint::for_node(config)?.pledged_in(disk.anchor());
+            serve(endpoint, config, disk.clone()).await
+        }) {
+            Err(Error::IndexInDoubt) => tracing::warn!("starting again, to read the disk afresh"),
+            // The fault that had passed is back.
+            Err(error @ Error::Disk { .. }) if has_served => {
+                tracing::error!(%error, "waiting for the disk");
+                std::thread::sleep(DISK_PAUSE);
+            }
             ended => return ended,
         }
+        has_served = true;
     }
 }
 
@@ -129,6 +138,8 @@ pub async fn serve(
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
     let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
+    let damaged = store.damaged().await.map_err(io::Error::other).map_err(unreadable)?;
+    damaged.into_iter().for_each(|part| duties.lock().want(part));
     if store.mark().verdict() != Verdict::Trusted {
         duties.lock().note_testimony(false);
     } else if age.get() == 0 {
@@ -186,7 +197,7 @@ pub async fn serve(
         ended = tasks.join_next() => ended.transpose().expect("no task panics"),
         () = chores => unreachable!("chores go on for ever"),
     };
-    Err(Error::IndexLost)
+    Err(Error::IndexInDoubt)
 }
 
 /// Does the work that takes a session, and opens another whenever that has ended.

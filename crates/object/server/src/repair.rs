@@ -3,6 +3,7 @@
 //! Each owner sees to its own, so no work is done twice. It has the other members of the group decode
 //! them, so a lost server is rebuilt by all that shared a group with it.
 
+mod rows;
 mod sources;
 
 use std::cell::Cell;
@@ -13,10 +14,11 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_proto::NodeId;
 use shoal_proto::group::MAX_WIDTH;
-use shoal_proto::object::{Cursor, Part, Request};
+use shoal_proto::object::{Cursor, Part, Refusal, Request};
+use shoal_proto::timeouts::DOWN_AFTER;
 use sources::Sources;
 pub use sources::decode_for_owner;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::duties::Outcome;
 use crate::server::Server;
@@ -24,6 +26,8 @@ use crate::urgency::Urgency;
 
 const PAUSE: Duration = Duration::from_millis(100);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+/// Long enough for the map to say that a source which has just died is down.
+const RESCUE_PATIENCE: Duration = DOWN_AFTER.saturating_mul(5);
 /// What becomes urgent waits for the end of a batch.
 const BATCH_PARTS: usize = 512;
 const BATCH_BYTES: u32 = 128 << 20;
@@ -55,6 +59,43 @@ pub async fn run(server: &Server) {
         }
     };
     tokio::join!(biased; wanted, stuck);
+}
+
+/// Mends at once those of these fragments whose objects have too few whole ones, and returns them. Each comes
+/// with what its read gave. Fails unless the others are of readable objects, or are proved to be beyond mending.
+pub async fn rescue(server: &Server, doubtful: Vec<(Part, Refusal)>) -> Result<Vec<Part>, Refusal> {
+    if doubtful.is_empty() {
+        return Ok(Vec::new());
+    }
+    let began = Instant::now();
+    loop {
+        match try_to_rescue(server, &doubtful).await {
+            Err(Outcome::Interrupted) if began.elapsed() < RESCUE_PATIENCE => sleep(PAUSE).await,
+            mended => return mended.or(Err(Refusal::Unsure)),
+        }
+    }
+}
+
+async fn try_to_rescue(
+    server: &Server,
+    doubtful: &[(Part, Refusal)],
+) -> Result<Vec<Part>, Outcome> {
+    let map = server.map().ok_or(Outcome::Interrupted)?;
+    let parts = Vec::from_iter(doubtful.iter().map(|&(part, _)| part));
+    let sources = Sources::of(server, &map, &parts).await;
+    // Only now: each of two servers may count on the fragment that the other has just mended.
+    let (mut mended, _) = server.store.sort_out(parts).await.or(Err(Outcome::Interrupted))?;
+    for &(part, refusal) in doubtful {
+        if mended.contains(&part) || sources.suffice_for(part) {
+            continue;
+        }
+        match sources.rebuild(part).await {
+            Err(Outcome::Stuck) if refusal == Refusal::Corrupt => {}
+            Ok(()) if server.store.holds(part).await == Ok(true) => mended.push(part),
+            outcome => return Err(outcome.err().unwrap_or(Outcome::Stuck)),
+        }
+    }
+    Ok(mended)
 }
 
 /// The wanted fragments of one urgency that come `after` the last batch, or else the first again.

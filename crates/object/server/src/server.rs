@@ -6,8 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use futures_util::future::ready;
-use futures_util::{StreamExt, TryFutureExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_erasure::{Read, Servers};
@@ -99,7 +98,7 @@ impl Server {
     /// Reads some blocks, and has the fragment mended if they are bad.
     pub async fn read(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let read = self.store.get(part, blocks).await;
-        if read == Err(Refusal::Corrupt) {
+        if matches!(read, Err(Refusal::Corrupt | Refusal::Unsure)) {
             self.duties.lock().want(part);
         }
         read
@@ -172,9 +171,7 @@ impl Server {
             (_, Request::Delete { epoch, objects }) => self.delete(epoch, objects).await,
             (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts).await,
             (_, Request::Inventory { after, depth }) => self.inventory(after, depth).await,
-            (_, Request::Inspect { parts, depth }) => {
-                self.inspect(Page { parts, next: None }, depth).await
-            }
+            (_, Request::Inspect { parts, depth }) => Box::pin(self.inspect(parts, depth)).await,
         };
         (reply, payload)
     }
@@ -245,6 +242,7 @@ impl Server {
 
     async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         self.read(part, blocks).await.map_err(|refusal| match refusal {
+            Refusal::Missing if self.store.has_unread_pages() => Refusal::Unsure,
             Refusal::Missing => self.duties.lock().absence(&part),
             other => other,
         })
@@ -328,19 +326,39 @@ impl Server {
             page.next = Some(page.parts[last].into());
             page.parts.truncate(last + 1);
         }
-        self.inspect(page, depth).await
+        let (parts, _) = self.examine(page.parts, depth).await?;
+        Ok(Answer::Parts { parts, next: page.next })
     }
 
-    /// Answers with those of the parts that are here and sound.
-    async fn inspect(&self, Page { parts, next }: Page, depth: Depth) -> Reply {
-        let sound = match depth {
-            Depth::Index => self.store.sort_out(parts).await?.0,
-            Depth::Bytes => {
-                let read = |part| self.read_for(Chore::Repair, part).map_ok(move |_| part);
-                let reads = stream::iter(parts).map(read).buffered(READS_AT_ONCE);
-                reads.filter_map(|read| ready(read.ok())).collect().await
+    /// Answers with those of the parts that are here and sound. A repair writes objects off on the strength
+    /// of this answer at [`Depth::Bytes`]. So that one first mends what it can, and fails if it cannot tell.
+    async fn inspect(&self, parts: Vec<Part>, depth: Depth) -> Reply {
+        let (mut parts, doubtful) = self.examine(parts, depth).await?;
+        let mut refusals = doubtful.iter().map(|&(_, refusal)| refusal);
+        refusals.find(|it| matches!(it, Refusal::Io | Refusal::Overloaded)).map_or(Ok(()), Err)?;
+        parts.extend(repair::rescue(self, doubtful).await?);
+        Ok(Answer::Parts { parts, next: None })
+    }
+
+    /// The parts that are here and sound, and those that a read has shown to be neither sound nor absent.
+    async fn examine(
+        &self,
+        parts: Vec<Part>,
+        depth: Depth,
+    ) -> Result<(Vec<Part>, Vec<(Part, Refusal)>), Refusal> {
+        if depth == Depth::Index {
+            return Ok((self.store.sort_out(parts).await?.0, Vec::new()));
+        }
+        let read = |part| self.read_for(Chore::Repair, part).map(move |read| (part, read.err()));
+        let mut reads = stream::iter(parts).map(read).buffered(READS_AT_ONCE);
+        let (mut sound, mut doubtful) = (Vec::new(), Vec::new());
+        while let Some((part, refusal)) = reads.next().await {
+            match refusal {
+                None => sound.push(part),
+                Some(Refusal::Missing) if !self.store.has_unread_pages() => {}
+                Some(refusal) => doubtful.push((part, refusal)),
             }
-        };
-        Ok(Answer::Parts { parts: sound, next })
+        }
+        Ok((sound, doubtful))
     }
 }

@@ -7,6 +7,7 @@ mod log_file;
 pub mod phantoms;
 mod probe;
 mod read_policy;
+mod recovery;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -34,7 +35,7 @@ use table::Table;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 pub use writer::Writer;
-use writer::{BATCHES_AT_ONCE, Batching, Put};
+use writer::{Appended, BATCHES_AT_ONCE, Batching, Put};
 
 use crate::disk::{Disk, Medium, on_disk};
 
@@ -66,6 +67,8 @@ pub struct Store {
     readers: Semaphore,
     read_policy: Mutex<ReadPolicy>,
     probe: Probe,
+    /// The pages of log files that the disk would not read at the start.
+    unread: Mutex<Vec<(LogFileId, Vec<u64>)>>,
 }
 
 impl Store {
@@ -99,18 +102,17 @@ impl Store {
             puts,
             queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             probe,
+            unread: Mutex::default(),
         };
         // With no table every log file is read, and their entries may not all fit in memory.
         let is_rebuilding = store.index().table().is_none();
         let unlisted = log_files.iter().copied().filter(|&id| !store.index().is_closed(id));
         let read = |id| {
-            on_disk(&store.disk, move |disk| {
-                log_file::recover(disk, id).map(|records| (id, records))
-            })
+            on_disk(&store.disk, move |disk| log_file::scan(disk, id).map(|found| (id, found)))
         };
         let mut unlisted = stream::iter(unlisted).map(read).buffered(BATCHES_AT_ONCE);
-        while let Some((log_file, records)) = unlisted.try_next().await? {
-            match store.recover(log_file, records).await {
+        while let Some((log_file, found)) = unlisted.try_next().await? {
+            match store.recover(log_file, found).await {
                 // The table was damaged, and is gone.
                 Err(_)
                     if !is_rebuilding
@@ -128,28 +130,6 @@ impl Store {
         drop(unlisted);
         let last_number = log_files.last().map_or(0, |id| id.number);
         Ok((store, Writer { puts: queued, last_number, leftovers }))
-    }
-
-    /// Adds the records of a log file that the index may lack. Of two of one fragment, the later stays.
-    async fn recover(&self, log_file: LogFileId, records: Vec<Record>) -> io::Result<()> {
-        let mut freed = Freed::default();
-        {
-            let keys = records.iter().map(|record| record.part.into()).collect();
-            let (mut index, stored) = self.look_up(keys).await.map_err(io::Error::other)?;
-            index.pin(log_file);
-            let place = |entry: Entry| (entry.log_file, entry.record.offset);
-            for entry in records.into_iter().map(|record| Entry { log_file, record }) {
-                match index.get(&stored, entry.key()) {
-                    Some(known) if known == entry => {}
-                    Some(known) if place(known) > place(entry) => freed.add(entry),
-                    _ => index.insert(&stored, entry, &mut freed),
-                }
-            }
-            index.close(log_file);
-            index.unpin(log_file, &mut freed);
-        }
-        self.release(freed).await;
-        Ok(())
     }
 
     /// Only from level 4 on: after a loss of power, release 0.3 would check too little of a long batch.
@@ -207,12 +187,12 @@ impl Store {
         self.probe.set_bookmark(bookmark);
     }
 
-    /// Returns once the fragment is synced. One that is here and sound is never replaced. A disk that
-    /// has hung fails all that wait for it, and may store them yet.
+    /// Returns once the fragment is synced. One that is here and sound is never replaced, and other bytes
+    /// under its id are `Invalid`. A disk that has hung fails all that wait for it, and may store them yet.
     pub async fn put(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         shoal_erasure::verify(&part.object, part.index, &(0..part.object.blocks()), &fragment)
             .map_err(|_| Refusal::Corrupt)?;
-        self.append(part, fragment).await
+        self.store(part, fragment).await
     }
 
     /// As [`Self::put`], of a fragment that may be a [remnant](shoal_erasure::remnant).
@@ -223,19 +203,68 @@ impl Store {
         }
         shoal_erasure::verify_remnant(&part.object, part.index, &fragment)
             .or(Err(Refusal::Corrupt))?;
-        self.append(part, fragment).await?;
-        // The read marks it as damaged, so that a sound fragment can replace it.
+        self.store(part, fragment).await?;
+        // The read marks it as damaged.
         _ = self.get(part, 0..part.object.blocks()).await;
         Ok(())
     }
 
-    async fn append(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
+    async fn store(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
+        let mut replaces = None;
+        while let Some(held) = self.append(part, fragment.clone(), replaces).await? {
+            if !Box::pin(self.is_improved_by(held, &fragment)).await? {
+                break;
+            }
+            replaces = Some(held);
+        }
+        Ok(())
+    }
+
+    /// Whether `offered` should replace a record, or adds nothing to it. It fails if it would do harm:
+    /// it differs from a good block, or may lack one.
+    async fn is_improved_by(&self, held: Entry, offered: &Fragment) -> Result<bool, Refusal> {
+        let Entry { log_file, record } = held;
+        let offered = shoal_erasure::good_sums(&record.part.object, record.part.index, offered);
+        let read = on_disk(&self.disk, move |disk| log_file::good_sums(disk, log_file, record));
+        let good = match read.await {
+            Ok(good) => good,
+            Err(error) => {
+                self.rule_out_the_machine(&error).await?;
+                return if offered.contains(&None) { Err(Refusal::Unsure) } else { Ok(true) };
+            }
+        };
+        let (mut gains, mut loses) = (false, false);
+        for sums in good.iter().zip(&offered) {
+            match sums {
+                (Some(held), Some(offered)) if held != offered => {
+                    tracing::error!(part = ?record.part, "refusing other bytes under a stored id");
+                    return Err(Refusal::Invalid);
+                }
+                (None, Some(_)) => gains = true,
+                (Some(_), None) => loses = true,
+                _ => {}
+            }
+        }
+        if !good.contains(&None) {
+            self.index().set_damaged(held.key(), false);
+        }
+        if gains && loses { Err(Refusal::Unsure) } else { Ok(gains) }
+    }
+
+    /// Writes nothing if the fragment has a record other than the one that this `replaces`, and returns that.
+    async fn append(&self, part: Part, fragment: Fragment, replaces: Option<Entry>) -> Appended {
         if self.probe.hang().now_or_never().is_some() {
             return Err(Refusal::Io);
         }
         let room = self.queue_room.clone().try_acquire_many_owned(Record::bytes(&part) as u32);
         let (done, stored) = oneshot::channel();
-        _ = self.puts.send(Put { part, fragment, done, _room: room.or(Err(Refusal::Overloaded))? });
+        _ = self.puts.send(Put {
+            part,
+            fragment,
+            replaces,
+            done,
+            _room: room.or(Err(Refusal::Overloaded))?,
+        });
         tokio::select! {
             biased;
             stored = stored => stored.unwrap_or(Err(Refusal::Io)),
@@ -243,7 +272,7 @@ impl Store {
         }
     }
 
-    /// Fails with `Corrupt` whatever kept a working disk from giving the right bytes.
+    /// Fails with `Corrupt` if a working disk gives wrong bytes or has none, and with `Unsure` if it refuses to read.
     pub async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let _turn = self.readers.acquire().await;
         let mut failed: Option<(Entry, io::Error)> = None;
@@ -256,7 +285,8 @@ impl Store {
                     if index.set_damaged(entry.key(), true) {
                         tracing::warn!(?part, log_file = %entry.log_file, %error, "damaged fragment");
                     }
-                    return Err(Refusal::Corrupt);
+                    let is_unread = log_file::is_unreadable(&error);
+                    return Err(if is_unread { Refusal::Unsure } else { Refusal::Corrupt });
                 }
                 entry
             };
@@ -289,6 +319,12 @@ impl Store {
         let (index, stored) = self.look_up(fragments.clone()).await?;
         let found = fragments.into_iter().filter_map(|key| index.get(&stored, key));
         Ok(found.map(|entry| entry.record.part).collect())
+    }
+
+    /// The fragments that have failed their last read.
+    pub async fn damaged(&self) -> Result<Vec<Part>, Refusal> {
+        let keys = self.index().damaged().iter().copied().collect();
+        self.find(keys).await
     }
 
     /// Sorts parts into those that are here and not known to be damaged, and the rest.
@@ -387,6 +423,14 @@ impl Store {
 
     fn table_bytes(&self) -> u64 {
         self.index().table().map_or(0, |table| table.bytes())
+    }
+
+    async fn seal(&self, log_file: LogFileId, end: u64, records: Vec<Record>) {
+        let seal =
+            move |disk: &dyn Disk| log_file::seal(&*log_file.open(disk)?, log_file, end, &records);
+        if let Err(error) = on_disk(&self.disk, seal).await {
+            tracing::warn!(%log_file, %error, "cannot write the log file's table of contents");
+        }
     }
 
     async fn release(&self, freed: Freed) {

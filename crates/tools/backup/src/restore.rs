@@ -46,8 +46,8 @@ impl Backup {
         }
         self.replicas(config.id).try_for_each(|replica| self.read(replica.saved, |_| {}))?;
         let (native, dir) = (shoal_node::open_disk(config)?, &config.data_dir);
-        shoal_datadir::pledge(dir, self.manifest.level).map_err(at(dir))?;
-        shoal_datadir::join(dir, self.manifest.formation).map_err(at(dir))?;
+        shoal_datadir::pledge(native.anchor(), self.manifest.level).map_err(at(dir))?;
+        shoal_datadir::join(native.anchor(), self.manifest.formation).map_err(at(dir))?;
         let logs = self.replicas(config.id).map(|replica| replica.load(&*native.disk()));
         let logs: Vec<_> = logs.collect::<Result<_, _>>()?;
         while logs.iter().any(|log| log.synced() == 0) {

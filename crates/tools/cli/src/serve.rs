@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use shoal_config::NodeConfig;
+use shoal_datadir::Anchor;
 use shoal_proto::level::{Level, NotServed};
 use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
@@ -30,7 +31,9 @@ impl Serve {
 /// Leaves the disk of a cluster below the served levels as it is. Only the managers can tell such
 /// a disk from an old one of a cluster that has gone on, which must catch up.
 fn check_level(config: &NodeConfig) -> anyhow::Result<()> {
-    let endpoint = Endpoint::for_node(config)?;
+    // Whether the directory can be used at all is for its claim to say.
+    let Ok(dir) = Anchor::open(&config.data_dir) else { return Ok(()) };
+    let endpoint = Endpoint::for_node(config)?.pledged_in(&dir);
     let Some(level) = endpoint.pledge().level().filter(|it| *it < Level::OLDEST_SERVED) else {
         return Ok(());
     };

@@ -11,7 +11,7 @@ use std::{io, thread};
 use shoal_proto::map::Role;
 
 use super::{Birth, MarkStore};
-use crate::DataDir;
+use crate::{Anchor, DataDir};
 
 /// The file never grows, so a full disk refuses no write, and a sync changes nothing but one page.
 const FILE_BYTES: usize = 4096;
@@ -24,7 +24,7 @@ pub struct MarkFile {
     /// And what wakes the thread that syncs it.
     file: Option<(Arc<File>, SyncSender<()>)>,
     complaint: Once,
-    directory: PathBuf,
+    directory: Anchor,
     stamp: PathBuf,
     role: Role,
 }
@@ -36,11 +36,11 @@ impl MarkFile {
             path: marks.join(format!("cluster-{}.server-{}", dir.stamp.cluster, dir.stamp.server)),
             file: None,
             complaint: Once::new(),
-            directory: dir.path.clone(),
-            stamp: dir.path.join(dir.stamp.to_string()),
+            directory: dir.anchor.clone(),
+            stamp: dir.anchor.join(dir.stamp.to_string()),
             role,
         };
-        if marks.starts_with(&dir.path) {
+        if marks.starts_with(&dir.configured_path) {
             tracing::warn!(
                 "the mark is in the data directory, and goes back with it; set `marks_dir`"
             );

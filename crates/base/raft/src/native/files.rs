@@ -4,7 +4,7 @@
 //! pages again and again. And space is zeroed just before it is used: see [`Cursor::clear_way`].
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
@@ -20,6 +20,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::folder::{Folder, Part, is_unreadable, open_uncached, restart};
 use super::surge::Surge;
+use super::uncut::cut_a_copy;
 
 /// The file being written and those just before it, which a slow follower may still need.
 const CACHED_FILES: usize = 3;
@@ -48,6 +49,11 @@ pub fn number(path: &Path, queue: &str) -> Option<u64> {
     path.file_stem().filter(|_| path.extension() == Some(queue.as_ref()))?.to_str()?.parse().ok()
 }
 
+pub fn files_of(dir: &Path, queue: &str) -> io::Result<BTreeMap<u64, PathBuf>> {
+    let paths: Vec<_> = fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+    Ok(paths.into_iter().filter_map(|path| Some((number(&path, queue)?, path))).collect())
+}
+
 /// What a start may cut off the newest file, where the engine finds a batch that is not whole.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cut {
@@ -70,6 +76,7 @@ pub struct LogFile {
     path: PathBuf,
     permission: Permission,
     cut: Cut,
+    folder: Arc<Folder>,
     /// Right after a new file's first sync the engine opens the folder, and panics if it gets no
     /// descriptor. These are held until that moment, so that no other thread takes the last.
     spares: Mutex<Vec<File>>,
@@ -100,14 +107,21 @@ impl FileSystem for LogFiles {
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let spares = (0..SPARE_DESCRIPTORS).map(|_| file.try_clone()).collect::<io::Result<_>>()?;
         let (path, permission) = (path.as_ref().into(), Permission::ReadWrite);
-        Ok(LogFile { file, path, permission, cut: self.cut, spares: Mutex::new(spares) })
+        Ok(LogFile {
+            file,
+            path,
+            permission,
+            cut: self.cut,
+            folder: self.folder.clone(),
+            spares: Mutex::new(spares),
+        })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let is_writable = permission == Permission::ReadWrite;
         let file = File::options().read(true).write(is_writable).open(&path)?;
         let (path, spares) = (path.as_ref().into(), Mutex::default());
-        Ok(LogFile { file, path, permission, cut: self.cut, spares })
+        Ok(LogFile { file, path, permission, cut: self.cut, folder: self.folder.clone(), spares })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -168,6 +182,11 @@ impl Handle for LogFile {
         }
         if !self.may_cut(len as u64) {
             open_uncached(&self.path)?;
+            return Err(ErrorKind::Interrupted.into());
+        }
+        let may_lose_entries = self.cut != Cut::Zeros && len < self.file_size()?;
+        // The engine must then open the copy.
+        if may_lose_entries && cut_a_copy(&self.folder, &self.path, len as u64)? {
             return Err(ErrorKind::Interrupted.into());
         }
         self.file.set_len(len as u64)

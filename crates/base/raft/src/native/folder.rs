@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 use shoal_datadir::mark::MarkFile;
-use shoal_datadir::{ClaimError, DataDir, Stamp};
+use shoal_datadir::{Anchor, ClaimError, DataDir, Stamp};
 use shoal_proto::NodeId;
 use shoal_proto::map::Role;
 
@@ -81,8 +81,8 @@ pub struct Folder {
 impl Folder {
     pub fn open(path: &Path, cluster: &str, server: NodeId) -> Result<Self, OpenError> {
         let dir = DataDir::claim(path, &Stamp { cluster: cluster.into(), server, format: FORMAT })?;
-        await_repair(path);
-        let folder = Self { dir, room: Room::new(path), needs: Mutex::default() };
+        await_repair(dir.path());
+        let folder = Self { room: Room::new(dir.path()), dir, needs: Mutex::default() };
         if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
             folder.set_aside(Part::Log, "it does not say whose it is")?;
         }
@@ -101,6 +101,10 @@ impl Folder {
 
     pub fn open_mark(&self, marks: &Path, role: Role) -> MarkFile {
         MarkFile::open(marks, &self.dir, role)
+    }
+
+    pub fn anchor(&self) -> &Anchor {
+        self.dir.path()
     }
 
     pub fn path(&self, part: Part) -> PathBuf {
@@ -158,22 +162,29 @@ impl Folder {
 
     /// Leaves the part empty, which every replica knows how to come back from.
     pub fn set_aside(&self, part: Part, reason: &str) -> io::Result<()> {
+        // A table without its log is an earlier state, which a lone replica would take for current.
+        if part == Part::Log {
+            self.set_aside(Part::Table, "its log is damaged")?;
+        }
+        self.move_aside(&self.path(part), part, reason)
+    }
+
+    /// Keeps the folder at `path`, which is or was the part, until the groups can do without it.
+    pub fn move_aside(&self, path: &Path, part: Part, reason: &str) -> io::Result<()> {
         if self.damaged(REPLACED).exists() {
             self.free_what_is_aside();
             unless_missing(fs::remove_file(self.damaged(UNREADABLE)))?;
             fs::remove_file(self.damaged(REPLACED))?;
         }
         fs::create_dir_all(self.dir.path().join(DAMAGED))?;
-        // A table without its log is an earlier state, which a lone replica would take for current.
-        if part == Part::Log {
-            self.set_aside(Part::Table, "its log is damaged")?;
-        }
         if is_unreadable(reason) {
             File::create(self.damaged(UNREADABLE))?;
         }
         let aside = self.asides(part).find(|path| !path.exists()).expect("they never end");
-        tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
-        unless_missing(fs::rename(self.path(part), aside))?;
+        let shown = self.dir.configured_path().join(DAMAGED);
+        let shown = shown.join(aside.file_name().unwrap_or_default());
+        tracing::error!(reason, ?part, aside = %shown.display(), "damaged; starting without it");
+        unless_missing(fs::rename(path, aside))?;
         unless_missing(fs::remove_file(self.suspicion(part)))?;
         unless_missing(fs::remove_file(self.sentence(part)))?;
         self.dir.sync()

@@ -17,7 +17,7 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
 use shoal_proto::codec;
 
-use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, number};
+use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, files_of};
 use super::folder::{Folder, OpenError, Part, files_in, is_unreadable, restart};
 use super::surge::Surge;
 
@@ -82,8 +82,10 @@ impl SharedLog {
         let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
         let engine = open_engine(&folder, &surge, &dir)?;
+        let mark = Mark::open(mark, progress(&engine), |_| true);
+        super::uncut::settle(&folder, mark.verdict())?;
         let files = Arc::new(Files {
-            mark: Mark::open(mark, progress(&engine), |_| true),
+            mark,
             engine: RwLock::new(Some(engine)),
             strays: strays_in(&dir)?.into(),
             purging: Mutex::default(),
@@ -179,7 +181,7 @@ fn open_engine(
         let files = Arc::new(LogFiles::new(folder.clone(), surge.clone(), cut));
         Engine::open_with_file_system(config.clone(), files)
     };
-    // What is cut off is gone, so it is read again first: for a while, if no crash explains it.
+    // A cut may take an operator to undo, so the end is read again first: for a while, if no crash explains it.
     let (mut opened, deadline) = (open(Cut::Zeros), Instant::now() + MISREAD_TIMEOUT);
     while matches!(&opened, Err(Error::Io(error)) if error.kind() == ErrorKind::Interrupted) {
         std::thread::sleep(Duration::from_millis(250));
@@ -307,11 +309,6 @@ fn walk(
         end = Position { term, index };
     }
     Ok(end)
-}
-
-fn files_of(dir: &Path, queue: &str) -> io::Result<BTreeMap<u64, PathBuf>> {
-    let paths: Vec<_> = fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
-    Ok(paths.into_iter().filter_map(|path| Some((number(&path, queue)?, path))).collect())
 }
 
 /// Whether any of a group's entries have been moved, and the file of the first that has not.

@@ -18,6 +18,7 @@ mod surge;
 mod table;
 mod tidy;
 mod tuning;
+mod uncut;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -28,6 +29,7 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
 use nix::time::ClockId;
+use shoal_datadir::Anchor;
 use shoal_datadir::mark::MarkStore;
 use shoal_proto::NodeId;
 use shoal_proto::map::Role;
@@ -80,6 +82,11 @@ impl Native {
         let weak = Arc::downgrade(&disk);
         spawn("reclaim".into(), move || reclaim::run(&weak));
         Ok(Self { env, headroom: Headroom::new(disk.surge.clone()), disk })
+    }
+
+    /// The only way to the folder for the server's other files.
+    pub fn anchor(&self) -> &Anchor {
+        self.disk.folder.anchor()
     }
 }
 

@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, setrlimit};
-use shoal_raft::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position};
+use shoal_raft::disk::{
+    Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position, Table,
+};
 use shoal_raft::{GroupId, Platform};
 
 use crate::full::{SmallDisk, fill};
@@ -170,6 +172,35 @@ fn a_log_is_not_cut_where_it_was_only_misread() {
         assert_whole(&*disk(root));
     };
     tell("a_log_is_not_cut_where", prepare, story);
+}
+
+#[test]
+fn a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back() {
+    let prepare = |root: &Path| {
+        save(root);
+        let newest = files(root, "log", "raftlog").pop().unwrap();
+        fs::write(root.join("garbled"), newest.to_str().unwrap()).unwrap();
+    };
+    let story = |root: &Path, _| {
+        assert!(log(&*disk(root), GROUP).recover().1.end < 41);
+        wait_until_closed(&root.join("data"));
+        fs::remove_file(root.join("garbled")).unwrap();
+        fs::write(root.join("data/damaged/restore"), []).unwrap();
+        let disk = disk(root);
+        assert_whole(&*disk);
+        assert_eq!(log(&*disk, GROUP).recover().0.vote, 0, "the disk counts as old");
+    };
+    tell("a_log_that_is_misread_for_long", prepare, story);
+}
+
+#[test]
+fn a_torn_end_that_was_never_synced_leaves_nothing_aside() {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let newest = files(small.path(), "log", "raftlog").pop().unwrap();
+    fs::write(&newest, [fs::read(&newest).unwrap(), vec![9; 5000]].concat()).unwrap();
+    assert_whole(&*disk(small.path()));
+    assert!(!small.path().join("data/log.uncut").exists());
 }
 
 #[test]
@@ -438,31 +469,83 @@ fn a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file() {
     assert_eq!(tell("a_log_outlasts_the_loss", |_| {}, story), 1, "the server has ended");
 }
 
-/// The disk is ext4 in a sparse file, whose writes fail while the file system beneath it is full.
+/// Ext4 in a sparse file, whose writes fail while the file system beneath it is full.
+struct SparseDisk<'a>(&'a Path);
+
+impl SparseDisk<'_> {
+    fn shell(&self, line: &str) {
+        shoal_testkit::run(Command::new("sh").args(["-c", line]).current_dir(self.0));
+    }
+
+    fn make(&self) {
+        self.shell("mkfs.ext4 -q -b 4096 -N 256 -J size=4 -E packed_meta_blocks=1 image 512M");
+        // Its journal lies at the start, and must not fail.
+        self.shell("fallocate -l 8M image && mkdir data && mount -o loop image data");
+    }
+
+    fn fail_writes(&self) {
+        self.shell("sync -f data && fallocate --dig-holes -o 8M image && ! cat /dev/zero >ballast");
+    }
+
+    fn mend(&self) {
+        fs::remove_file(self.0.join("ballast")).unwrap();
+    }
+
+    fn reboot(&self) {
+        wait_until_closed(&self.0.join("data"));
+        // The mark's thread closes its file up to a second later.
+        eventually(|| nix::mount::umount(&self.0.join("data")).ok());
+        self.shell("mount -o loop image data");
+    }
+}
+
+#[test]
+fn a_table_whose_sync_has_failed_claims_nothing_that_a_reboot_takes_away() {
+    let story = |root: &Path, start| {
+        let install = |table: &mut dyn Table, index: u64| {
+            table.stage(&[("row".into(), vec![index as u8; 100_000].into())]);
+            table.install(&Applied { position: Position { term: 1, index }, ..Applied::default() });
+        };
+        let row = || disk(root).table(GROUP).get(b"row").unwrap()[0];
+        let sparse = SparseDisk(root);
+        if start == 1 {
+            sparse.make();
+            let mut table = disk(root).table(GROUP);
+            install(&mut *table, 1);
+            sparse.fail_writes();
+            install(&mut *table, 2);
+            unreachable!("the sync has not failed");
+        }
+        sparse.mend();
+        let before = row();
+        sparse.reboot();
+        assert_eq!(row(), before);
+        install(&mut *disk(root).table(GROUP), 3);
+        sparse.reboot();
+        assert_eq!(row(), 3);
+        assert!(!disk(root).has_replaced_damage());
+    };
+    assert_eq!(tell("a_table_whose_sync_has_failed", |_| {}, story), 2);
+}
+
 #[test]
 fn entries_that_are_logged_after_a_failed_sync_survive_a_reboot() {
     let story = |root: &Path, start| {
-        let shell =
-            |line| shoal_testkit::run(Command::new("sh").args(["-c", line]).current_dir(root));
+        let sparse = SparseDisk(root);
         if start == 1 {
-            shell("mkfs.ext4 -q -b 4096 -N 256 -J size=4 -E packed_meta_blocks=1 image 512M");
-            // Its journal lies at the start, and must not fail.
-            shell("fallocate -l 8M image && mkdir data && mount -o loop image data");
+            sparse.make();
             let mut log = log(&*disk(root), GROUP);
             append(&mut *log, 1, 100, u64::MAX);
-            shell("sync -f data && fallocate --dig-holes -o 8M image && ! cat /dev/zero >ballast");
+            sparse.fail_writes();
             append(&mut *log, 2, 100_000, u64::MAX);
             unreachable!("the sync has not failed");
         }
-        fs::remove_file(root.join("ballast")).unwrap();
+        sparse.mend();
         let mut before = log(&*disk(root), GROUP);
         let next = before.recover().1.end;
         append(&mut *before, next, 100, u64::MAX);
         drop(before);
-        wait_until_closed(&root.join("data"));
-        // The mark's thread closes its file up to a second later.
-        eventually(|| nix::mount::umount(&root.join("data")).ok());
-        shell("mount -o loop image data");
+        sparse.reboot();
         let after = log(&*disk(root), GROUP);
         assert_eq!(after.recover().1, 1..next + 1);
         assert_eq!(after.read(1..next + 1, usize::MAX).len() as u64, next);

@@ -12,8 +12,8 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
-use shoal_datadir::DataDir;
 use shoal_datadir::mark::{MarkFile, MarkStore};
+use shoal_datadir::{Anchor, DataDir};
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 
@@ -41,6 +41,10 @@ impl Folder {
             dir,
         }
     }
+
+    pub fn anchor(&self) -> &Anchor {
+        self.dir.path()
+    }
 }
 
 impl Disk for Folder {
@@ -54,7 +58,7 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        fs::read_dir(self.dir.path())?.map(|entry| entry.map(name)).collect()
+        fs::read_dir(&**self.dir.path())?.map(|entry| entry.map(name)).collect()
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -84,6 +88,10 @@ impl Disk for Folder {
 
     fn space(&self) -> io::Result<Space> {
         self.dir.space()
+    }
+
+    fn check_in_place(&self) -> io::Result<()> {
+        self.dir.check_in_place()
     }
 
     fn mark(&self) -> Arc<dyn MarkStore> {

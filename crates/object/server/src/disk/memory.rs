@@ -31,6 +31,8 @@ pub enum DiskFault {
     Hang,
     /// The next sync of a file fails, and every call after it. Reads still give the unwritten pages.
     FailedSync,
+    /// Reads of the log files fail with `EIO`, as of bad sectors. All else works.
+    BadSectors,
 }
 
 type Inode = usize;
@@ -153,6 +155,18 @@ impl MemoryDisk {
         state.files[inode].set(offset, Some(bytes.into()));
     }
 
+    /// Flips a bit of `sample`, and says whether any page has it.
+    pub fn flip_in(&self, sample: &[u8]) -> bool {
+        let find = |(nth, page): (u64, &Bytes)| {
+            Some(nth * PAGE + page.windows(sample.len()).position(|it| it == sample)? as u64)
+        };
+        let found = {
+            let state = self.0.lock();
+            (0..).zip(state.named_files().flat_map(|file| file.pages.values())).find_map(find)
+        };
+        found.map(|nth| self.flip(nth)).is_some()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().named_files().map(|file| file.pages.len() as u64 * PAGE).sum()
     }
@@ -206,7 +220,7 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
         let inode = *self.working()?.names.get(name).ok_or(ErrorKind::NotFound)?;
-        Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode, is_log: name.ends_with(".fragments") }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -240,6 +254,7 @@ impl Disk for MemoryDisk {
 struct MemoryFile {
     disk: MemoryDisk,
     inode: Inode,
+    is_log: bool,
 }
 
 impl MemoryFile {
@@ -256,6 +271,9 @@ impl File for MemoryFile {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         if range.end > self.size()? {
             return Err(ErrorKind::UnexpectedEof.into());
+        }
+        if self.is_log && self.disk.0.lock().fault == Some(DiskFault::BadSectors) {
+            return Err(Errno::IO.into());
         }
         self.disk.0.lock().read_bytes += range.end - range.start;
         let first = range.start - range.start % PAGE;

@@ -1,6 +1,7 @@
 //! Gets one fragment from the servers that have it, or that have enough others of its object.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -37,7 +38,7 @@ pub async fn decode_for_owner(
 }
 
 pub struct Sources<'a> {
-    server: &'a Server,
+    pub(super) server: &'a Server,
     map: &'a ClusterMap,
     /// The fragments that some server has said it has.
     extant: BTreeSet<Cursor>,
@@ -73,20 +74,30 @@ impl<'a> Sources<'a> {
 
     pub async fn rebuild(&self, part: Part) -> Result<(), Outcome> {
         let server = self.server;
-        match server.read_for(Chore::Repair, part).await {
+        let is_damaged = match server.read_for(Chore::Repair, part).await {
             Ok(_) => return Ok(()),
             // Without a manifest no shard can be asked. If a file does refer to it, an audit tells.
             Err(Refusal::Missing) if part.object.is_pack() && self.is_gone(part.object) => {
                 return Ok(());
             }
-            Err(_) => {}
-        }
-        let fragment = match self.fetch(part).await {
-            Ok(copy) => copy,
-            Err(outcome) => self.decode(part, outcome).await?,
+            Err(refusal) => matches!(refusal, Refusal::Corrupt | Refusal::Unsure),
+        };
+        let whole = match self.fetch(part).await {
+            Ok(copy) => Ok(copy),
+            Err(outcome) => self.decode(part, outcome).await,
+        };
+        // A fragment that is missing waits until the holders of the damaged ones have done this.
+        let fragment = match whole {
+            Err(_) if is_damaged => self.salvage(part).await?,
+            whole => whole?,
         };
         server.pace.turn(Chore::Repair, fragment.bytes.len() as u64).await;
         server.keep(part, fragment).await.or(Err(Outcome::Interrupted))
+    }
+
+    /// Whether enough other fragments are whole to make this one.
+    pub fn suffice_for(&self, part: Part) -> bool {
+        self.inputs(part).len() >= part.object.placement.needed.into()
     }
 
     fn is_extant(&self, part: Part) -> bool {
@@ -179,18 +190,28 @@ impl<'a> Sources<'a> {
         if !self.is_extant(part) {
             return Err(Outcome::Stuck);
         }
-        if let Ok(own) = self.server.read_for(Chore::Repair, part).await {
-            return Ok(own);
+        self.fetch_blocks(part, 0..part.object.blocks()).await
+    }
+
+    pub(super) async fn fetch_blocks(
+        &self,
+        part: Part,
+        blocks: Range<u32>,
+    ) -> Result<Fragment, Outcome> {
+        let bytes = part.object.block_bytes(&blocks).len() as u32;
+        if self.server.store.holds(part).await == Ok(true) {
+            self.server.pace.turn(Chore::Repair, bytes.into()).await;
+            if let Ok(own) = self.server.read(part, blocks.clone()).await {
+                return Ok(own);
+            }
         }
         let mut failure = Outcome::Stuck;
         for holder in self.map.groups.holders(part) {
             if holder == self.server.me || !self.map.is_up(holder) {
                 continue;
             }
-            let get =
-                self.server.peers.at(self.map, holder).get(None, part, 0..part.object.blocks());
-            match self.server.pace.link.fetch(part.object.fragment_bytes(), within_limit(get)).await
-            {
+            let get = self.server.peers.at(self.map, holder).get(None, part, blocks.clone());
+            match self.server.pace.link.fetch(bytes, within_limit(get)).await {
                 Ok(fragment) => return Ok(fragment),
                 Err(Failure::Refused(Refusal::Missing | Refusal::Unsure | Refusal::Corrupt)) => {}
                 _ => failure = Outcome::Interrupted,

@@ -197,6 +197,10 @@ impl Index {
         }
     }
 
+    pub fn damaged(&self) -> &BTreeSet<Cursor> {
+        &self.damaged
+    }
+
     /// Returns whether that is news.
     pub fn set_damaged(&mut self, key: Cursor, is_damaged: bool) -> bool {
         if is_damaged { self.damaged.insert(key) } else { self.damaged.remove(&key) }

@@ -65,10 +65,14 @@ impl LogFileId {
         bytes
     }
 
-    fn read_label(self, file: &dyn File, offset: u64) -> Option<Label> {
-        let mut bytes = file.read(offset..offset + LABEL_BYTES).ok()?;
+    /// Fails if the disk will not say whether there is one.
+    fn read_label(self, file: &dyn File, offset: u64) -> io::Result<Option<Label>> {
+        let Some(mut bytes) = unless_absent(file.read(offset..offset + LABEL_BYTES))? else {
+            return Ok(None);
+        };
         let label = bytes.split_to((LABEL_BYTES - SUM_BYTES) as usize);
-        (bytes.get_u64_le() == self.sum(offset, &label)).then(|| codec::decode(&label).ok())?
+        let is_intact = bytes.get_u64_le() == self.sum(offset, &label);
+        Ok(is_intact.then(|| codec::decode(&label).ok()).flatten())
     }
 }
 
@@ -138,10 +142,18 @@ impl Record {
         Ok(fragment)
     }
 
-    fn is_torn(&self, file: &dyn File) -> bool {
+    /// A loss of power leaves holes where it tears a write, and rot leaves none.
+    fn examine(&self, file: &dyn File) -> Condition {
         let Part { object, index } = self.part;
         let read = self.read_unverified(|range| file.read(range), &(0..object.blocks()));
-        !read.is_ok_and(|it| shoal_erasure::verify_remnant(&object, index, &it).is_ok())
+        let is_hole = |page| file.next_data(page).is_ok_and(|data| data != Some(page));
+        match unless_absent(read) {
+            Ok(Some(read)) if shoal_erasure::verify_remnant(&object, index, &read).is_ok() => {
+                Condition::Sound
+            }
+            Ok(_) if self.span().step_by(PAGE_BYTES as usize).any(is_hole) => Condition::Torn,
+            _ => Condition::Damaged,
+        }
     }
 
     fn read_unverified(
@@ -181,56 +193,96 @@ pub fn seal(
     file.write(start, &[bytes.into()])
 }
 
-/// The records of a log file that an earlier run left, all whole and synced.
-pub fn recover(disk: &dyn Disk, log_file: LogFileId) -> io::Result<Vec<Record>> {
+/// What a start has found in a log file that an earlier run left. All of it is synced.
+#[derive(Default)]
+pub struct Findings {
+    pub records: Vec<(Record, Condition)>,
+    /// Pages that the disk would not read, and at which further records may begin.
+    pub unread_pages: Vec<u64>,
+    /// Where the contents belong, if the log file has none.
+    pub unsealed_end: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// As far as a start looks.
+    Sound,
+    /// It fails a checksum or a read, and may have been acknowledged.
+    Damaged,
+    /// It fails a checksum and has a hole: a write or a deletion that a loss of power cut short.
+    Torn,
+}
+
+/// Finds the records, and changes nothing.
+pub fn scan(disk: &dyn Disk, log_file: LogFileId) -> io::Result<Findings> {
     let file = &*log_file.open(disk)?;
     let size = file.size()?;
     if let Some(listed) = read_contents(file, log_file, size) {
-        return Ok(listed.into_iter().filter(|record| !record.is_punched(file)).collect());
+        let left = listed.into_iter().filter(|record| !record.is_punched(file));
+        let records = left.map(|record| (record, Condition::Sound)).collect();
+        return Ok(Findings { records, ..Findings::default() });
     }
     // A process that was killed may have left its last batch in the page cache alone.
     file.reload()?;
-    let (records, debris) = search(file, log_file, size)?;
-    let tidied = (debris.into_iter().try_for_each(|span| file.punch(span)))
-        .and_then(|()| seal(file, log_file, size.next_multiple_of(PAGE_BYTES), &records));
-    if let Err(error) = tidied {
-        tracing::warn!(%log_file, %error, "the log file will be searched again at the next start");
-    }
-    Ok(records)
+    search(file, log_file, size)
 }
 
 fn read_contents(file: &dyn File, log_file: LogFileId, size: u64) -> Option<Vec<Record>> {
     let end = size.checked_sub(LABEL_BYTES)?;
-    let Label::Contents { start, sum } = log_file.read_label(file, end)? else { return None };
+    let Label::Contents { start, sum } = log_file.read_label(file, end).ok()?? else { return None };
     let bytes = file.read(start..end).ok()?;
     (log_file.sum(start, &bytes) == sum).then(|| codec::decode(&bytes).ok())?
 }
 
-/// Finds the records by their labels, and the spans that are neither records nor holes.
-fn search(
-    file: &dyn File,
-    log_file: LogFileId,
-    size: u64,
-) -> io::Result<(Vec<Record>, Vec<Range<u64>>)> {
-    let (mut records, mut debris, mut next) = (Vec::new(), Vec::new(), 0);
+/// Finds the records by their labels. Other pages stay: the index may know a record whose label has rotted.
+fn search(file: &dyn File, log_file: LogFileId, size: u64) -> io::Result<Findings> {
+    let unsealed_end = Some(size.next_multiple_of(PAGE_BYTES));
+    let (mut found, mut next) = (Findings { unsealed_end, ..Findings::default() }, 0);
     while let Some(data) = file.next_data(next)? {
         let offset = data - data % PAGE_BYTES;
-        let Some(Label::Record(part)) = log_file.read_label(file, offset) else {
-            next = offset + PAGE_BYTES;
-            debris.push(offset..next);
-            continue;
-        };
-        let record = Record { part, offset };
-        next = record.span().end;
-        // A loss of power may have kept a label of the last batch and lost what follows it.
-        let is_synced = offset + TAIL_BYTES < size && !record.is_punched(file);
-        if is_synced || !record.is_torn(file) {
-            records.push(record);
-        } else {
-            debris.push(record.span());
+        next = offset + PAGE_BYTES;
+        match log_file.read_label(file, offset) {
+            Ok(Some(Label::Record(part))) => {
+                let record = Record { part, offset };
+                next = record.span().end;
+                // A loss of power may have kept a label of the last batch and lost what follows it.
+                let is_synced = offset + TAIL_BYTES < size && !record.is_punched(file);
+                let condition = if is_synced { Condition::Sound } else { record.examine(file) };
+                found.records.push((record, condition));
+            }
+            Ok(_) => {}
+            Err(_) => found.unread_pages.push(offset),
         }
     }
-    Ok((records, joined(debris)))
+    Ok(found)
+}
+
+/// The checksum of each block of a record, if the block matches it.
+pub fn good_sums(
+    disk: &dyn Disk,
+    log_file: LogFileId,
+    record: Record,
+) -> io::Result<Vec<Option<u64>>> {
+    let Part { object, index } = record.part;
+    let read = |file: Box<dyn File>| {
+        record.read_unverified(|range| file.read(range), &(0..object.blocks()))
+    };
+    Ok(match unless_absent(log_file.open(disk).and_then(read))? {
+        Some(fragment) => shoal_erasure::good_sums(&object, index, &fragment),
+        None => vec![None; object.blocks() as usize],
+    })
+}
+
+/// Whether an error leaves open what the disk holds. The others show that bytes are wrong, or not there.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound
+}
+
+fn unless_absent<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if is_unreadable(&error) => Err(error),
+        read => Ok(read.ok()),
+    }
 }
 
 /// The same offsets in as few spans as can be.

@@ -38,6 +38,9 @@ pub struct Probe {
     /// `writes`, when the progress last rose.
     counted_writes: AtomicU64,
     fault: Mutex<Option<String>>,
+    /// A probe has met an error. The disk then counts as failed until the store is opened again.
+    has_erred: AtomicBool,
+    recovered: Notify,
     has_hung: AtomicBool,
     /// A `watch` would wake its waiters in an order that no simulation can replay.
     hung: Notify,
@@ -62,6 +65,8 @@ impl Probe {
             writes: 0.into(),
             counted_writes: 0.into(),
             fault: Mutex::default(),
+            has_erred: false.into(),
+            recovered: Notify::new(),
             has_hung: false.into(),
             hung: Notify::new(),
             bookmark: Mutex::new(bookmark),
@@ -91,6 +96,11 @@ impl Probe {
         if !self.has_hung.load(SeqCst) {
             hung.await;
         }
+    }
+
+    /// Resolves once a disk that has given errors works again. What it holds may have changed meanwhile.
+    pub async fn recovery(&self) {
+        self.recovered.notified().await;
     }
 
     pub fn note_write(&self) {
@@ -123,6 +133,10 @@ impl Probe {
         self.has_hung.store(false, SeqCst);
         *passed += u64::from(outcome.is_ok());
         let fault = outcome.err().filter(|error| !is_full(error) && !is_shortage(error));
+        if self.has_erred.fetch_or(fault.is_some(), Relaxed) && fault.is_none() {
+            self.recovered.notify_one();
+            return false;
+        }
         self.set_fault(fault.as_ref().map(io::Error::to_string));
         fault.is_none()
     }
@@ -151,8 +165,9 @@ fn read_page(file: &dyn File) -> Option<(Option<Cursor>, Option<Progress>)> {
 }
 
 /// Only the first probe may make the file. If it is gone later, so are the fragments beside it: the
-/// directory has been emptied, or its disk unmounted.
+/// directory has been emptied.
 fn write_and_read(disk: &dyn Disk, page: Bytes, is_first: bool) -> io::Result<()> {
+    disk.check_in_place()?;
     let mut file = match disk.open(NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound && is_first => disk.create(NAME)?,
         opened => opened?,

@@ -15,23 +15,27 @@ use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::index::{Entry, Freed, Index, Stored};
-use super::log_file::{self, BATCH_BYTES, LOG_FILE_BYTES, LONG_BATCH_BYTES, LogFileId, Record};
+use super::log_file::{BATCH_BYTES, LOG_FILE_BYTES, LONG_BATCH_BYTES, LogFileId, Record};
 use super::{Store, is_full};
-use crate::disk::{Disk, on_disk, write_and_sync};
+use crate::disk::{Disk, write_and_sync};
 
 /// While some batches are synced, the rest keep the disk's queue full.
 pub const BATCHES_AT_ONCE: usize = 8;
 
+/// `None` if the fragment has been written, or else the record that is in its way.
+pub(super) type Appended = Result<Option<Entry>, Refusal>;
+
 pub(super) struct Put {
     pub part: Part,
     pub fragment: Fragment,
-    pub done: oneshot::Sender<Result<(), Refusal>>,
+    pub replaces: Option<Entry>,
+    pub done: oneshot::Sender<Appended>,
     /// Its share of the queue's bound.
     pub _room: OwnedSemaphorePermit,
 }
 
 impl Put {
-    fn answer(self, result: Result<(), Refusal>) {
+    fn answer(self, result: Appended) {
         _ = self.done.send(result);
     }
 }
@@ -95,7 +99,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Returns only if the index is damaged. The store must then be opened again.
+    /// Returns only if the index may not match the disk. The store must then be opened again.
     pub async fn run(self, store: &Store, random: impl Fn() -> u64) {
         let Self { puts, last_number, leftovers } = self;
         let appender =
@@ -103,6 +107,8 @@ impl Writer {
         tokio::select! {
             biased;
             () = store.has_lost_its_index.notified() => {}
+            () = store.probe.recovery() => {}
+            () = store.await_unread_page() => {}
             _ = async {
                 tokio::join!(biased; appender.run(puts, random), store.release(leftovers), store.keep_index())
             } => {}
@@ -157,7 +163,7 @@ impl Appender<'_> {
         let (id, start, earlier) = (head.id, head.end(), head.records.len());
         let mut freed = Freed::default();
         let stored = match self.append(&mut head, &batch).await {
-            Ok(()) => self.publish(id, &head.records[earlier..], &mut freed).await,
+            Ok(()) => self.publish(id, &head.records[earlier..], &batch, &mut freed).await,
             Err(error) => {
                 tracing::error!(log_file = %id, %error, "cannot store fragments");
                 Err(if is_full(&error) { Refusal::NoSpace } else { Refusal::Io })
@@ -170,7 +176,8 @@ impl Appender<'_> {
         let head = match stored {
             Ok(_) if head.end() < LOG_FILE_BYTES => Some(head),
             Ok(_) => {
-                self.seal(head).await;
+                self.store.index().close(id);
+                self.store.seal(id, head.end(), head.records).await;
                 None
             }
             // After a failed sync nobody can say what the file holds, so it is left for good.
@@ -199,7 +206,7 @@ impl Appender<'_> {
         let mut admitted = Batch::default();
         for put in puts {
             let known = match &found {
-                Ok((index, stored)) => answer_without_writing(index, stored, put.part),
+                Ok((index, stored)) => answer_without_writing(index, stored, &put),
                 Err(refusal) => Some(Err(*refusal)),
             };
             let is_freeing = put.part.object.id.serial >= ObjectId::FIRST_FREEING_SERIAL;
@@ -245,41 +252,28 @@ impl Appender<'_> {
         &self,
         log_file: LogFileId,
         records: &[Record],
+        batch: &Batch,
         freed: &mut Freed,
-    ) -> Result<Vec<Result<(), Refusal>>, Refusal> {
+    ) -> Result<Vec<Appended>, Refusal> {
         let keys = records.iter().map(|record| record.part.into()).collect();
         let (mut index, stored) = self.store.look_up(keys).await?;
-        let publish = |&record: &Record| {
-            let known = answer_without_writing(&index, &stored, record.part);
+        let publish = |(&record, put): (&Record, &Put)| {
+            let known = answer_without_writing(&index, &stored, put);
             match known {
                 Some(_) => freed.add(Entry { log_file, record }),
                 None => index.insert(&stored, Entry { log_file, record }, freed),
             }
-            known.unwrap_or(Ok(()))
+            known.unwrap_or(Ok(None))
         };
-        Ok(records.iter().map(publish).collect())
-    }
-
-    async fn seal(&self, head: Head) {
-        let log_file = head.id;
-        self.store.index().close(log_file);
-        let seal = move |disk: &dyn Disk| {
-            log_file::seal(&*log_file.open(disk)?, log_file, head.end(), &head.records)
-        };
-        if let Err(error) = on_disk(&self.store.disk, seal).await {
-            tracing::warn!(%log_file, %error, "cannot write the log file's table of contents");
-        }
+        Ok(records.iter().zip(&batch.puts).map(publish).collect())
     }
 }
 
-/// A fragment that is here and sound is never replaced, nor is its id used for another shape.
-fn answer_without_writing(
-    index: &Index,
-    stored: &Stored,
-    part: Part,
-) -> Option<Result<(), Refusal>> {
-    if index.get(stored, part.into())?.record.part != part {
+/// A record is replaced only by a put that has been compared with it, nor is its id used for another shape.
+fn answer_without_writing(index: &Index, stored: &Stored, put: &Put) -> Option<Appended> {
+    let held = index.get(stored, put.part.into())?;
+    if held.record.part != put.part {
         return Some(Err(Refusal::Invalid));
     }
-    index.has_sound(stored, part).then_some(Ok(()))
+    (put.replaces != Some(held)).then_some(Ok(Some(held)))
 }

@@ -78,7 +78,7 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
 
         let changed =
             shoal_erasure::encode(&part.object, &pattern::bytes(2, 0..100), &[]).remove(0);
-        mine.put(own, part, changed).await.unwrap();
+        assert_eq!(refusal(mine.put(own, part, changed).await), invalid);
         assert_eq!(theirs.get(foreign, part, 0..1).await.unwrap(), fragment, "it was changed");
     });
 }

@@ -389,7 +389,10 @@ fn the_good_blocks_of_written_off_objects_outlive_a_growth_and_a_restart() {
     for (server, kib) in cluster.names(Role::Object).iter().zip([100, 128, 170]) {
         rot_every(&cluster, server, kib << 10);
     }
-    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], files.end);
+    let written_off = cluster.json("fsck --repair")["written_off_objects"].clone();
+    let reader = User::of(&cluster);
+    let lost = files.clone().filter(|&it| reader.check(it, it, bytes).is_err()).count();
+    assert!(lost > 0 && written_off == lost, "{written_off} are written off, and {lost} lost");
     let readable = || {
         let User { client, caller, runtime } = &User::of(&cluster);
         let flags = OpenFlags { caching: Caching::Direct, ..OpenFlags::READ };

@@ -7,6 +7,7 @@ mod outage;
 mod packs;
 mod repair;
 mod space;
+mod unmounted;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

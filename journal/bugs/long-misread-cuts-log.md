@@ -1,0 +1,17 @@
+# Wrong reads for over 10 s cut sound entries off the log for good
+
+Rank 1. Breaks P13, P66. Fixed, except on a full disk. Found by a model that read the journal for open risks.
+
+**How it showed.** By reading [an earlier cure](misread-cuts-the-log.md), and then in a test that garbles the reads of the newest log file throughout a start. The host's mark stopped the replica, but the entries were gone. On all members at once, that loses acknowledged changes.
+
+**Cause.** No number of readings tells a torn or rotten end from a misread one, and the cut was made in place.
+
+**Fix.** A start cuts a copy of the newest file, and keeps the original log by hard links. If the mark shows that synced entries are missing, the original moves to `damaged/`. The operator's `damaged/restore` puts it back, as it does other logs.
+
+**Test.** `a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back`, and `a_torn_end_that_was_never_synced_leaves_nothing_aside`.
+
+**Cost.** A start after a torn write copies the newest files, of about 32 MiB at most, and takes 0.25 s more.
+
+**Left.** A disk with no room for the copy is still cut in place, since its log must open before anything can be freed. A server without a mark deletes the original. A restore while the reads are still wrong cuts the original.
+
+**Not chosen.** Setting the whole log aside would cost a lone server all its metadata for one rotten bit near the end.
