@@ -272,6 +272,24 @@ fn an_unlinked_file_is_kept_for_a_silent_client_while_no_manager_is_there_to_evi
 }
 
 #[test]
+fn an_unlinked_file_is_kept_for_a_silent_client_whose_last_heartbeat_reaches_the_managers_late() {
+    tell(|cluster, victim, other| {
+        let (file, first) = (hold_open(cluster, victim, other), session(cluster, victim));
+        other.run(cluster, unlink);
+        kill_managers(cluster);
+        cluster.world.run_for(6000);
+        cluster.world.set_paused(victim.host, true);
+        cluster.world.run_for(26_000);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
+        cluster.world.run_for(29_000);
+        cluster.world.set_paused(victim.host, false);
+        cluster.world.run_for(COLLECTION);
+        assert_eq!(session(cluster, victim), first);
+        assert!(is_readable(cluster, victim, file));
+    });
+}
+
+#[test]
 fn a_client_that_reaches_only_the_managers_loses_its_locks() {
     tell(|cluster, victim, other| {
         let _held = victim.run(cluster, take_flock).unwrap();

@@ -431,7 +431,7 @@ impl<Ticket> Lead<Ticket> {
             for session in mem::take(&mut report.sessions) {
                 // One that is over learns so from its relay, which has the fences.
                 if state.sessions.contains_key(&session) {
-                    self.watch.hear_session(now, session);
+                    self.watch.hear_session_through(now, id, session);
                 }
             }
         }

@@ -40,6 +40,8 @@ pub struct Watch {
     /// The sessions' silences include all up to this time.
     counted_until: Time,
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
+    /// Since when each server has been heard without a break.
+    steady_since: BTreeMap<NodeId, Time>,
     sessions: HashMap<SessionId, Heard>,
     /// The servers whose last heartbeat showed that the managers' disks are not the ones they knew.
     pub objections: BTreeMap<NodeId, Objection>,
@@ -58,6 +60,8 @@ pub enum Objection {
 struct Heard {
     /// Through a metadata server.
     relayed: Option<Time>,
+    /// The same, by a heartbeat that cannot have waited out a break at that server.
+    relayed_promptly: Option<Time>,
     /// That way or, for want of one, directly.
     at_all: Time,
     silence: Silence,
@@ -103,6 +107,7 @@ impl Watch {
             hears_object_since: now,
             counted_until: now,
             servers: BTreeMap::new(),
+            steady_since: BTreeMap::new(),
             sessions: sessions.map(inherit).collect(),
             objections: BTreeMap::new(),
             disks: Disks::new(disks),
@@ -118,6 +123,7 @@ impl Watch {
         }
         self.last_look = now;
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
+        self.steady_since.retain(|id, _| self.servers.contains_key(id));
         self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
         let (metas, objects) =
             (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
@@ -132,7 +138,7 @@ impl Watch {
         // as far as those have reported.
         let from = self.counted_until.max(self.hears_meta_since);
         self.counted_until = from.max(metas.unwrap_or_default());
-        for Heard { relayed, at_all, silence } in self.sessions.values_mut() {
+        for Heard { relayed, at_all, silence, .. } in self.sessions.values_mut() {
             silence.unrelayed += self.counted_until - from.max(relayed.unwrap_or_default());
             silence.total += self.counted_until - from.max(*at_all);
         }
@@ -154,6 +160,7 @@ impl Watch {
     pub fn hear_server(&mut self, now: Time, heartbeat: Heartbeat) {
         let last_sign = self.servers.get(&heartbeat.id).map(|(at, _)| *at).unwrap_or_default();
         let at = if heartbeat.disk_fault().is_some() { last_sign } else { now };
+        self.steady_since.insert(heartbeat.id, self.steady_since(now, heartbeat.id));
         self.objections.remove(&heartbeat.id);
         self.servers.insert(heartbeat.id, (at, heartbeat));
     }
@@ -194,8 +201,29 @@ impl Watch {
         self.servers.contains_key(&server) && !self.objections.contains_key(&server)
     }
 
+    fn steady_since(&self, now: Time, server: NodeId) -> Time {
+        let is_unbroken = self.servers.get(&server).is_some_and(|(at, _)| now - *at <= ABSENCE);
+        self.steady_since.get(&server).copied().filter(|_| is_unbroken).unwrap_or(now)
+    }
+
+    /// What a `relay` reports just after a break may be as old as the break. That puts the session's eviction off,
+    /// though the shards may have heard nothing of its open files.
+    pub fn hear_session_through(&mut self, now: Time, relay: NodeId, session: SessionId) {
+        if now - self.steady_since(now, relay) >= DOWN_AFTER {
+            self.sessions.entry(session).or_default().relayed_promptly = Some(now);
+        }
+        self.hear_session(now, session);
+    }
+
     pub fn hear_session(&mut self, now: Time, session: SessionId) {
-        let heard = Heard { relayed: Some(now), at_all: now, silence: Silence::default() };
+        let relayed_promptly =
+            self.sessions.get(&session).map_or(Some(now), |it| it.relayed_promptly);
+        let heard = Heard {
+            relayed: Some(now),
+            relayed_promptly,
+            at_all: now,
+            silence: Silence::default(),
+        };
         self.sessions.insert(session, heard);
     }
 
@@ -247,7 +275,7 @@ impl Watch {
 
     /// Whether a session is known to have reached a metadata server so lately that its eviction is not late.
     pub fn is_session_heard(&self, now: Time, session: SessionId) -> bool {
-        let relayed = self.sessions.get(&session).and_then(|heard| heard.relayed);
+        let relayed = self.sessions.get(&session).and_then(|heard| heard.relayed_promptly);
         relayed.is_some_and(|at| now - at < EVICTION_DEADLINE)
     }
 
