@@ -1,18 +1,21 @@
 use std::fmt;
 use std::fs::File;
+use std::future::poll_fn;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use shoal_bypass::message::Removal;
 use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Attr, Kind, Timestamp};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 use crate::output::{Output, printed, progress_to};
@@ -66,6 +69,8 @@ struct Tally {
     /// They seemed old, but were in use.
     spared: u64,
     failed: u64,
+    #[serde(skip)]
+    was_stopped: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -85,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         true => args.output.print(&tally)?,
         false => eprintln!("{tally}"),
     }
-    ensure!(tally.failed == 0, "the purge is incomplete");
+    ensure!(tally.failed == 0 && !tally.was_stopped, "the purge is incomplete");
     Ok(())
 }
 
@@ -124,7 +129,7 @@ impl Args {
         cutoff: Cutoff,
         record: &mut impl Write,
     ) -> anyhow::Result<Tally> {
-        let since = cutoff.since;
+        let (since, stop) = (cutoff.since, &stop_signal()?.shared());
         let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
         let (remover, shown) = (Remover::new(tree), progress_to(tree.known_size(), "names"));
         let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
@@ -139,10 +144,11 @@ impl Args {
         });
         {
             let (remover, room) = (&remover, &Semaphore::new(FILES_WATCHED));
-            let admitted = old.then(async |batch: Batch| {
+            let admitted = old.take_until(stop.clone()).then(async |batch: Batch| {
                 (room.acquire_many((BATCH_WEIGHT + batch.0.len()) as u32).await, batch)
             });
-            let ends = admitted.map(async |(_watched, batch)| expire(remover, batch, last).await);
+            let ends = admitted
+                .map(async |(_watched, batch)| expire(remover, batch, last, stop.clone()).await);
             let mut ends = pin!(ends.buffer_unordered(usize::MAX));
             while let Some(outcomes) = ends.next().await {
                 for (item, outcome) in outcomes {
@@ -163,17 +169,39 @@ impl Args {
                 shown.set_message(tally.to_string());
             }
         }
-        Ok(Tally { failed: tally.failed + unread, ..tally })
+        Ok(Tally { failed: tally.failed + unread, was_stopped: stop.peek().is_some(), ..tally })
     }
 }
 
-/// Has the servers watch these files, and then take the `last` step.
-async fn expire(remover: &Remover, mut batch: Batch, last: Expiry) -> Vec<Outcome> {
+/// A purge that is told to stop must first record the removals that it has ordered. An ignored signal stays so.
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let ignored = procfs::process::Process::myself()
+        .and_then(|it| it.status())
+        .map_err(io::Error::other)?
+        .sigign;
+    let kinds = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
+    let heeded = kinds.into_iter().filter(|it| ignored & 1 << (it.as_raw_value() - 1) == 0);
+    let mut signals = heeded.map(signal).collect::<io::Result<Vec<_>>>()?;
+    Ok(poll_fn(move |cx| match signals.iter_mut().any(|it| it.poll_recv(cx).is_ready()) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    }))
+}
+
+/// Has the servers watch these files, and then take the `last` step, unless the `stop` comes first.
+async fn expire(
+    remover: &Remover,
+    mut batch: Batch,
+    last: Expiry,
+    mut stop: impl Future<Output = ()> + Unpin,
+) -> Vec<Outcome> {
     let mut ended = Vec::new();
     for attempt in 1..=ATTEMPTS {
         let watched = ask(remover, batch, Expiry::Watch).await;
         let Some(watched) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
-        tokio::time::sleep(READER_GRACE).await;
+        if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
+            break;
+        }
         let is_early = |outcome: &io::Result<()>| {
             attempt < ATTEMPTS
                 && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
@@ -211,7 +239,7 @@ fn go_on_with(
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { dry_run, removed, spared, failed } = self;
+        let Self { dry_run, removed, spared, failed, .. } = self;
         let verb = if *dry_run { "would be removed" } else { "removed" };
         write!(f, "{removed} {verb}, {spared} in use, {failed} failed")
     }

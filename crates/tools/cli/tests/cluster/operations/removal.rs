@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
 use nix::sys::signal::Signal;
-use shoal_testkit::{chmod, cluster, eventually, run, signal};
+use shoal_testkit::{chmod, cluster, eventually, known_bug, run, signal};
 
 use super::verbs::as_nobody;
 use super::*;
@@ -121,4 +121,36 @@ fn rm_stays_in_a_tree_whose_top_is_exchanged_for_a_symlink() {
     };
     assert!((0..20).any(is_in_time));
     assert!(there.join("kept/inner").exists());
+}
+
+#[test]
+fn a_purge_that_is_stopped_has_recorded_every_file_that_it_removed() {
+    let cluster = cluster!(mounts: 1);
+    let (top, record) = (cluster.mount(0), cluster.scratch("record"));
+    cluster.json("bench checkpoint --clients 20 --ranks 20000 --bytes 0");
+    let before = files_below(&top).len();
+    let mut purge = cluster.tool("purge --even-if-read --older-than 0s --record");
+    let mut purge = purge.args([&record, &top]).spawn().unwrap();
+    while fs::metadata(&record).map_or(0, |it| it.len()) == 0 && purge.try_wait().unwrap().is_none()
+    {
+        thread::sleep(Duration::from_millis(1));
+    }
+    signal(&purge, Signal::SIGTERM);
+    let is_complete = purge.wait().unwrap().success();
+    let left = files_below(&top).len();
+    assert_eq!(fs::read_to_string(record).unwrap().lines().count(), before - left);
+    assert!(left == 0 || !is_complete);
+}
+
+#[test]
+fn a_purge_removes_every_name_of_an_old_file() {
+    let cluster = cluster!(mounts: 1);
+    let top = cluster.mount(0);
+    fs::write(top.join("one"), "").unwrap();
+    fs::hard_link(top.join("one"), top.join("two")).unwrap();
+    run(cluster.tool("purge --even-if-read --older-than 0s").arg(cluster.mount(0)));
+    known_bug::always("purge-spares-hard-links", || match files_below(&top) {
+        left if left.is_empty() => Ok(()),
+        left => Err(format!("it has left {left:?}")),
+    });
 }
