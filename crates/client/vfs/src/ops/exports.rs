@@ -23,7 +23,12 @@ impl Exports {
 
     /// Answers a lookup of `.`. The number is a program's word, and may be anything.
     pub async fn find(&self, thread: Thread, ino: Ino) -> Result<InodeReply, Errno> {
-        let (sb, caller) = (&*self.sb, Request::begin(&self.sb, thread).await?.caller);
+        let (sb, Request { caller, own, .. }) =
+            (&*self.sb, Request::begin(&self.sb, thread).await?);
+        // The daemon wants only inodes that the kernel holds. A reply could wait for the very look that asks.
+        if own.is_some() {
+            return Err(Errno::Stale);
+        }
         let file = file_named_by(ino).or_else(|| Ino::from(sb.file(ino)).own_file());
         let file = file.filter(|it| usize::from(it.shard().0) < sb.client.map().shards.len());
         let attr = sb.client.committed(&caller, file.ok_or(Errno::Stale)?).await?;

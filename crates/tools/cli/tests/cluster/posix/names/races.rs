@@ -5,12 +5,13 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Barrier, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
-use shoal_testkit::{cluster, known_bug};
+use shoal_testkit::{chmod, cluster, known_bug};
 
 use super::{beside_rivals, exchange};
 use crate::posix::Daemon;
@@ -180,4 +181,30 @@ fn a_create_through_a_symlink_into_another_mount_succeeds_and_spares_what_was_re
     assert_eq!(fs::read_to_string(other.join("kept")).unwrap(), "first");
     assert_eq!(fs::read_to_string(other.join("out")).unwrap(), "second");
     rewritten.unwrap();
+}
+
+/// The old name's lookup has the kernel drop the inode, just as the daemon looks whether its `chmod` has landed.
+#[test]
+fn stats_of_both_names_return_after_another_node_has_renamed_a_file_whose_mode_was_set() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|number| cluster.mount(number));
+    for number in 0..300 {
+        let [old, new] = ["tmp", "done"].map(|it| format!("{number}.{it}"));
+        fs::write(here.join(&old), "text").unwrap();
+        chmod(&here.join(&old), 0o444);
+        fs::rename(there.join(&old), there.join(&new)).unwrap();
+        let (together, (tell, told)) = (Barrier::new(2), mpsc::channel());
+        let look = |name| {
+            together.wait();
+            tell.send(here.join(name).exists())
+        };
+        thread::scope(|scope| {
+            let _lookers = [&old, &new].map(|name| scope.spawn(move || look(name)));
+            let found = [(); 2].map(|()| told.recv_timeout(Duration::from_secs(60)));
+            if found.iter().any(Result::is_err) {
+                cluster.kill("mount0");
+            }
+            assert!(found.contains(&Ok(true)) && found.contains(&Ok(false)), "{found:?}");
+        });
+    }
 }
