@@ -1,4 +1,4 @@
-/* Opens, creates, stats and unlinks files on a Shoal mount in one round trip, and in parallel with
+/* Opens, creates and stats files on a Shoal mount in one round trip, and in parallel with
  * the node's other processes. Link with `pkg-config --cflags --libs shoal`.
  *
  * Each function takes the arguments of its namesake in the C library, and returns and sets errno

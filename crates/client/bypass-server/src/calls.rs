@@ -63,14 +63,7 @@ impl Call<'_> {
                 let (dir, name) = self.walk_to_parent(path).await?;
                 Reply::Stat(shown(bypass.stat(peer, dir, &name).await?))
             }
-            Request::Unlink { path, .. } => {
-                let (dir, name) = self.walk_to_parent(path).await?;
-                bypass
-                    .unlink(peer, dir, &name)
-                    .await?
-                    .and(Some(Reply::Done))
-                    .ok_or(Stop::Declined)?
-            }
+            Request::Unlink { .. } => return Err(Stop::Declined),
             Request::Remove { dir, names, how } => {
                 let names =
                     Vec::from_iter(names.split(|&byte| byte == b'/').map(|it| name(it).ok()));

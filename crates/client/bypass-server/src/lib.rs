@@ -194,15 +194,8 @@ impl Server {
             };
             let request = codec::decode(&buffer[..length]).map_err(io::Error::other)?;
             let start = match request {
-                Request::Open { from: Some(open), .. }
-                | Request::Unlink { from: Some(open), .. }
-                    if !mounts.is_writable(open.mount) =>
-                {
-                    None
-                }
-                Request::Stat { from: Some(open), .. }
-                | Request::Open { from: Some(open), .. }
-                | Request::Unlink { from: Some(open), .. } => {
+                Request::Open { from: Some(open), .. } if !mounts.is_writable(open.mount) => None,
+                Request::Stat { from: Some(open), .. } | Request::Open { from: Some(open), .. } => {
                     let opened = (open.mount, open.inode);
                     if last_opened != Some(opened) {
                         last_opened = self.has_open(peer, mounts, open).await.then_some(opened);

@@ -83,19 +83,6 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
     is_acl && known().is_some_and(lacks)
 }
 
-/// As `unlink(2)`.
-pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
-    unlink_at(libc::AT_FDCWD, path)
-}
-
-/// As `unlinkat(2)` without flags.
-pub fn unlink_at(at: c_int, path: &CStr) -> Option<Outcome<()>> {
-    let _inside = Inside::enter()?;
-    let place = Place::from(at, path)?;
-    let request = Request::Unlink { path: place.rest, from: place.open_directory() };
-    Some(link::with(&place, |link| link.call(&place, &request))?.map(drop))
-}
-
 /// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.
 pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
     let request = Request::Remove { dir: way, names: &names.join(&b'/'), how };

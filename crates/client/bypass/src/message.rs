@@ -67,7 +67,7 @@ pub enum Request<'a> {
     Abandon,
     /// As `lstat`. Answer: `Stat`.
     Stat { path: &'a [u8], from: Option<OpenDirectory> },
-    /// Answer: `Done`.
+    /// From the library of release 0.4. Answer: `Declined`, as only the kernel keeps a killed program until its call ends.
     Unlink { path: &'a [u8], from: Option<OpenDirectory> },
     /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed`.
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },

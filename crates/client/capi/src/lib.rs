@@ -28,10 +28,7 @@ unsafe extern "C" fn shoal_lstat(path: *const c_char, to: *mut libc::stat) -> c_
 #[unsafe(no_mangle)]
 unsafe extern "C" fn shoal_unlink(path: *const c_char) -> c_int {
     // SAFETY: the caller keeps to the contract of `unlink`.
-    unsafe {
-        let bypassed = c_path(path).and_then(shoal_bypass::unlink);
-        bypassed.map_or_else(|| libc::unlink(path), |outcome| finish(outcome.and(Ok(0))))
-    }
+    unsafe { libc::unlink(path) }
 }
 
 unsafe fn try_stat(path: *const c_char, follows: bool, to: *mut libc::stat) -> Option<c_int> {

@@ -167,10 +167,6 @@ replace! {
         libc::syscall(libc::SYS_sync);
         shoal_bypass::sync(None).ok()
     };
-
-    [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);
-    [unlinkat](at: c_int, path: Text, flags: c_int) -> c_int =
-        if flags == 0 { try_unlink(at, path) } else { None };
 }
 
 /// The call then goes to the kernel.
@@ -241,11 +237,6 @@ unsafe fn try_pread(descriptor: c_int, to: *mut u8, len: usize, at: u64) -> Opti
 
 fn is_buffer(start: *mut u8, len: usize) -> bool {
     is_addressable(start) && isize::try_from(len).is_ok()
-}
-
-unsafe fn try_unlink(at: c_int, path: Text) -> Option<c_int> {
-    // SAFETY: passed on from the caller.
-    Some(finish(shoal_bypass::unlink_at(at, unsafe { c_path(path) }?)?.and(Ok(0))))
 }
 
 /// The next function of this name: the C library's, or another preloaded library's.

@@ -34,10 +34,6 @@ impl<T> Handles<T> {
         self.0.lock().open.get(&handle).cloned().ok_or(Errno::BadHandle)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().open.is_empty()
-    }
-
     pub fn all(&self) -> Vec<Arc<T>> {
         self.0.lock().open.values().cloned().collect()
     }

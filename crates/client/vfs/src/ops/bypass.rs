@@ -136,17 +136,6 @@ impl Bypass {
         Some(Terms { ticket, inode: open.file().id().0, size, proof })
     }
 
-    /// `None` for a file that is open on this node. Only the kernel's own unlink marks it as deleted in `/proc`.
-    pub async fn unlink(&self, peer: &Peer, dir: FileId, name: &Name) -> Result<Option<()>, Errno> {
-        let (client, caller) = (&self.sb.client, &peer.caller);
-        if !self.sb.files.is_empty()
-            && self.sb.open_inode(client.lookup(caller, dir, name).await?.file.into()).is_some()
-        {
-            return Ok(None);
-        }
-        self.fence.change(peer.thread, client.unlink(caller, dir, name)).await.map(Some)
-    }
-
     /// Removes the names side by side. One that is `None` stays so.
     pub async fn remove(
         &self,

@@ -23,7 +23,7 @@ use rustix::net::{
 };
 use rustix::thread::{CapabilitySet, CapabilitySets, Gid, Uid};
 use serde::de::DeserializeOwned;
-use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
+use shoal_bypass::message::{Greeting, Known, OpenDirectory, Removal, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
@@ -118,9 +118,11 @@ impl Intruder {
     }
 
     fn unlinks(&self, path: &str) -> bool {
-        let request = codec::encode(&Request::Unlink { path: path.as_bytes(), from: None });
+        let (dir, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let (dir, names) = (dir.as_bytes(), name.as_bytes());
+        let request = codec::encode(&Request::Remove { dir, names, how: Removal::Unlink });
         net::send(&self.0, &request, SendFlags::NOSIGNAL).is_ok()
-            && matches!(self.receive(), Some(Reply::Done))
+            && matches!(self.receive(), Some(Reply::Removed(it)) if it == [Some(Ok(()))])
     }
 }
 

@@ -1,4 +1,4 @@
-//! Opens and unlinks whose paths begin at an open directory.
+//! Opens whose paths begin at an open directory.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -8,7 +8,7 @@ use std::thread;
 use libc::{O_CLOEXEC, O_CREAT, O_EXCL, O_WRONLY};
 use nix::mount::{MsFlags, mount};
 use rustix::io::Errno;
-use shoal_bypass::{open_at, unlink_at};
+use shoal_bypass::open_at;
 use shoal_testkit::cluster;
 
 use super::answers::{await_service, learn, size_at};
@@ -31,9 +31,6 @@ fn they_follow_a_directory_that_another_mount_moves() {
         let seen = there.join("moved").join(path.to_str().unwrap());
         assert_eq!(fs::read(&seen).unwrap(), b"text");
         assert_eq!(open_at(dir.as_raw_fd(), path, CREATE, 0o644), Some(Err(Errno::EXIST)));
-        assert_eq!(unlink_at(dir.as_raw_fd(), path), Some(Ok(())));
-        assert_eq!(unlink_at(dir.as_raw_fd(), path), Some(Err(Errno::NOENT)));
-        assert!(!seen.exists());
     }
 }
 
@@ -54,8 +51,8 @@ fn they_are_left_to_the_kernel_in_a_read_only_bind_mount() {
         change(&bound, MsFlags::MS_BIND);
         change(&bound, MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY);
         let [writable, read_only] = [&dir, &bound].map(|it| File::open(it).unwrap());
-        assert_eq!(unlink_at(writable.as_raw_fd(), c"none"), Some(Err(Errno::NOENT)));
-        assert_eq!(unlink_at(read_only.as_raw_fd(), c"kept"), None);
+        assert_eq!(open_at(writable.as_raw_fd(), c"kept", CREATE, 0o644), Some(Err(Errno::EXIST)));
+        assert_eq!(open_at(read_only.as_raw_fd(), c"kept", CREATE, 0o644), None);
         assert_eq!(open_at(read_only.as_raw_fd(), c"new", CREATE, 0o644), None);
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
 
@@ -89,22 +86,9 @@ fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
         }
         let _connected = size_at(top.as_raw_fd(), "none");
         rustix::fs::renameat(&other, "staging", &other, "inputs").unwrap();
-        assert_eq!(unlink_at(top.as_raw_fd(), c"inputs/kept"), None);
         assert_eq!(open_at(top.as_raw_fd(), c"inputs/new", CREATE, 0o644), None);
         let refusal = fs::remove_file(here.join("inputs/kept")).unwrap_err();
         assert_eq!(refusal.raw_os_error(), Some(libc::EROFS));
     });
     confined.join().unwrap();
-}
-
-#[test]
-fn the_unlink_of_an_open_file_is_left_to_the_kernel_which_shows_it_in_proc() {
-    let cluster = cluster!(mounts: 1);
-    let here = cluster.mount(0);
-    await_service(&here);
-    let (top, _open) = (File::open(&here).unwrap(), File::create(here.join("draft")).unwrap());
-    fs::rename(here.join("draft"), here.join("log")).unwrap();
-    std::os::unix::fs::symlink("log", here.join("other")).unwrap();
-    assert_eq!(unlink_at(top.as_raw_fd(), c"other"), Some(Ok(())));
-    assert_eq!(unlink_at(top.as_raw_fd(), c"log"), None);
 }

@@ -215,7 +215,7 @@ static void a_connection_keeps_no_privilege(void)
     CHECK(!setgid(NOBODY) && !setuid(NOBODY));
     for (int number = 3; number < 1000; number++) {
         char reply;
-        if (send(number, "\3\10precious", 10, MSG_NOSIGNAL) > 0)
+        if (send(number, "\4\0\10precious\0", 12, MSG_NOSIGNAL) > 0)
             CHECK(recv(number, &reply, 1, 0) <= 0);
     }
     CHECK(!access("precious", F_OK));

@@ -4,6 +4,7 @@ pub mod answers;
 mod descriptors;
 mod races;
 mod reads;
+mod unlinks;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
