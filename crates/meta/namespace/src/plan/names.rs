@@ -163,6 +163,10 @@ impl Planner<'_> {
         let Entry { file, kind } = place.entry.ok_or(Errno::NotFound)?;
         self.may_alter(&place)?;
         require(kind == Kind::File && self.setting.attempts < EXPIRY_ATTEMPTS, Errno::Busy)?;
+        // A removal learns this from its unlink.
+        if let Expiry::Rehearse { .. } = expiry {
+            require(self.glance(file)?.is_none_or(|it| !it.is_immutable), Errno::NotPermitted)?;
+        }
         self.steps.push(match expiry {
             Expiry::Watch => (file.shard(), Step::Watch(file)),
             Expiry::Rehearse { since } | Expiry::Remove { since } => {

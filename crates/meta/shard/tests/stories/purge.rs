@@ -122,3 +122,17 @@ fn the_first_read_after_a_day_leaves_a_trace_that_outlasts_a_failover() {
     let since = Timestamp::default() + Attr::ATIME_LAG;
     assert_spared(&mut world, Expiry::Remove { since });
 }
+
+#[test]
+fn a_rehearsal_spares_an_immutable_file_as_the_purge_does() {
+    wherever_the_file_is(|world, file| {
+        let set = SetAttr { is_immutable: Some(true), ..SetAttr::default() };
+        world.change(Change::SetAttr { file, set, capability: None }).unwrap();
+        world.change(expire(Expiry::Watch)).unwrap();
+        world.pass(READER_GRACE);
+        let Expiry::Remove { since } = REMOVE else { unreachable!() };
+        for expiry in [Expiry::Rehearse { since }, REMOVE] {
+            assert_eq!(world.change(expire(expiry)), Err(Errno::NotPermitted.into()));
+        }
+    });
+}

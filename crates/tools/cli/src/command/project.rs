@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::StreamExt;
 use shoal_vfs::{PROJECT_XATTR, RETENTION_XATTR};
 
@@ -46,13 +46,16 @@ Examples:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (mut found, mut retentions) = (serde_json::Map::new(), serde_json::Map::new());
     let is_setting = args.project.is_some() || args.keep_deleted.is_some();
+    let mut failed = 0;
     for top in &args.paths {
         let tree = Held::open(top).with_context(|| top.display().to_string())?.canonical();
         let mut meet = |item: &Item| {
             let shown = || item.path().display().to_string();
             let Some(open) = tree.reach(item).with_context(shown)? else { return Ok(()) };
             let id = tree::unless_gone(visit(&tree::path_of(&open), args.project));
-            let Some(id) = id.with_context(shown)? else { return Ok(()) };
+            let id = id.inspect_err(|error| tree::complain(item, error));
+            failed += u64::from(id.is_err());
+            let Ok(Some(id)) = id else { return Ok(()) };
             match args.output.json {
                 true => drop(found.insert(shown(), id.into())),
                 false if is_setting => {}
@@ -71,6 +74,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         })?;
+        // The top may be among them, and its old project must not get the retention time.
+        ensure!(failed == 0, "{failed} of the files in {} were left out", top.display());
 
         let (open, shown) = (tree::path_of(tree.top_file()), top.display().to_string());
         if let Some(time) = args.keep_deleted {

@@ -152,3 +152,19 @@ fn a_set_id_program_comes_back_only_for_one_who_could_set_its_bits() {
         assert_eq!(undelete(&cluster, 0, &there), (true, [2, 0, 0]));
     });
 }
+
+#[test]
+fn a_tree_joins_a_project_but_for_its_immutable_files_which_are_named() {
+    let cluster = cluster!(mounts: 1);
+    let top = cluster.mount(0).join("top");
+    fs::create_dir_all(top.join("below")).unwrap();
+    let [fixed, other] = ["fixed", "below/other"].map(|it| top.join(it));
+    fs::write(&fixed, "").and_then(|()| fs::write(&other, "")).unwrap();
+    run(Command::new("chattr").arg("+i").arg(&fixed));
+
+    let output = cluster.tool("project -p 7 -r").arg(&top).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("fixed"));
+    let output = cluster.tool("project -r --json").arg(&top).output().unwrap();
+    let said: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([fixed, other].map(|it| said["projects"][it.to_str().unwrap()].clone()), [0, 7]);
+}
