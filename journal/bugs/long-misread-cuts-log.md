@@ -6,12 +6,12 @@ Rank 1. Breaks P13, P66. Fixed, except on a full disk. Found by a model that rea
 
 **Cause.** No number of readings tells a torn or rotten end from a misread one, and the cut was made in place.
 
-**Fix.** A start cuts a copy of the newest file, and keeps the original log by hard links. If the mark shows that synced entries are missing, the original moves to `damaged/`. The operator's `damaged/restore` puts it back, as it does other logs.
+**Fix.** A start cuts a copy of the newest file, and keeps the original log by hard links. Unless the mark shows that no synced entry is missing, the original moves to `damaged/`. The operator's `damaged/restore` puts it back, as it does other logs.
 
-**Test.** `a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back`, and `a_torn_end_that_was_never_synced_leaves_nothing_aside`.
+**Test.** `a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back`, `a_server_without_its_mark_keeps_the_uncut_log`, and `a_torn_end_that_was_never_synced_leaves_nothing_aside`.
 
 **Cost.** A start after a torn write copies the newest files, of about 32 MiB at most, and takes 0.25 s more.
 
-**Left.** A disk with no room for the copy is still cut in place, since its log must open before anything can be freed. A server without a mark deletes the original. A restore while the reads are still wrong cuts the original.
+**Left.** A disk with no room for the copy is still cut in place, since its log must open before anything can be freed. `a_server_on_a_full_disk_keeps_the_uncut_log` is expected to fail. A restore while the reads are still wrong cuts the original.
 
 **Not chosen.** Setting the whole log aside would cost a lone server all its metadata for one rotten bit near the end.

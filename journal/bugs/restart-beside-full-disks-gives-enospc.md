@@ -8,6 +8,6 @@ Rank 2. Breaks P11, P63. Fixed. Found by an independent tester of the object ser
 
 **Fix.** Only groups that can take the object compete. If there is none, the answer is `ENOSPC` only if no group would have room with its servers back.
 
-**Test.** The simulator's `a_group_that_lacks_the_server_which_is_down_is_no_proof_of_a_full_pool` and `a_write_waits_for_the_only_servers_that_have_room`.
+**Test.** `a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back`. The simulator's `a_write_waits_for_the_only_servers_that_have_room` shows the wait, but also passes without the fix.
 
 **Cost.** Such a write waits for up to 120 s, and then gives `EIO`.

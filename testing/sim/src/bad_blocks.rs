@@ -5,6 +5,7 @@ use shoal_client::{Client, OpenFlags};
 use shoal_object::DiskFault;
 use shoal_proto::Caller;
 use shoal_proto::data::BLOCK_BYTES;
+use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 use shoal_proto::object::Depth;
 
@@ -89,6 +90,26 @@ fn rot_in_three_rows_outlasts_restarts_and_is_mended() {
         rotten.iter().for_each(|&host| cluster.start(host));
         assert_whole(cluster, servers);
     });
+}
+
+#[test]
+fn rot_in_three_rows_is_mended_though_one_of_its_servers_is_drained_or_lost() {
+    for is_lost in [false, true] {
+        tell(|cluster, servers| {
+            let [leaver, ..] = rot_in_three_rows(cluster, servers);
+            if is_lost {
+                cluster.kill(leaver);
+            }
+            cluster.operate(leaver, Verb::Drain);
+            cluster.world.run_for(40_000);
+            if !is_lost {
+                cluster.kill(leaver);
+            }
+            cluster.operate(leaver, Verb::Forget);
+            let rest = Vec::from_iter(servers.iter().copied().filter(|&it| it != leaver));
+            assert_whole(cluster, &rest);
+        });
+    }
 }
 
 #[test]

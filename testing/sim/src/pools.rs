@@ -220,23 +220,6 @@ fn a_write_waits_for_the_only_servers_that_have_room() {
 }
 
 #[test]
-fn a_group_that_lacks_the_server_which_is_down_is_no_proof_of_a_full_pool() {
-    tell_of(0..1, |cluster, flash_hosts| {
-        let ([user], hosts) = (users(cluster), cluster.hosts_of(Some(Role::Object)));
-        fill(cluster, &hosts[..8]);
-        fill(cluster, &flash_hosts[3..]);
-        cluster.kill(flash_hosts[0]);
-        cluster.world.run_for(15_000);
-        // Each such file begins its search at another group.
-        let layout = Layout { stripe_count: 1, ..all_in(flash()) };
-        for nth in 0..30 {
-            let save = async move |client: &Client| write(client, nth, layout).await.close().await;
-            assert_eq!(user.run(cluster, save), Ok(()));
-        }
-    });
-}
-
-#[test]
 fn the_widest_objects_spill_into_a_narrower_pool() {
     tell_of(0..1, |cluster, flash_hosts| {
         (0..2).for_each(|_| cluster.add_server_to(Role::Object, DISK));

@@ -83,7 +83,7 @@ impl SharedLog {
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
         let engine = open_engine(&folder, &surge, &dir)?;
         let mark = Mark::open(mark, progress(&engine), |_| true);
-        super::uncut::settle(&folder, mark.verdict())?;
+        super::uncut::settle(&folder, &mark)?;
         let files = Arc::new(Files {
             mark,
             engine: RwLock::new(Some(engine)),

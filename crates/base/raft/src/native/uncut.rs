@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use shoal_datadir::mark::Verdict;
+use shoal_datadir::mark::{Mark, Verdict};
 
 use super::files::{APPENDED, MOVED, files_of};
 use super::folder::{Folder, Part};
@@ -55,12 +55,13 @@ pub fn cut_a_copy(folder: &Folder, newest: &Path, len: u64) -> io::Result<bool> 
     File::open(log)?.sync_all().map(|()| true)
 }
 
-/// Takes the host's `verdict` on the log as it is now.
-pub fn settle(folder: &Folder, verdict: Verdict) -> io::Result<()> {
+/// The `mark` has just judged the log as it is now.
+pub fn settle(folder: &Folder, mark: &Mark) -> io::Result<()> {
+    let is_unknown = mark.progress().syncs == 0;
     match path(folder) {
         uncut if !uncut.exists() => Ok(()),
-        uncut if verdict == Verdict::Old => {
-            folder.move_aside(&uncut, Part::Log, "an end that was synced fails its checksum")
+        uncut if is_unknown || mark.verdict() == Verdict::Old => {
+            folder.move_aside(&uncut, Part::Log, "its end fails a checksum, and may be synced")
         }
         uncut => fs::remove_dir_all(uncut),
     }

@@ -193,6 +193,36 @@ fn a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back() {
     tell("a_log_that_is_misread_for_long", prepare, story);
 }
 
+/// Starts on a log whose last batch fails its checksum, and says whether the uncut log is kept.
+fn keeps_the_uncut_log(prepare: impl FnOnce(&Path)) -> bool {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let newest = files(small.path(), "log", "raftlog").pop().unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    *bytes.iter_mut().nth_back(20_000).unwrap() ^= 1;
+    fs::write(newest, bytes).unwrap();
+    prepare(small.path());
+    assert_eq!(log(&*disk(small.path()), GROUP).recover().1, 1..40);
+    small.path().join("data/damaged/log").exists()
+}
+
+#[test]
+fn a_server_without_its_mark_keeps_the_uncut_log() {
+    assert!(keeps_the_uncut_log(|root| fs::remove_dir_all(root.join("data/marks")).unwrap()));
+}
+
+#[test]
+fn a_server_on_a_full_disk_keeps_the_uncut_log() {
+    let leave_little_room = |root: &Path| {
+        fs::remove_file(root.join("data/reserve")).unwrap();
+        let free_bytes = shoal_datadir::space(root).unwrap().free_bytes as usize;
+        fs::write(root.join("ballast"), vec![0; free_bytes - 500_000]).unwrap();
+    };
+    shoal_testkit::known_bug::always("long-misread-cuts-log", || {
+        keeps_the_uncut_log(leave_little_room).then_some(()).ok_or("it was cut in place".into())
+    });
+}
+
 #[test]
 fn a_torn_end_that_was_never_synced_leaves_nothing_aside() {
     let small = SmallDisk::mount();

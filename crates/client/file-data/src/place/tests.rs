@@ -318,3 +318,25 @@ fn a_lost_server_can_be_replaced_in_its_own_domain() {
         }
     }
 }
+
+#[test]
+fn a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back() {
+    let Site { map, .. } = Site::new(0, &[0; 6]);
+    let (pools, target) = (Pools::of(&map), Target::Prefer(PoolName::DEFAULT));
+    for session in (0..100).map(SessionId) {
+        let (file, layout, turn) = (FileId(1), Layout::default(), Turn::default());
+        let (is_pack, len, was_refused) = (false, 100 << 10, true);
+        let wish = Wish { file, is_pack, layout, target, len, session, turn, was_refused };
+        let place = |down, with_room| {
+            let condition = |NodeId(server)| match server {
+                _ if server <= down => Condition::Down,
+                _ if server <= with_room => Condition::Fit { load: 0 },
+                _ => Condition::Full,
+            };
+            choose(&map, pools.resolve(target.pool()), wish, condition).map(drop)
+        };
+        assert_eq!(place(1, 3), Ok(()));
+        assert_eq!(place(2, 3), Err(Unplaceable::TooFewServers));
+        assert_eq!(place(1, 2), Err(Unplaceable::NoSpace));
+    }
+}

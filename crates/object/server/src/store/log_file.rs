@@ -199,6 +199,8 @@ pub struct Findings {
     pub records: Vec<(Record, Condition)>,
     /// Pages that the disk would not read, and at which further records may begin.
     pub unread_pages: Vec<u64>,
+    /// Some pages belong to no record. They may be debris, or a record whose label was misread.
+    pub has_unlabelled_pages: bool,
     /// Where the contents belong, if the log file has none.
     pub unsealed_end: Option<u64>,
 }
@@ -250,7 +252,7 @@ fn search(file: &dyn File, log_file: LogFileId, size: u64) -> io::Result<Finding
                 let condition = if is_synced { Condition::Sound } else { record.examine(file) };
                 found.records.push((record, condition));
             }
-            Ok(_) => {}
+            Ok(_) => found.has_unlabelled_pages = true,
             Err(_) => found.unread_pages.push(offset),
         }
     }

@@ -39,7 +39,7 @@ impl Store {
                 }
             }
         }
-        let mut is_known = found.unread_pages.is_empty();
+        let mut is_known = found.unread_pages.is_empty() && !found.has_unlabelled_pages;
         for rival in rivals {
             is_known &= self.keep_the_better(rival, &mut freed).await?;
         }

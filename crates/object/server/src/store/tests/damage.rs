@@ -70,6 +70,18 @@ async fn read_errors_at_a_start_erase_nothing_and_the_store_is_opened_again_when
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fragment_whose_label_was_misread_at_one_start_is_found_by_the_next() {
+    for count in [1, 3] {
+        let disk = MemoryDisk::new(1 << 30);
+        run(&disk, async |store| put_all(store, 0..count, LEN).await).await;
+        for found in [Err(Refusal::Missing), Ok(())] {
+            disk.flip(3);
+            assert_eq!(run(&disk, async |store| check(store, 0, LEN).await).await, found);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_error_is_no_verdict_on_a_fragment_and_lets_no_remnant_replace_it() {
     let disk = MemoryDisk::new(1 << 30);
     run(&disk, async |store| {
