@@ -231,3 +231,17 @@ for name, flags in ('old', 0), ('taken', os.O_EXCL), ('absent', 0):
         assert_eq!(fs::read_to_string(there.join("old")).unwrap(), "new");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_preloaded_program_makes_no_file_that_landlock_forbids() {
+    let cluster = cluster!(mounts: 1);
+    let mut sandbox = Command::new(compile(&cluster, r#"cc sandbox.c -o "$0""#).await);
+    sandbox.envs(crate::preload::preloaded().preload.map(|library| ("LD_PRELOAD", library)));
+    let paths = Vec::from_iter((0..20).map(|it| cluster.mount(0).join(it.to_string())));
+    crate::preload::answers::await_service(&cluster.mount(0));
+    sandbox.arg("touch").args(&paths).output().await.unwrap();
+    shoal_testkit::known_bug::always("preload-socket-passes-sandbox", || {
+        let made = paths.iter().filter(|it| it.exists()).count();
+        (made == 0).then_some(()).ok_or(format!("it has made {made} files"))
+    });
+}

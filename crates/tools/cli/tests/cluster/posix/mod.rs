@@ -10,6 +10,7 @@ mod locks;
 mod long_reads;
 mod mappings;
 pub mod names;
+mod open_bugs;
 pub mod page_cache;
 mod powers;
 pub mod programs;
