@@ -60,6 +60,7 @@ impl<'a> World<'a> {
                 shards: SHARDS,
                 level: shoal_proto::level::Levels::OURS.newest,
                 epoch: 1,
+                trusts_links: true,
                 may_have_old_clients: true,
                 full_disks: Default::default(),
                 unavailable: Vec::new(),

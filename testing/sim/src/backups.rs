@@ -1,6 +1,8 @@
 //! Backups and repairs amid faults, and then a restore of the last backup.
 
 #[cfg(test)]
+mod damage;
+#[cfg(test)]
 mod stories;
 
 use std::cell::RefCell;
@@ -91,7 +93,7 @@ pub fn restore<'a>(cluster: &mut Cluster, backup_of: impl Fn(GroupId) -> &'a Bac
 }
 
 /// After a repair, `fsck` must find no damage, and the cluster must become healthy.
-fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
+pub fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
     operate(cluster, async |client, operator| {
         let mut repairs = Repairs::default();
         sleep(Duration::from_secs(10)).await;

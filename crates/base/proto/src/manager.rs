@@ -67,6 +67,9 @@ pub enum Request {
     ResumeCollection,
     /// From level 4 on. Answer: `Forgotten`.
     Forgotten,
+    /// From level 5 on, and from an operator: a check that began under the map of this epoch has found the tree
+    /// sound. Answer: `Done`.
+    Repaired(u64),
 }
 
 /// An entry that each shard has committed. The managers keep the latest as a witness, for the case
@@ -348,9 +351,15 @@ pub struct ReplicaReport {
     /// From level 4 on, if this replica leads a shard that has been backed up.
     #[serde(skip)]
     pub retention: Option<Retention>,
+    /// From level 5 on. The map's epoch when a change last met damage while this replica led.
+    #[serde(skip)]
+    pub damaged_at: Option<u64>,
+    /// From level 5 on. It may lack entries that it has acknowledged.
+    #[serde(skip)]
+    pub is_forgetful: bool,
 }
 
-crate::optional_fields!(ReplicaReport { retention });
+crate::optional_fields!(ReplicaReport { retention, damaged_at, is_forgetful });
 
 /// How one member of a Raft group stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -394,6 +403,7 @@ pub struct Orders<Map = ClusterMap> {
 
 /// Where the shards should be. Each group's leader works towards it by itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Duties {
     /// Who should be in each shard's group, by shard id. The first should lead.
     pub members: Vec<Vec<NodeId>>,
@@ -402,7 +412,12 @@ pub struct Duties {
     pub born: u16,
     /// Servers that an operator has declared gone, and that nobody need wait for.
     pub vouched: Vec<NodeId>,
+    /// From level 5 on. Names and inodes may disagree, so the shards must remove no inode.
+    #[serde(skip)]
+    pub needs_repair: bool,
 }
+
+crate::optional_fields!(Duties { needs_repair });
 
 /// The cluster as the servers reported it *after* the request came.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

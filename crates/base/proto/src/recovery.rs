@@ -40,20 +40,29 @@ pub enum Order {
     SetAside { link: Link, changed: Option<Timestamp>, lost: Option<FileId> },
     /// To a stripe of this directory, which counts its names again.
     CountNames(FileId),
-    /// To a stripe of a directory. Makes the missing stripes, without names, and gives its map to narrower ones.
+    /// To a stripe of a directory. Makes the missing stripes, without names, and gives its map to the others.
     AddStripes { dir: FileId, parent: FileId },
     /// Adds this to what the quotas have recorded.
     CorrectUsage(Drift),
     /// From level 5 on. Marks objects that files refer to as lost, or takes the mark off again. The files keep
     /// their extents.
     WriteOff { objects: Vec<ObjectId>, is_lost: bool },
+    /// From level 5 on, as are the next two. To the shard that stores a name which belongs to another stripe.
+    MoveName(Link),
+    /// To the inode's shard, as is the next. Makes the directory of a directory's name its parent.
+    SetParent(Link),
+    /// Moves a directory that is its own ancestor into the directory `lost`.
+    BreakCycle { link: Link, lost: FileId },
 }
 
 impl Order {
     /// The level that must be active before a shard takes it.
     pub fn level(&self) -> Level {
         match self {
-            Self::WriteOff { .. } => Level::FIVE,
+            Self::WriteOff { .. }
+            | Self::MoveName(_)
+            | Self::SetParent(_)
+            | Self::BreakCycle { .. } => Level::FIVE,
             _ => Level::FOUR,
         }
     }

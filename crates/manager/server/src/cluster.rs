@@ -10,6 +10,7 @@ use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::recovery::Restore;
 use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId};
 
+use crate::damage::Damage;
 use crate::shards::{Planner, Seats};
 use crate::watch::Watch;
 
@@ -30,9 +31,12 @@ pub struct Cluster {
     pub replicas: ReplicaCount,
     #[serde(skip)]
     pub restore: Option<Restore>,
+    /// From level 5 on.
+    #[serde(skip)]
+    pub damage: Damage,
 }
 
-shoal_proto::optional_fields!(Cluster { replicas, restore });
+shoal_proto::optional_fields!(Cluster { replicas, restore, damage });
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
@@ -44,6 +48,7 @@ impl Cluster {
             forgotten: BTreeSet::new(),
             replicas: ReplicaCount::default(),
             restore: None,
+            damage: Damage::default(),
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster
@@ -132,6 +137,8 @@ impl Cluster {
         let lost = heartbeat.map(Heartbeat::lost_shards).unwrap_or_default();
         if lost.is_empty() {
             self.operate_on(id, Verb::Vouch)?;
+        } else {
+            self.suspect_damage();
         }
         self.vouched.insert(id);
         Ok(lost)
@@ -208,6 +215,7 @@ impl Cluster {
             members: self.shards.iter().map(|seats| seats.members.clone()).collect(),
             born: self.born() as u16,
             vouched: self.vouched.iter().copied().collect(),
+            needs_repair: self.needs_repair(),
         }
     }
 
@@ -240,7 +248,7 @@ impl Cluster {
         move |host| !servers.contains(host)
     }
 
-    fn find(&self, name: &str) -> Option<NodeId> {
+    pub fn find(&self, name: &str) -> Option<NodeId> {
         self.map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
     }
 }

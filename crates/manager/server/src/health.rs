@@ -117,6 +117,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
         shards.push(ShardStatus { leader, members: seats.members.clone() });
     }
 
+    problems.extend(cluster.needs_repair().then(|| crate::damage::PROBLEM.to_owned()));
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     // By the log, or a next leader would count it against the next disk that is changed.
     for server in stand_ins(&state.disks).filter(|server| !barred.contains(server)) {

@@ -87,6 +87,7 @@ enum Wish {
     OperateFor(String, Verb, String),
     SetReplicas(ReplicaCount),
     ResumeCollection,
+    Repaired(u64),
 }
 
 impl Wish {
@@ -373,6 +374,9 @@ impl<Ticket> Lead<Ticket> {
             (Request::ResumeCollection, Identity::Server(_)) => {
                 return wait(ticket, Wish::ResumeCollection);
             }
+            (Request::Repaired(began), Identity::Server(_)) => {
+                return wait(ticket, Wish::Repaired(began));
+            }
             _ => Err(Refusal::Denied),
         };
         Some((ticket, reply))
@@ -499,6 +503,9 @@ impl<Ticket> Lead<Ticket> {
             wish if wish.vouches_for_managers(cluster) => Ok(Answer::Done),
             Wish::Operate(server, Verb::Vouch) => {
                 let lost = cluster.vouch(&server, roll.watch)?;
+                if let Some(id) = cluster.find(&server) {
+                    cluster.note_loss(id, &roll.watch.heartbeats(now).collect());
+                }
                 for (_, entry) in self.commits.iter_mut().filter(|it| lost.contains(it.0)) {
                     *entry = Witness::write_off(*entry);
                 }
@@ -511,6 +518,10 @@ impl<Ticket> Lead<Ticket> {
             Wish::SetReplicas(count) => cluster.set_replicas(count).map(|()| Answer::Done),
             Wish::ResumeCollection => {
                 cluster.restore.iter_mut().for_each(|restore| restore.is_collecting = true);
+                Ok(Answer::Done)
+            }
+            Wish::Repaired(began) => {
+                cluster.note_repair(began);
                 Ok(Answer::Done)
             }
             Wish::SwitchOn(level) => {
@@ -544,6 +555,7 @@ impl<Ticket> Lead<Ticket> {
         review::mark_servers(cluster, &self.watch, now);
         upgrade::finish(cluster, &self.watch);
         review::stand_down(cluster, &self.watch);
+        cluster.note_damage(&survey);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.fences.settled_version);

@@ -5,6 +5,7 @@
 
 mod capacity;
 mod cluster;
+mod damage;
 mod disks;
 mod faults;
 mod health;

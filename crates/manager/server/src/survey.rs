@@ -1,10 +1,10 @@
 //! Some servers' heartbeats, sorted by what they are about.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::manager::{Heartbeat, ReplicaReport, ReplicaState, Report};
 use shoal_proto::recovery::Retention;
-use shoal_proto::{Membership, NodeId, ShardId};
+use shoal_proto::{Membership, NodeId, ShardId, Timestamp};
 
 #[derive(Default)]
 pub struct Survey<'a> {
@@ -59,6 +59,22 @@ impl<'a> Survey<'a> {
         let reports = self.shards.values().flatten().map(|(_, replica)| replica);
         let leaders = reports.filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
         leaders.filter_map(|leader| leader.retention).reduce(Retention::join)
+    }
+
+    /// Whether the shards take different backups from before this time for their last.
+    pub fn has_several_backups_before(&self, time: Timestamp) -> bool {
+        let backups = self.shards.values().flatten().filter_map(|(_, replica)| replica.retention);
+        BTreeSet::from_iter(backups.map(|it| it.began).filter(|began| *began < time)).len() > 1
+    }
+
+    /// Whether the shard has no leader, and a replica that may lack what it has acknowledged.
+    pub fn may_have_forgotten(&self, shard: ShardId) -> bool {
+        self.shard(shard).leader().is_none() && self.replicas(shard).any(|(_, it)| it.is_forgetful)
+    }
+
+    /// The latest epoch under which a shard has met damage.
+    pub fn damaged_at(&self) -> Option<u64> {
+        self.shards.values().flatten().filter_map(|(_, replica)| replica.damaged_at).max()
     }
 
     /// Whether some replica cannot rejoin until it hears from this server.

@@ -178,6 +178,8 @@ impl World {
                 fences,
                 inodes: 0,
                 retention: None,
+                damaged_at: None,
+                is_forgetful: false,
             })
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());

@@ -1,4 +1,8 @@
 //! Applying the log: the only code that writes to a shard's store.
+//!
+//! Invariant: every record applies, whatever the other shards have lost. After a vouch a name may stand for an inode
+//! or a stripe that is not here, and a count may be too low. A committed step cannot be refused, and a panic would
+//! end every replica at every start. So such a step is passed over, and [noted](Discards::has_met_damage).
 
 mod charges;
 mod directories;
@@ -13,6 +17,7 @@ use bytes::Bytes;
 use shoal_proto::lock::{FileLock, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::SetTime;
+use shoal_proto::undelete::Orphan;
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, Kind, NameKey, SessionId, ShardId, Timestamp,
 };
@@ -115,6 +120,11 @@ impl Namespace {
 
     pub fn retention_clock(&self) -> Option<Timestamp> {
         self.header?.retention_clock
+    }
+
+    /// Whether a [`Record::FloorLinks`] has applied.
+    pub fn floors_links(&self) -> bool {
+        self.header.unwrap_or_default().floors_links
     }
 
     pub fn last_ticket(&self) -> Ticket {
@@ -257,6 +267,7 @@ impl Writer<'_> {
             Record::ReleaseRetained => {
                 self.discards.overwritten.extend(self.shard.backups.release(self.store))
             }
+            Record::FloorLinks => self.header.floors_links = true,
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -337,8 +348,8 @@ impl Writer<'_> {
     fn reserve_links(&mut self, steps: &[Step], sign: i32) {
         for step in steps {
             if let Step::Link(file) = step {
-                let mut inode = self.existing(*file);
-                inode.reserved_links = inode.reserved_links.strict_add_signed(sign);
+                let Some(mut inode) = self.existing(*file) else { continue };
+                inode.reserved_links = inode.reserved_links.saturating_add_signed(sign);
                 INODES.put(self.store, file, &inode);
             }
         }
@@ -388,33 +399,23 @@ impl Writer<'_> {
     /// Takes a step that has been checked. Some have an outcome that no plan could foretell.
     fn take(&mut self, step: Step) -> Option<Outcome> {
         match step {
-            Step::Update(file, update) => return Some(self.update(file, update)),
+            Step::Update(file, update) => return self.update(file, update),
             Step::Commit { file, session, commit, author, is_last, .. } => {
-                let committed = self.commit(file, session, commit, author, is_last);
-                return Some(Outcome::Committed(committed));
+                return self.commit(file, session, commit, author, is_last).map(Outcome::Committed);
             }
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
             Step::Watch(_) | Step::Idle { .. } => {}
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
-            Step::Make(inode) if inode.attr.links == 0 => self.make_unnamed(inode),
-            Step::Make(inode) => self.make(inode),
+            Step::Make(inode) => {
+                debug_assert!(self.view().inode(inode.attr.file).is_none(), "an id is used twice");
+                if inode.attr.links == 0 { self.make_unnamed(inode) } else { self.make(inode) }
+            }
             Step::Link(file) => self.add_link(file, None),
             Step::Keep(keep) => self.keep(keep),
             Step::Succeed { old, heir } => self.succeed(old, heir),
             Step::Restore { id, project, .. } => self.restore(id, project),
-            Step::Unlink(file) | Step::Replaced(file) => {
-                let has_joined = self.shard.ledger.standing().has_joined;
-                let attr = self.edit(file, |_, Inode { attr, counts_unlinked, .. }| {
-                    attr.links -= 1;
-                    *counts_unlinked = has_joined && attr.links == 0 && attr.kind == Kind::File;
-                });
-                if attr.links == 0 {
-                    self.begin_grace(file);
-                }
-            }
-            Step::Renamed { file, parent } => {
-                self.edit(file, |_, inode| inode.attr.parent = parent.or(inode.attr.parent));
-            }
+            Step::Unlink(file) | Step::Replaced(file) => self.unlink(file),
+            Step::Renamed { file, parent } => self.set_parent(file, parent),
             Step::SetXattr { file, name, value, .. } => self.set_xattr(file, name, value),
             Step::Lock(file, wanted) => {
                 self.shard.locks.set(self.store, file, wanted, &mut self.lock_budget)
@@ -431,16 +432,18 @@ impl Writer<'_> {
             Step::Split { dir, stripes, .. } => self.restripe(dir, stripes, Vec::new()),
             Step::Widen { dir, stripes, names, .. } => self.restripe(dir, stripes, names),
             Step::AllowWidening(dir) => {
-                let mut inode = self.existing(dir);
+                let mut inode = self.existing(dir)?;
                 inode.attr.has_automatic_width = true;
                 INODES.put(self.store, &dir, &inode);
             }
             Step::FixWidth(dir) => {
-                let mut inode = self.existing(dir);
+                let mut inode = self.existing(dir)?;
                 inode.attr.has_fixed_width = true;
                 INODES.put(self.store, &dir, &inode);
             }
             Step::AddStripe { mut attr, names } => {
+                // A home that has gone back may split a second time.
+                self.discards.has_met_damage |= self.view().inode(attr.file).is_some();
                 (attr.size, attr.links) = (0, 2);
                 self.adopt(&mut attr, names);
                 self.make(Inode::new(attr, Bytes::new()));
@@ -462,22 +465,44 @@ impl Writer<'_> {
         None
     }
 
-    fn existing(&self, file: FileId) -> Inode {
-        self.view().inode(file).unwrap_or_else(|| panic!("a checked step found no inode {file}"))
+    fn unlink(&mut self, file: FileId) {
+        let has_joined = self.shard.ledger.standing().has_joined;
+        let attr = self.edit(file, |writer, Inode { attr, counts_unlinked, .. }| {
+            writer.discards.has_met_damage |= attr.links == 0;
+            if attr.links > 0 || !writer.header.floors_links {
+                attr.links = attr.links.wrapping_sub(1);
+            } else if attr.orphan == Orphan::Shelved {
+                attr.orphan = Orphan::Kept;
+            }
+            *counts_unlinked = has_joined && attr.links == 0 && attr.kind == Kind::File;
+        });
+        if attr.is_some_and(|attr| attr.links == 0) {
+            self.begin_grace(file);
+        }
+    }
+
+    fn set_parent(&mut self, file: FileId, parent: Option<FileId>) {
+        self.edit(file, |_, inode| inode.attr.parent = parent.or(inode.attr.parent));
+    }
+
+    /// An inode that is there unless the tree is damaged.
+    fn existing(&mut self, file: FileId) -> Option<Inode> {
+        let inode = self.view().inode(file);
+        self.discards.has_met_damage |= inode.is_none();
+        inode
     }
 
     /// Alters an inode, which moves its change time. Returns its new attributes.
-    fn edit(&mut self, file: FileId, alter: impl FnOnce(&mut Self, &mut Inode)) -> Attr {
-        let mut inode = self.existing(file);
+    fn edit(&mut self, file: FileId, alter: impl FnOnce(&mut Self, &mut Inode)) -> Option<Attr> {
+        let mut inode = self.existing(file)?;
         let before = self.charge_of(&inode);
         inode.attr.changed = self.now;
         alter(self, &mut inode);
         self.restate(before, &inode);
-        inode.attr
+        Some(inode.attr)
     }
 
     fn make(&mut self, inode: Inode) {
-        debug_assert!(self.view().inode(inode.attr.file).is_none(), "an id is used twice");
         self.header.inodes += 1;
         INODES.put(self.store, &inode.attr.file, &inode);
     }
@@ -508,7 +533,7 @@ impl Writer<'_> {
         });
     }
 
-    fn update(&mut self, file: FileId, update: Update) -> Outcome {
+    fn update(&mut self, file: FileId, update: Update) -> Option<Outcome> {
         let mut scattered = Vec::new();
         let attr = self.edit(file, |writer, inode| {
             let attr = &mut inode.attr;
@@ -526,7 +551,7 @@ impl Writer<'_> {
                 scattered = writer.edit_content(inode, |editor| editor.punch(cut));
             }
         });
-        Outcome::Updated(attr, scattered)
+        Some(Outcome::Updated(attr?, scattered))
     }
 
     fn undelegate(&mut self, old: Registration, locks: &[FileLock]) {

@@ -90,6 +90,9 @@ pub enum Record {
     RetentionClock(Timestamp),
     /// From level 5 on. The files of these deletions are dropped, and the deletions stay.
     GiveWay(Vec<DeletionId>),
+    /// From level 5 on. From now on an unlink leaves a count of no links at zero. Release 0.4 wraps it, and all
+    /// replicas must write the same row.
+    FloorLinks,
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.
@@ -233,6 +236,8 @@ pub struct Discards {
     pub writers: Vec<WriterChange>,
     /// Sessions may have ended, and left their write locks.
     pub has_new_fences: bool,
+    /// A step has met what no sound tree has, such as a name without its inode.
+    pub has_met_damage: bool,
     /// By a request or by a fence.
     pub ended_uses: Vec<FileUse>,
     /// The files of the delegations that were returned.

@@ -157,7 +157,7 @@ pub enum Repair {
     /// Deletes a name whose directory is not there.
     DropName(FileId, Name),
     Usage(Drift),
-    /// Gives a stripe the map that others have, and drops the names that then belong to those.
+    /// Only release 0.4 logs it. As `Stripes`, and drops the names that then belong to other stripes.
     Widen(FileId, Stripes),
     /// Only release 0.4 logs it. Raises [`Attr::salvages`].
     Salvage(FileId),
@@ -166,6 +166,12 @@ pub enum Repair {
         objects: Vec<ObjectId>,
         is_lost: bool,
     },
+    /// From level 5 on, as are the next two. Gives its first link to an inode that has none.
+    Relink(FileId),
+    /// Sets a directory's parent, even if the directory is immutable.
+    Parent(FileId, FileId),
+    /// Gives a stripe the map that others have. It keeps its names until each is moved.
+    Stripes(FileId, Stripes),
 }
 
 /// Attributes to set, already judged.
@@ -262,7 +268,8 @@ impl Step {
             Self::Expect(probe, fact) => holds(probe.read(view) == *fact),
             Self::Bind { dir, name, from, .. } => holds(view.entry(*dir, name) == *from),
             Self::Link(file) => holds(
-                view.inode(*file).is_some_and(|it| it.attr.links + it.reserved_links < MAX_LINKS),
+                view.inode(*file)
+                    .is_some_and(|it| it.attr.links.saturating_add(it.reserved_links) < MAX_LINKS),
             ),
             Self::Split { dir, version, .. } | Self::Widen { dir, version, .. } => {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))

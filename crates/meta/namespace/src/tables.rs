@@ -127,9 +127,11 @@ pub struct Header {
     /// From level 5 on. The last logged reading of the clock by which deletions age.
     #[serde(skip)]
     pub retention_clock: Option<shoal_proto::Timestamp>,
+    #[serde(skip)]
+    pub floors_links: bool,
 }
 
-shoal_proto::optional_fields!(Header { last_deletion, retention_clock });
+shoal_proto::optional_fields!(Header { last_deletion, retention_clock, floors_links });
 
 /// What is left to reclaim of a file.
 #[derive(Debug, Serialize, Deserialize)]

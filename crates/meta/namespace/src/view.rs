@@ -157,6 +157,7 @@ impl View<'_> {
             ended_uses: Vec::new(),
             writers: Vec::new(),
             has_new_fences: false,
+            has_met_damage: false,
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
             overwritten: self.page(&GARBAGE, garbage, |_, object| object),
             reaped: Vec::new(),

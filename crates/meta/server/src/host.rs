@@ -138,6 +138,7 @@ pub struct Told {
     pub fences: u64,
     pub inodes: u64,
     pub retention: Option<Retention>,
+    pub damaged_at: Option<u64>,
 }
 
 impl Host {
@@ -164,6 +165,7 @@ impl Host {
                 shards: 0,
                 unavailable: Vec::new(),
                 level: Default::default(),
+                trusts_links: false,
                 may_have_old_clients: true,
                 full_disks: Default::default(),
                 epoch: 0,
@@ -234,6 +236,14 @@ impl Owner for Host {
             }
             Output::Retaining(retention) => {
                 self.told.lock().entry(shard).or_default().retention = Some(retention);
+                None
+            }
+            Output::Damaged(epoch) => {
+                if self.told.lock().entry(shard).or_default().damaged_at.replace(epoch)
+                    != Some(epoch)
+                {
+                    tracing::warn!(%shard, "names and inodes disagree; run `shoal fsck --repair`");
+                }
                 None
             }
             Output::Inodes(count) => {

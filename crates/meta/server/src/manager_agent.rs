@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_config::NodeConfig;
 use shoal_proto::full_disks::FullDisks;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{
     Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Request, Space, Waits,
 };
@@ -38,6 +39,7 @@ pub struct ManagerAgent<'a, H> {
     /// How many shards names may be spread over. Zero until a map has told.
     shards: u16,
     vouched: Vec<NodeId>,
+    needs_repair: bool,
     /// By the last map.
     stood_down: BTreeSet<NodeId>,
     /// Sessions that have been heard from, as far as the managers do not know it yet.
@@ -70,6 +72,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             fences_asked: None,
             shards: 0,
             vouched: Vec::new(),
+            needs_repair: true,
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
             is_in_touch: false,
@@ -142,8 +145,20 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.heard.extend(self.host.relay.take_heartbeats());
         let replicas = self.replicas.statuses().into_iter().map(|status| {
             let shard = shard_of(status.group);
-            let Told { fences, inodes, retention } = self.host.told(shard);
-            ReplicaReport { shard, state: shoal_node::standing(status), fences, inodes, retention }
+            let Told { fences, inodes, retention, damaged_at } = self.host.told(shard);
+            let (damaged_at, is_forgetful) = match self.level() >= Level::FIVE {
+                true => (damaged_at, status.is_forgetful),
+                false => (None, false),
+            };
+            ReplicaReport {
+                shard,
+                state: shoal_node::standing(status),
+                fences,
+                inodes,
+                retention,
+                damaged_at,
+                is_forgetful,
+            }
         });
         let sessions = self.heard.iter().copied().collect();
         MetaReport { sessions, replicas: replicas.collect(), waits }
@@ -163,6 +178,10 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         if matches!(*testimony, Testimony::Awaited) {
             *testimony = Testimony::Silent;
         }
+    }
+
+    fn level(&self) -> Level {
+        self.kept.as_ref().map(|kept| kept.map.level.active).unwrap_or_default()
     }
 
     fn is_stood_down(&self, server: NodeId) -> bool {
@@ -208,7 +227,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.host.relay.set_map(map);
     }
 
-    fn place(&mut self, Duties { members, born, vouched }: Duties) {
+    fn place(&mut self, Duties { members, born, vouched, needs_repair }: Duties) {
         // The first shards are born together, and no client comes before that.
         if born == 0 {
             self.shards = members.len() as u16;
@@ -218,7 +237,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             let placement = Placement { members, stood_down, is_new: shard >= born };
             self.replicas.place(group_of(ShardId(shard)), placement);
         }
-        self.vouched = vouched;
+        (self.vouched, self.needs_repair) = (vouched, needs_repair);
     }
 
     fn pass_on_vouchers(&self) {
@@ -257,7 +276,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
 
     /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
     fn brief_replicas(&self) {
-        let level = self.kept.as_ref().map(|kept| kept.map.level.active).unwrap_or_default();
+        let level = self.level();
         let epoch = self.kept.as_ref().map_or(0, |kept| kept.map.epoch);
         let unavailable = self.kept.as_ref().map(|kept| kept.map.shards_without_quorum());
         let full_disks = self.kept.as_ref().map(|kept| FullDisks::of(&kept.map));
@@ -265,6 +284,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         let may_have_old_clients = self.host.relay.may_have_old_clients();
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
+            brief(Input::TrustLinks(self.is_in_touch && !self.needs_repair));
             brief(Input::OldClients(may_have_old_clients));
             brief(Input::Unavailable(unavailable.clone().unwrap_or_default()));
             brief(Input::FullDisks(full_disks.clone()));

@@ -8,7 +8,7 @@
 //! by `Message::Alerting`. Both answer a repeated request, so they also show that their sender still hears.
 
 use shoal_locks::{Round, Scope};
-use shoal_namespace::{Step, TxnId};
+use shoal_namespace::{Repair, Step, TxnId};
 use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
@@ -42,6 +42,7 @@ impl Turn<'_, '_> {
     pub fn moved_by(&self, steps: &[Step]) -> Vec<FileId> {
         let moved = steps.iter().filter_map(|step| match *step {
             Step::Renamed { file, .. } => self.view().attr(file)?.parent.map(|_| file),
+            Step::Repair(Repair::Parent(dir, _)) => Some(dir),
             Step::RemoveStripe(dir) if dir.shard() == self.config.id => Some(dir),
             _ => None,
         });

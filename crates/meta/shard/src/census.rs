@@ -192,7 +192,10 @@ impl Turn<'_, '_> {
             let ask = |session: &_| Output::Broadcast(*session, Recall::Census(census.id));
             self.cx.outputs.extend(census.awaited.union(&census.silent).map(ask));
         }
-        let files = leader.collector.reap(now, census.awaited.is_empty());
+        let files = match self.config.trusts_links {
+            true => leader.collector.reap(now, census.awaited.is_empty()),
+            false => Vec::new(),
+        };
         if !files.is_empty() {
             leader.log.note(Record::Reap(files));
             census.reaped_at = leader.log.end();
@@ -200,7 +203,7 @@ impl Turn<'_, '_> {
         self.log_readers();
     }
 
-    /// Refunds some of a census's files if only silent readers have yet to report.
+    /// Refunds some of a census's files if only silent readers have yet to report, or if none may be reaped.
     fn pass_over_silent_readers(&mut self) {
         let Leader { census, collector, .. } = &mut *self.leader;
         if collector.unreported.is_empty() || self.config.level < Level::FOUR {
@@ -209,7 +212,8 @@ impl Turn<'_, '_> {
         if census.deadline <= self.cx.now {
             census.silent.extend(&census.awaited);
         }
-        if !census.awaited.is_empty() && census.awaited.is_subset(&census.silent) {
+        let must_stay = !census.awaited.is_empty() || !self.config.trusts_links;
+        if must_stay && census.awaited.is_subset(&census.silent) {
             let files = collector.take_unreported();
             self.recount(files, false);
         }

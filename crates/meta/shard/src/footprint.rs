@@ -101,7 +101,8 @@ impl Footprint {
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
             // Its `Access` is in doubt meanwhile, so no reader goes by a map that has been replaced.
-            Step::Widen { dir, .. } | Step::Repair(Repair::Widen(dir, _)) => {
+            Step::Widen { dir, .. }
+            | Step::Repair(Repair::Widen(dir, _) | Repair::Stripes(dir, _)) => {
                 self.take_whole(dir);
                 self.spoils.extend([Scope::NamesIn(dir), Scope::One(Subdirs(dir))]);
             }
@@ -114,7 +115,11 @@ impl Footprint {
             Step::Reclaim(file) => self.spoil([Inode(file)]),
             Step::Delegate(..) | Step::Undelegate(..) | Step::Register(_) => {}
             Step::Repair(
-                Repair::Links(file, _) | Repair::CountNames(file) | Repair::Salvage(file),
+                Repair::Links(file, _)
+                | Repair::CountNames(file)
+                | Repair::Salvage(file)
+                | Repair::Relink(file)
+                | Repair::Parent(file, _),
             ) => self.take_whole(file),
             Step::Repair(Repair::DropName(..) | Repair::Usage(_) | Repair::WriteOff { .. }) => {}
             Step::Backup(_) => {}

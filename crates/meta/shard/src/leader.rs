@@ -118,6 +118,7 @@ pub struct Leader {
     pub quotas: Quotas,
     pub unfenced: Unfenced,
     fences_proposed: u64,
+    floors_links: bool,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
     locks_freed_at: u64,
     pub tally: Tally,
@@ -191,6 +192,7 @@ impl Leader {
             quotas: Quotas::default(),
             unfenced: Unfenced::new(namespace, vacant_since),
             fences_proposed: namespace.fences().version,
+            floors_links: namespace.floors_links(),
             locks_freed_at: 0,
             tally: Tally::default(),
         }
@@ -394,6 +396,9 @@ impl Turn<'_, '_> {
     /// One entry has been applied. As we lead, its records are the oldest that we pushed.
     pub fn on_applied(&mut self, applied: Vec<Applied>, mut discards: Discards) {
         let has_new_fences = discards.has_new_fences;
+        self.cx
+            .outputs
+            .extend(discards.has_met_damage.then_some(Output::Damaged(self.config.epoch)));
         self.on_writers_changed(std::mem::take(&mut discards.writers), has_new_fences);
         self.on_uses_ended(std::mem::take(&mut discards.ended_uses));
         discards.undelegated.drain(..).for_each(|it| self.leader.waits.signal(Event::Relocked(it)));
@@ -471,6 +476,9 @@ impl Turn<'_, '_> {
 
     fn log_housekeeping(&mut self) {
         let leader = &mut *self.leader;
+        if self.config.level >= Level::FIVE && !std::mem::replace(&mut leader.floors_links, true) {
+            leader.log.note(Record::FloorLinks);
+        }
         if let Some(atimes) = leader.atimes.take_due(self.cx.now) {
             leader.log.note(Record::Accessed(atimes));
         }
@@ -486,7 +494,9 @@ impl Turn<'_, '_> {
         leftovers.recharged = leftovers.unlinked.iter().filter_map(charged).collect();
         self.discard(leftovers);
         self.reap();
-        self.expire_deletions();
+        if self.config.trusts_links {
+            self.expire_deletions();
+        }
         if let Some(file) = self.leader.collector.begin_reclaiming() {
             self.start(Task::Reclaim(file), self.cx.now);
         }

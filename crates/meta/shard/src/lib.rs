@@ -89,6 +89,9 @@ pub struct Config {
     pub unavailable: Vec<ShardId>,
     /// The object servers that lack room, as far as is known.
     pub full_disks: Arc<FullDisks>,
+    /// Whether the managers are heard, and ask for no repair. Otherwise a count of links may be too low, so no
+    /// inode is removed.
+    pub trusts_links: bool,
     /// The active one, as far as is known.
     pub level: Level,
     /// Whether some session may be of release 0.3, or still take level 3 to be active.
@@ -112,7 +115,7 @@ impl Config {
     }
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `Unavailable`, `FullDisks` and the fences.
+/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `TrustLinks`, `Unavailable`, `FullDisks` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -142,6 +145,8 @@ pub enum Input {
     Unavailable(Vec<ShardId>),
     /// See [`Config::full_disks`].
     FullDisks(Arc<FullDisks>),
+    /// See [`Config::trusts_links`].
+    TrustLinks(bool),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -169,6 +174,8 @@ pub enum Output {
     Inodes(u64),
     /// What it now retains for the last backup.
     Retaining(Retention),
+    /// A change has met damage, under the map of this epoch.
+    Damaged(u64),
     /// It is evicting this session without the managers.
     Evicting(SessionId),
     /// The waits that have ended since it last told of any.
@@ -286,6 +293,7 @@ impl Machine for Shard {
             }
             (Input::Unavailable(shards), _) => self.config.unavailable = shards,
             (Input::FullDisks(disks), _) => self.config.full_disks = disks,
+            (Input::TrustLinks(may), _) => self.config.trusts_links = may,
             (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)

@@ -4,12 +4,12 @@
 //! name takes away the hashes of the claims that it bears out. Only a bucket whose sum is not zero
 //! needs a [census](crate::census). Flaws cancel out by a chance of one in 2^64.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use shoal_proto::meta::Row;
-use shoal_proto::{Attr, Entry, FileId, HashMap, Kind};
+use shoal_proto::{Attr, Entry, FileId, HashMap, Kind, NameKey, ShardId, Stripes, Timestamp};
 
 const BUCKETS: u64 = 1 << 21;
 /// A shard's inodes share a bucket in runs of so many, so that one job's changes upset few buckets.
@@ -30,7 +30,10 @@ enum Claim {
     Entry,
     Subdirectory,
     /// One of so many.
-    Stripe(u16),
+    Stripe(u16, ShardId),
+    Parent(FileId),
+    /// No inode claims a name on the wrong stripe.
+    Misplaced,
 }
 
 #[derive(Default)]
@@ -39,50 +42,75 @@ struct Sum {
     inodes: u64,
 }
 
-#[derive(Default)]
+/// The directories that are their own ancestors, each with the latest change time in its cycle.
+pub type Cyclic = BTreeMap<FileId, Timestamp>;
+
 pub struct Balance {
+    name_key: NameKey,
     /// Linked inodes that are not directories.
     pub files: u64,
     pub directories: u64,
     sums: HashMap<Bucket, Sum>,
-    /// Where the name was found of each directory that has subdirectories. No other can be in a cycle.
-    parents: HashMap<FileId, FileId>,
+    /// Where the name was found of each directory that has subdirectories, and its change time. No other can be in a cycle.
+    parents: HashMap<FileId, (FileId, Timestamp)>,
+    split: HashMap<FileId, Stripes>,
 }
 
 impl Balance {
+    pub fn new(name_key: NameKey) -> Self {
+        let (files, directories, sums, parents, split) = Default::default();
+        Self { name_key, files, directories, sums, parents, split }
+    }
+
     /// Every inode must come before any name.
-    pub fn count(&mut self, row: &Row) {
+    pub fn count(&mut self, shard: ShardId, row: &Row) {
         match row {
-            Row::Inode(attr) if attr.links > 0 => self.count_inode(attr),
-            &Row::Name { dir, entry: Entry { file, kind }, .. } => {
+            Row::Inode(attr) if attr.links > 0 => self.count_inode(shard, attr),
+            &Row::Name { dir, ref name, entry: Entry { file, kind } } => {
                 self.add(file, Claim::Name(kind), -1);
                 self.add(dir, Claim::Entry, -1);
                 if kind == Kind::Directory {
                     self.add(dir, Claim::Subdirectory, -1);
-                    self.parents.entry(file).and_modify(|parent| *parent = dir);
+                    self.add(file, Claim::Parent(dir), -1);
+                    self.parents.entry(file).and_modify(|(parent, _)| *parent = dir);
+                }
+                let stripes = self.split.get(&dir);
+                if stripes.is_some_and(|it| it.locate(dir, self.name_key.hash(name)) != shard) {
+                    self.add(dir, Claim::Misplaced, -1);
                 }
             }
             Row::Inode(_) | Row::Object(_) | Row::WrittenOff(_) => {}
         }
     }
 
-    fn count_inode(&mut self, &Attr { file, kind, links, size, parent, stripes, .. }: &Attr) {
+    fn count_inode(&mut self, shard: ShardId, attr: &Attr) {
+        let &Attr { file, kind, links, size, parent, stripes, changed, .. } = attr;
         if kind != Kind::Directory {
             self.files += 1;
             self.add(file, Claim::Name(kind), links.into()).inodes += 1;
             return;
         }
         // Of a directory's stripes only its home has a parent. The root has no name.
-        if parent.is_some() {
+        if let Some(parent) = parent {
             self.directories += 1;
             self.add(file, Claim::Name(kind), (file != FileId::ROOT).into()).inodes += 1;
-            self.add(file, Claim::Stripe(stripes.count()), stripes.count().into());
+            self.add(file, Claim::Parent(parent), (file != FileId::ROOT).into());
+            for shard in stripes.shards(file) {
+                self.add(file, Claim::Stripe(stripes.count(), shard), 1);
+            }
         }
-        self.add(file, Claim::Stripe(stripes.count()), -1);
+        self.add(file, Claim::Stripe(stripes.count(), shard), -1);
+        if stripes.is_split() {
+            self.split.insert(file, stripes);
+        }
         self.add(file, Claim::Entry, size as i64);
         if links > 2 {
             self.add(file, Claim::Subdirectory, (links - 2).into());
-            self.parents.insert(file, FileId::NONE);
+        }
+        // A rename changes only the home, and the subdirectories may all be on other stripes.
+        if links > 2 || stripes.is_split() {
+            let (_, latest) = self.parents.entry(file).or_insert((FileId::NONE, changed));
+            *latest = changed.max(*latest);
         }
     }
 
@@ -94,22 +122,24 @@ impl Balance {
     }
 
     /// The buckets that do not add up or have one of the `cyclic` directories, and how many inodes each has.
-    pub fn doubtful(&self, cyclic: &BTreeSet<FileId>) -> impl Iterator<Item = (Bucket, u64)> {
-        let cyclic = BTreeSet::from_iter(cyclic.iter().copied().map(Bucket::of));
+    pub fn doubtful(&self, cyclic: &Cyclic) -> impl Iterator<Item = (Bucket, u64)> {
+        let cyclic = BTreeSet::from_iter(cyclic.keys().copied().map(Bucket::of));
         let all = self.sums.iter();
         let doubtful = all.filter(move |(bucket, sum)| sum.hashes != 0 || cyclic.contains(bucket));
         doubtful.map(|(bucket, sum)| (*bucket, sum.inodes))
     }
 
-    /// The directories that are their own ancestors. Each is walked through once, and forgotten.
-    pub fn take_cycles(&mut self) -> BTreeSet<FileId> {
-        let (mut parents, mut cyclic) = (std::mem::take(&mut self.parents), BTreeSet::new());
+    /// Each directory is walked through once, and forgotten.
+    pub fn take_cycles(&mut self) -> Cyclic {
+        let (mut parents, mut cyclic) = (std::mem::take(&mut self.parents), Cyclic::new());
         for mut dir in Vec::from_iter(parents.keys().copied()) {
             let mut way = Vec::new();
-            while let Some(parent) = parents.remove(&dir) {
-                way.push(std::mem::replace(&mut dir, parent));
+            while let Some((parent, changed)) = parents.remove(&dir) {
+                way.push((std::mem::replace(&mut dir, parent), changed));
             }
-            cyclic.extend(way.into_iter().skip_while(|passed| *passed != dir));
+            let cycle = way.iter().skip_while(|(passed, _)| *passed != dir);
+            let latest = cycle.clone().map(|(_, changed)| *changed).max().unwrap_or_default();
+            cyclic.extend(cycle.map(|(dir, _)| (*dir, latest)));
         }
         cyclic
     }

@@ -21,7 +21,7 @@ use serde::Serialize;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Refusal;
 use shoal_proto::object::Depth;
-use shoal_proto::{ShardId, manager};
+use shoal_proto::{FileId, ShardId, manager};
 use shoal_session::Session;
 use tokio::time::timeout;
 pub use tree::Tree;
@@ -40,6 +40,13 @@ const OBJECT_ROOM: usize = 3 << 20;
 pub enum Error {
     #[error("shard {0} could not be read ({1:?}); `shoal status` says why")]
     Refused(ShardId, Refusal),
+    #[error("shard {0} does not answer, or does not hear the managers; `shoal status` says why")]
+    Silent(ShardId),
+    #[error(
+        "inode {0} has more names than links, and changes too often to be mended; stop the jobs \
+         that use it, and repair again"
+    )]
+    Restless(FileId),
     #[error("shard {0} answered another question; do all servers run the same version?")]
     Confused(ShardId),
     #[error(

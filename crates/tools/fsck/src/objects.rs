@@ -19,7 +19,8 @@ use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Cursor, Depth, Part, Request};
 use shoal_proto::pool::Pools;
 use shoal_proto::spread::Spread;
-use shoal_proto::{FileId, HashMap, NodeId};
+use shoal_proto::undelete::Orphan;
+use shoal_proto::{Attr, FileId, HashMap, NodeId};
 use shoal_session::Session;
 use tokio::time::sleep;
 
@@ -299,7 +300,8 @@ async fn deleted_before_restore(
     let attrs = shards.attrs(files).await?.into_iter();
     // The two times are of different servers' clocks, so a recovery must not depend on them.
     let earlier = attrs.filter(|it| !restore.is_collecting || it.changed < restore.at);
-    Ok(earlier.filter(|it| it.links == 0).map(|it| it.file).collect())
+    let is_kept = |it: &Attr| matches!(it.orphan, Orphan::Kept | Orphan::Shelved);
+    Ok(earlier.filter(|it| it.links == 0 && !is_kept(it)).map(|it| it.file).collect())
 }
 
 struct Search<'a> {
@@ -316,9 +318,7 @@ impl Search<'_> {
             return vec![object.id];
         }
         let members = self.servers.members(map, object).await.unwrap_or_default().into_iter();
-        let files =
-            members.map(|it| it.file).filter(|it| usize::from(it.shard().0) < map.shards.len());
-        files.map(|file| ObjectId { file, ..object.id }).collect()
+        members.map(|it| ObjectId { file: it.file, ..object.id }).collect()
     }
 
     /// A server that has failed once is not waited for again.

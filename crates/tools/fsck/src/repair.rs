@@ -19,15 +19,17 @@ use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::meta::{PAGE_ITEMS, Refusal};
 use shoal_proto::object::{Depth, Part};
 use shoal_proto::quota::{Amount, QUOTA_MASTER};
-use shoal_proto::recovery::{LOST_AND_FOUND, Order, SnapshotPage, SnapshotStep};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId};
+use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order, SnapshotPage, SnapshotStep};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId, manager};
 use tokio::sync::OnceCell;
 
 use crate::census::Flaw;
-use crate::{Error, Findings, Objects, Progress, Tree, paths_of, tree};
+use crate::paths::Ways;
+use crate::shards::Shards;
+use crate::{Error, Findings, Objects, Progress, Tree, tree};
 
-/// One repair can bring the next flaw to light: a directory that is taken out of a cycle has two names.
-const MOST_PASSES: usize = 8;
+/// One repair can bring the next flaw to light: a name that is moved to its stripe may be a second one.
+const MOST_PASSES: usize = 16;
 const REPAIRS_AT_ONCE: usize = 128;
 const SHARD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -57,13 +59,14 @@ pub struct Options<'a> {
     /// Stopped object servers that the repair need not wait for.
     pub without: &'a [String],
     pub progress: Progress<'a>,
-    /// Is told of each path before the order to remove it is sent. No later repair could tell of that path.
-    pub removing: &'a dyn Fn(&Path),
+    /// Is told of each path before the order to remove it is sent, and of the inode's other path, if it has one.
+    /// No later repair could tell of them.
+    pub removing: &'a dyn Fn(&Path, Option<&Path>),
 }
 
 impl Default for Options<'_> {
     fn default() -> Self {
-        Self { depth: Depth::Bytes, without: &[], progress: &drop, removing: &|_| {} }
+        Self { depth: Depth::Bytes, without: &[], progress: &drop, removing: &|_, _| {} }
     }
 }
 
@@ -76,7 +79,8 @@ pub async fn repair(
 ) -> Result<Findings, Error> {
     let session = client.session();
     let mender = Mender { client, operator, options, lost: OnceCell::new() };
-    operator.map().await?.has_level(Level::FIVE).then_some(()).ok_or(Error::NeedsLevel)?;
+    let began = operator.map().await?;
+    began.has_level(Level::FIVE).then_some(()).ok_or(Error::NeedsLevel)?;
     mender.require_shards().await?;
     let map = operator.map().await?;
     let findings = crate::check(&session, depth, progress).await?;
@@ -87,13 +91,17 @@ pub async fn repair(
 
     let mut tree = findings.tree.clone();
     for _ in 0..MOST_PASSES {
-        if !mender.mend_tree(&tree, repairs).await? {
+        if !mender.mend_tree(&tree, repairs).await? && tree.undercounted.is_empty() {
             break;
         }
         tree = tree::check(&session, progress).await?;
     }
     mender.mend_objects(&findings.objects, repairs).await?;
     repairs.corrected_quotas = mender.correct_quotas().await?;
+    if tree.flaws.is_empty() {
+        tree.undercounted.first().map_or(Ok(()), |file| Err(Error::Restless(*file)))?;
+        operator.ask_managers(&manager::Request::Repaired(began.epoch)).await?;
+    }
     let is_unchanged = findings.is_sound() && repairs.reinstated_objects == 0;
     if is_unchanged { Ok(findings) } else { crate::check(&session, depth, progress).await }
 }
@@ -153,39 +161,62 @@ impl Mender<'_> {
 
     /// Returns whether it has mended any.
     async fn mend_tree(&self, tree: &Tree, repairs: &mut Repairs) -> Result<bool, Error> {
-        // Stripes come first, and a dangling name stays until its path can be found.
-        let is_of_stripes = |flaw: &Flaw| matches!(flaw, Flaw::LacksStripes { .. });
-        let mut flaws = tree.found.clone();
-        if flaws.iter().any(is_of_stripes) {
-            flaws.retain(is_of_stripes);
-        } else if !tree.can_be_walked() {
-            flaws.retain(|flaw| flaw.dangling().is_none());
-        }
-        let dangling = flaws.iter().filter_map(|flaw| Some(flaw.dangling()?.file)).collect();
-        let paths = paths_of(self.client, &dangling, self.options.progress).await;
-        let paths = BTreeMap::from_iter(paths.into_iter().map(|(path, link)| (link, path)));
-        let doomed = flaws.iter().filter_map(|flaw| paths.get(flaw.dangling()?));
-        doomed.for_each(|path| (self.options.removing)(path));
+        // Stripes come first, then the names go to their stripes, and only then can they be counted.
+        // A dangling name waits until it has one path to be told by.
+        let turn = |flaw: &Flaw| match flaw {
+            Flaw::LacksStripes { .. } => 0,
+            Flaw::Misplaced { .. } => 1,
+            Flaw::SecondName { .. } => 2,
+            _ => 3,
+        };
+        let Some(first) = tree.found.iter().map(turn).min() else { return Ok(false) };
+        let mut flaws = Vec::from_iter(tree.found.iter().filter(|it| turn(it) == first).cloned());
+        let ways = self.announce(&mut flaws).await?;
         let before = repairs.mended_flaws;
-        // No name is added or removed while its directory's counts are wrong.
-        let (counts, names): (Vec<_>, _) =
-            flaws.iter().partition(|it| matches!(it, Flaw::Miscounted { .. }));
-        for flaws in [counts, names] {
-            let mend = async |flaw| Ok::<_, Error>((flaw, self.mend(flaw).await?));
-            let mut outcomes = stream::iter(flaws).map(mend).buffer_unordered(REPAIRS_AT_ONCE);
-            while let Some((flaw, is_mended)) = outcomes.try_next().await? {
-                repairs.mended_flaws += u64::from(is_mended);
-                match flaw {
-                    _ if !is_mended => {}
-                    Flaw::Dangling { link, .. } => {
-                        repairs.removed.extend(paths.get(link).map(|it| (it.clone(), link.file)))
-                    }
-                    Flaw::Unreachable { file, .. } => _ = repairs.lost_and_found.insert(*file),
-                    _ => {}
+        let mend = async |flaw| Ok::<_, Error>((flaw, self.mend(flaw).await?));
+        let mut outcomes = stream::iter(&flaws).map(mend).buffer_unordered(REPAIRS_AT_ONCE);
+        while let Some((flaw, is_mended)) = outcomes.try_next().await? {
+            repairs.mended_flaws += u64::from(is_mended);
+            match flaw {
+                _ if !is_mended => {}
+                Flaw::Dangling { link, .. } => {
+                    _ = repairs.removed.insert(ways.path(link), link.file)
                 }
+                Flaw::Cyclic { link, .. } => _ = repairs.lost_and_found.insert(link.file),
+                Flaw::Unreachable { file, .. } => _ = repairs.lost_and_found.insert(*file),
+                _ => {}
             }
         }
         Ok(repairs.mended_flaws > before)
+    }
+
+    /// Tells of the paths that mending these flaws removes. A directory keeps the name by which the root reaches it.
+    async fn announce(&self, flaws: &mut [Flaw]) -> Result<Ways, Error> {
+        let dirs = flaws.iter().flat_map(|flaw| match flaw {
+            Flaw::Dangling { link, .. } => vec![link.dir],
+            Flaw::SecondName { link, kept, .. } => vec![link.dir, kept.0],
+            _ => Vec::new(),
+        });
+        let session = self.client.session();
+        let shards = Shards::of(&session, self.options.progress).await;
+        let ways = Ways::to(&shards, dirs.collect()).await?;
+        for flaw in flaws {
+            match flaw {
+                Flaw::Dangling { link, .. } => (self.options.removing)(&ways.path(link), None),
+                Flaw::SecondName { link, kept, .. } => {
+                    let mut other = Link { dir: kept.0, name: kept.1.clone(), file: link.file };
+                    let is_astray =
+                        !ways.reaches(other.dir) || ways.path(&other).starts_with(ways.path(link));
+                    if is_astray && ways.reaches(link.dir) {
+                        std::mem::swap(link, &mut other);
+                    }
+                    (self.options.removing)(&ways.path(link), Some(&ways.path(&other)));
+                    *kept = (other.dir, other.name);
+                }
+                _ => {}
+            }
+        }
+        Ok(ways)
     }
 
     async fn mend(&self, flaw: &Flaw) -> Result<bool, Error> {
@@ -200,6 +231,11 @@ impl Mender<'_> {
             Flaw::Unreachable { file, changed } => {
                 (file.shard(), Order::Adopt { file, changed, lost: self.lost_and_found().await? })
             }
+            Flaw::Cyclic { link, .. } => {
+                (link.file.shard(), Order::BreakCycle { link, lost: self.lost_and_found().await? })
+            }
+            Flaw::WrongParent { link, .. } => (link.file.shard(), Order::SetParent(link)),
+            Flaw::Misplaced { link, shard } => (shard, Order::MoveName(link)),
             Flaw::Miscounted { file, changed, found, holders, .. } if holders.is_empty() => {
                 (file.shard(), Order::SetLinks { file, changed, links: found as u32 })
             }
@@ -294,13 +330,13 @@ impl Mender<'_> {
     }
 }
 
-/// `None` if the shard has refused because things have changed since the check, or the inode is immutable.
+/// `None` if the shard has refused because things have changed since the check.
 fn unless_outdated<T>(outcome: Result<T, shoal_backup::Error>) -> Result<Option<T>, Error> {
-    use Errno::{Exists, NotFound, NotPermitted, Stale, WouldBlock};
+    use Errno::{Exists, NotFound, Stale, WouldBlock};
     match outcome {
         Err(shoal_backup::Error::Refused(
             _,
-            Refusal::Errno(Stale | NotFound | Exists | WouldBlock | NotPermitted),
+            Refusal::Errno(Stale | NotFound | Exists | WouldBlock),
         )) => Ok(None),
         outcome => Ok(Some(outcome?)),
     }

@@ -1,6 +1,7 @@
 //! The questions that `fsck` asks of the shards.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{TryStreamExt, future};
@@ -8,8 +9,12 @@ use shoal_proto::data::{ObjectId, Verdict};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::{Attr, Caller, FileId, ShardId};
 use shoal_session::Session;
+use tokio::time::timeout;
 
 use crate::{Error, Progress};
+
+/// As long as a program's call waits for a shard.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Shards<'a> {
     session: &'a Session,
@@ -23,7 +28,8 @@ impl<'a> Shards<'a> {
     }
 
     async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer, Error> {
-        let outcome = self.session.query(shard, Caller::root(), Vec::new(), query).await;
+        let call = self.session.query(shard, Caller::root(), Vec::new(), query);
+        let outcome = timeout(PATIENCE, call).await.or(Err(Error::Silent(shard)))?;
         outcome.result.map_err(|refusal| Error::Refused(shard, refusal))
     }
 
@@ -52,6 +58,7 @@ impl<'a> Shards<'a> {
     /// Those of these inodes that exist. It takes level 4.
     pub async fn attrs(&self, mut files: Vec<FileId>) -> Result<Vec<Attr>, Error> {
         let mut attrs = Vec::new();
+        files.retain(|file| file.shard().0 < self.count);
         files.sort_by_key(|file| file.shard());
         let by_shard = files.chunk_by(|one, next| one.shard() == next.shard());
         for page in by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)) {
@@ -74,6 +81,11 @@ impl<'a> Shards<'a> {
         let judged = by_shard.into_iter().map(async |(shard, objects)| {
             let mut verdicts = Vec::new();
             for page in objects.chunks(PAGE_ITEMS) {
+                // It came after the backup that has been restored.
+                if shard.0 >= self.count {
+                    verdicts.extend(page.iter().map(|_| Verdict::Dead));
+                    continue;
+                }
                 match self.ask(shard, Query::Judge(page.to_vec())).await? {
                     Answer::Verdicts(said) if said.len() == page.len() => verdicts.extend(said),
                     _ => return Err(Error::Confused(shard)),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use shoal_proto::HashSet;
 use shoal_proto::meta::Table;
+use shoal_proto::{FileId, HashSet};
 use shoal_session::Session;
 use tokio::time::sleep;
 
@@ -30,15 +30,18 @@ pub struct Tree {
     pub directories: u64,
     /// Names whose inode or directory is not there.
     pub dangling_names: u64,
-    /// Linked inodes with no name, and directories that are their own ancestors.
+    /// Linked inodes with no name or a misplaced one, and directories that are their own ancestors.
     pub unreachable_inodes: u64,
-    /// Inodes whose count of links, entries or stripes is not what was found.
+    /// Inodes whose parent, or count of links, entries or stripes, is not what was found.
     pub miscounted_inodes: u64,
     /// Some of these, in words.
     pub flaws: Vec<String>,
     /// Up to [`MOST_FOUND`] of them, for a repair.
     #[serde(skip)]
     pub(crate) found: Vec<Flaw>,
+    /// The files that had more names than links at every look, even if they changed in between.
+    #[serde(skip)]
+    pub(crate) undercounted: BTreeSet<FileId>,
 }
 
 /// What one reading of all inodes and names has left in doubt.
@@ -62,30 +65,29 @@ pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Er
             focus.insert(bucket);
             inodes += count.max(LEAST_BUCKET_INODES);
         }
-        let mut suspects = None::<BTreeSet<Flaw>>;
+        let (mut suspects, mut undercounted) = (None, None);
         for _ in 0..LOOKS {
             sleep(PAUSE).await;
-            let mut look = tree.look(session, &focus, progress).await?;
+            let look = tree.look(session, &focus, progress).await?;
             doubtful.retain(|bucket, _| look.doubtful.contains_key(bucket));
-            look.flaws.retain(|flaw| suspects.as_ref().is_none_or(|it| it.contains(flaw)));
-            if suspects.insert(look.flaws).is_empty() {
+            let files = look.flaws.iter().filter_map(Flaw::undercounted).collect();
+            if narrow(&mut undercounted, files) + narrow(&mut suspects, look.flaws) == 0 {
                 break;
             }
         }
+        tree.undercounted.extend(undercounted.into_iter().flatten());
         suspects.into_iter().flatten().for_each(|flaw| tree.note(flaw));
     }
     Ok(tree)
 }
 
-impl Tree {
-    /// A scan never gets past a directory whose stripes disagree, nor out of a cycle that a second name leads into.
-    pub fn can_be_walked(&self) -> bool {
-        !self
-            .found
-            .iter()
-            .any(|flaw| matches!(flaw, Flaw::LacksStripes { .. } | Flaw::SecondName { .. }))
-    }
+/// Keeps what this look has `seen` again. Returns how many are left.
+fn narrow<T: Ord>(suspects: &mut Option<BTreeSet<T>>, mut seen: BTreeSet<T>) -> usize {
+    seen.retain(|it| suspects.as_ref().is_none_or(|earlier| earlier.contains(it)));
+    suspects.insert(seen).len()
+}
 
+impl Tree {
     async fn look(
         &mut self,
         session: &Session,
@@ -93,10 +95,11 @@ impl Tree {
         progress: Progress<'_>,
     ) -> Result<Look, Error> {
         let shards = Shards::of(session, progress).await;
-        let (mut balance, mut census) = (Balance::default(), Census::new(focus));
+        let name_key = session.map().name_key;
+        let (mut balance, mut census) = (Balance::new(name_key), Census::new(focus, name_key));
         for table in [Table::Inodes, Table::Names] {
             let count = |shard, row| {
-                balance.count(&row);
+                balance.count(shard, &row);
                 census.count(shard, row);
             };
             shards.scan(table, count).await?;
@@ -109,10 +112,13 @@ impl Tree {
     fn note(&mut self, flaw: Flaw) {
         let count = match flaw {
             Flaw::Dangling { .. } => &mut self.dangling_names,
-            Flaw::Unreachable { .. } => &mut self.unreachable_inodes,
-            Flaw::Miscounted { .. } | Flaw::SecondName { .. } | Flaw::LacksStripes { .. } => {
-                &mut self.miscounted_inodes
+            Flaw::Unreachable { .. } | Flaw::Cyclic { .. } | Flaw::Misplaced { .. } => {
+                &mut self.unreachable_inodes
             }
+            Flaw::Miscounted { .. }
+            | Flaw::SecondName { .. }
+            | Flaw::WrongParent { .. }
+            | Flaw::LacksStripes { .. } => &mut self.miscounted_inodes,
         };
         *count += 1;
         if *count <= EXAMPLES as u64 {

@@ -48,11 +48,14 @@ struct Health {
 }
 
 impl Health {
-    /// A restore brings back the files that were deleted after the backup, without their objects.
+    /// A restore brings back the files that were deleted after the backup, without their objects. A vouch may
+    /// leave wrong counts.
     fn only_needs_repair(&self) -> bool {
         let signs = ["every object that files refer to", "to find the damaged files"];
-        self.collection_is_off
-            && self.problems.iter().all(|problem| signs.iter().any(|it| problem.contains(it)))
+        self.problems.iter().all(|problem| {
+            problem.starts_with("names and inodes may disagree")
+                || self.collection_is_off && signs.iter().any(|it| problem.contains(it))
+        }) && !self.problems.is_empty()
     }
 }
 

@@ -26,7 +26,7 @@ fn pack_seeds() -> std::ops::Range<u64> {
     PACK_SEEDS.start..PACK_SEEDS.start + 2
 }
 
-fn back_up(cluster: &mut Cluster, dir: &Path, limit: u64) -> Backup {
+pub fn back_up(cluster: &mut Cluster, dir: &Path, limit: u64) -> Backup {
     let dir = dir.to_owned();
     let take =
         async move |_: &Client, it: &Operator| shoal_backup::take(it, &dir, limit, &drop).await;
@@ -357,7 +357,8 @@ fn a_repair_that_is_killed_has_told_of_every_path_that_it_has_removed() {
                 paths
             };
             let (before, told) = (names().await, RefCell::new(BTreeSet::new()));
-            let removing = &|path: &Path| _ = told.borrow_mut().insert(path.to_owned());
+            let removing =
+                &|path: &Path, _: Option<&Path>| _ = told.borrow_mut().insert(path.to_owned());
             let (options, mut done) =
                 (Options { removing, ..Options::default() }, Repairs::default());
             let first_removal = async {
@@ -378,7 +379,7 @@ fn a_repair_that_is_killed_has_told_of_every_path_that_it_has_removed() {
 }
 
 /// Counts the inodes that a program can reach from the root.
-async fn walk(client: &Client) -> u64 {
+pub async fn walk(client: &Client) -> u64 {
     let (root, mut reached) = (Caller::root(), BTreeSet::new());
     let mut agenda = vec![String::from("/")];
     while let Some(path) = agenda.pop() {

@@ -574,6 +574,7 @@ impl Consensus {
             sync_delay: self.raft.store().delay(now),
             lag: self.lag(now),
             wait: self.salvage_wait(now).or(wait),
+            is_forgetful: self.standing().is_forgetful(),
         })
     }
 

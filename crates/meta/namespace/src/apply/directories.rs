@@ -29,8 +29,8 @@ impl Writer<'_> {
     }
 
     pub(super) fn restripe(&mut self, dir: FileId, stripes: Stripes, arriving: Vec<(Name, Entry)>) {
-        let mut inode = self.existing(dir);
-        assert!(inode.attr.stripes.count() < stripes.count(), "{dir:?} gets no wider");
+        let Some(mut inode) = self.existing(dir) else { return };
+        self.discards.has_met_damage |= inode.attr.stripes.count() >= stripes.count();
         for (name, entry) in self.view().names(dir, None, usize::MAX) {
             if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
                 count_name(&mut inode.attr, Some(entry), -1);
@@ -47,9 +47,9 @@ impl Writer<'_> {
 /// Counts an entry into its stripe's size and links, or with a `sign` of -1 out of them.
 pub(super) fn count_name(stripe: &mut Attr, entry: Option<Entry>, sign: i8) {
     if let Some(entry) = entry {
-        stripe.size = stripe.size.strict_add_signed(sign.into());
+        stripe.size = stripe.size.saturating_add_signed(sign.into());
         if entry.kind == Kind::Directory {
-            stripe.links = stripe.links.strict_add_signed(sign.into());
+            stripe.links = stripe.links.saturating_add_signed(sign.into());
         }
     }
 }

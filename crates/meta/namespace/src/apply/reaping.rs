@@ -42,7 +42,7 @@ impl Writer<'_> {
     }
 
     pub(super) fn remove_stripe(&mut self, dir: FileId) {
-        let inode = self.existing(dir);
+        let Some(inode) = self.existing(dir) else { return };
         if self.shard.ledger.standing().has_joined {
             let xattrs = (inode.attr.xattrs > 0).then(|| self.view().xattrs(dir));
             let attr = Attr { changed: self.now, ..inode.attr.clone() };
@@ -62,7 +62,7 @@ impl Writer<'_> {
         if self.view().xattr_charge(&inode.attr) > 0 {
             XATTR_CHARGES.delete(self.store, &file);
         }
-        self.header.inodes -= 1;
+        self.header.inodes = self.header.inodes.saturating_sub(1);
         INODES.delete(self.store, &file);
         if inode.has_extras {
             XATTRS.delete(self.store, &file);
@@ -123,7 +123,9 @@ impl Writer<'_> {
         self.budget = Budget::FULL;
         match BACKLOGS.get(self.store, &file) {
             Some(Backlog::Dropped) => {
-                let mut inode = self.existing(file);
+                let Some(mut inode) = self.existing(file) else {
+                    return BACKLOGS.delete(self.store, &file);
+                };
                 let before = self.charge_of(&inode);
                 self.edit_content(&mut inode, |editor| editor.reclaim());
                 self.restate(before, &inode);

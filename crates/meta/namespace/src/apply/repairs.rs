@@ -30,6 +30,12 @@ impl Writer<'_> {
                     }
                 }
             }
+            Repair::Relink(file) => self.add_link(file, None),
+            Repair::Parent(dir, parent) => self.set_parent(dir, Some(parent)),
+            Repair::Stripes(dir, stripes) => drop(self.edit(dir, |_, Inode { attr, .. }| {
+                attr.stripes = stripes;
+                attr.version += 1;
+            })),
             Repair::Widen(dir, stripes) => self.restripe(dir, stripes, Vec::new()),
             Repair::DropName(dir, name) => NAMES.delete(self.store, &(dir, name)),
             Repair::Usage(drift) => drift.into_iter().for_each(|(accounts, amount)| {

@@ -21,8 +21,8 @@ impl Writer<'_> {
         commit: Commit,
         author: Author,
         is_last: bool,
-    ) -> Committed {
-        let mut inode = self.existing(file);
+    ) -> Option<Committed> {
+        let mut inode = self.existing(file)?;
         let before = self.charge_of(&inode);
         inode.counts_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
         let attr = &mut inode.attr;
@@ -54,7 +54,8 @@ impl Writer<'_> {
             self.discards.writers.push(WriterChange::Deregistered(file, session));
         }
         self.restate(before, &inode);
-        Committed { room: self.shard.ledger.room(&inode.attr.access), attr: inode.attr, scattered }
+        let room = self.shard.ledger.room(&inode.attr.access);
+        Some(Committed { room, attr: inode.attr, scattered })
     }
 
     fn abandon(&mut self, inode: &mut Inode, session: SessionId, below: u64) {

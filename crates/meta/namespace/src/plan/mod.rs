@@ -150,9 +150,8 @@ impl Setting<'_> {
             Ok(outcome) => outcome,
             Err(Stop::Halt(halt)) => return Err(halt),
             Err(Stop::Refused(errno)) => {
-                let only_expects =
-                    planner.steps.iter().all(|(_, step)| matches!(step, Step::Expect(..)));
-                assert!(only_expects, "a rule refused after it had begun to act");
+                // Nothing has been done yet, so a rule may refuse at any point.
+                planner.steps.retain(|(_, step)| matches!(step, Step::Expect(..)));
                 Outcome::Refused(errno)
             }
         };

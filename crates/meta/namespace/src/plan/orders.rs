@@ -1,9 +1,11 @@
 //! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
 
+use shoal_proto::level::Level;
 use shoal_proto::meta::{NewNode, PAGE_ITEMS};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
-    Attr, Capability, Entry, Errno, FileId, Kind, Name, Rights, SessionId, Stripes, Timestamp,
+    Attr, Capability, Entry, Errno, FileId, HashSet, Kind, Name, Rights, SessionId, Stripes,
+    Timestamp,
 };
 
 use super::{Place, Planned, Planner, ask, require};
@@ -25,6 +27,7 @@ impl Planner<'_> {
             Order::EndBackup { began, is_saved } => {
                 self.here(Step::Backup(BackupStep::End { began, is_saved }))
             }
+            _ if self.setting.level < Level::FIVE => Err(Errno::Unsupported.into()),
             Order::MakeLostAndFound => {
                 let node = NewNode::new(Kind::Directory, 0o700);
                 self.create(FileId::ROOT, &Name::new(LOST_AND_FOUND)?, &node, session, false)
@@ -34,11 +37,22 @@ impl Planner<'_> {
                 self.drop_second_name(link, dir, name)
             }
             Order::SetLinks { file, changed, links } => {
-                let kind = self.unchanged(file, changed)?.kind;
-                require(links > 0 && kind != Kind::Directory, Errno::Invalid)?;
+                let attr = self.unchanged(file, changed)?;
+                require(links > 0 && attr.kind != Kind::Directory, Errno::Invalid)?;
+                if attr.links == 0 {
+                    self.here(Step::Repair(Repair::Relink(file)))?;
+                }
                 self.here(Step::Repair(Repair::Links(file, links)))
             }
             Order::Adopt { file, changed, lost } => self.adopt(file, changed, lost),
+            Order::MoveName(ref link) => self.move_name(link),
+            Order::SetParent(ref link) => {
+                self.place_of_directory(link)?;
+                let parent = ask!(self, link.file.shard(), Parent(link.file));
+                require(parent != Some(link.dir), Errno::Stale)?;
+                self.set_parent(link.file, link.dir)
+            }
+            Order::BreakCycle { ref link, lost } => self.break_cycle(link, lost),
             Order::SetAside { .. } => Err(Errno::Unsupported.into()),
             Order::WriteOff { ref objects, is_lost } => {
                 require(objects.len() <= PAGE_ITEMS, Errno::Invalid)?;
@@ -53,41 +67,59 @@ impl Planner<'_> {
         }
     }
 
-    fn drop_dangling(&mut self, Link { dir, name, file }: &Link) -> Planned {
-        let (shard, dir) = (self.setting.shard, *dir);
-        let entry = ask!(self, shard, Name(dir, name.clone()));
-        let kind = entry.filter(|entry| entry.file == *file).ok_or(Errno::Stale)?.kind;
-        let Some(summary) = ask!(self, shard, Node(dir)).filter(|it| it.kind == Kind::Directory)
-        else {
-            return self.here(Step::Repair(Repair::DropName(dir, name.clone())));
+    fn drop_dangling(&mut self, link: &Link) -> Planned {
+        let (Entry { file, kind }, place) = self.stored_place(link)?;
+        let Some(place) = place else {
+            return self.here(Step::Repair(Repair::DropName(link.dir, link.name.clone())));
         };
-        let node = ask!(self, file.shard(), Node(*file));
-        require(node.is_none_or(|node| node.is_unlinked || node.kind != kind), Errno::Stale)?;
-        self.bind(&Place { shard, dir, summary, name, entry, version: None }, None);
+        let node = ask!(self, file.shard(), Node(file));
+        require(node.is_none_or(|node| node.kind != kind), Errno::Stale)?;
+        self.bind(&place, None);
+        Ok(Outcome::Done)
+    }
+
+    /// If the right stripe has the name for another inode, ours is left to be adopted.
+    fn move_name(&mut self, link: &Link) -> Planned {
+        let from = self.stored_place(link)?.1.ok_or(Errno::Stale)?;
+        let to = self.any_place(link.dir, &link.name, from.summary.stripes)?;
+        require(to.shard != from.shard, Errno::Stale)?;
+        self.bind(&to, to.entry.or(from.entry));
+        self.bind(&from, None);
         Ok(Outcome::Done)
     }
 
     fn drop_second_name(&mut self, link: &Link, dir: FileId, name: &Name) -> Planned {
-        self.require_mutable(link.file)?;
-        let second = self.place_of(link)?;
-        let kept = self.any_place(dir, name, Stripes::ONE)?;
-        let entry = Some(Entry { file: link.file, kind: Kind::Directory });
-        require(kept.entry == entry && (dir, name) != (link.dir, &link.name), Errno::Stale)?;
-        self.steps.push((link.file.shard(), Step::Renamed { file: link.file, parent: Some(dir) }));
+        let kept = Link { dir, name: name.clone(), file: link.file };
+        require(kept != *link, Errno::Stale)?;
+        self.place_of_directory(&kept)?;
+        let second = self.place_of_directory(link)?;
         self.bind(&second, None);
-        Ok(Outcome::Done)
+        self.set_parent(link.file, dir)
     }
 
     fn adopt(&mut self, file: FileId, changed: Timestamp, lost: FileId) -> Planned {
-        self.require_mutable(file)?;
-        let (attr, name) = (self.unchanged(file, changed)?, Name::new(file.to_string())?);
-        let place = self.place_in_lost_and_found(lost, &name)?;
-        require(place.entry.is_none() && file != lost, Errno::Stale)?;
-        self.bind(&place, Some(attr.entry()));
-        if attr.kind != Kind::Directory {
-            self.here(Step::Repair(Repair::Links(file, 1)))?;
+        let attr = self.unchanged(file, changed)?;
+        require(attr.links > 0, Errno::Stale)?;
+        self.name_in_lost_and_found(attr.entry(), lost)
+    }
+
+    /// A scan is no snapshot, so renames can show it a cycle that never was. The plan rests on every parent on
+    /// the way round, and thus on one instant.
+    fn break_cycle(&mut self, link: &Link, lost: FileId) -> Planned {
+        let (mut dir, mut passed) = (link.file, HashSet::default());
+        while passed.insert(dir) {
+            require(dir != FileId::ROOT, Errno::Stale)?;
+            dir = ask!(self, dir.shard(), Parent(dir)).ok_or(Errno::Stale)?;
         }
-        self.here(Step::Renamed { file, parent: attr.parent.and(Some(lost)) })
+        require(dir == link.file && passed.contains(&link.dir), Errno::Stale)?;
+        let place = self.place_of_directory(link)?;
+        self.bind(&place, None);
+        self.name_in_lost_and_found(Entry { file: link.file, kind: Kind::Directory }, lost)
+    }
+
+    fn set_parent(&mut self, dir: FileId, parent: FileId) -> Planned {
+        require(self.own_node(dir)?.kind == Kind::Directory, Errno::Stale)?;
+        self.here(Step::Repair(Repair::Parent(dir, parent)))
     }
 
     fn add_missing_stripes(&mut self, dir: FileId, parent: FileId) -> Planned {
@@ -97,17 +129,20 @@ impl Planner<'_> {
             let attr = Attr { parent: (shard == dir.shard()).then_some(parent), ..own.clone() };
             let step = match ask!(self, shard, Node(dir)) {
                 None => Step::AddStripe { attr, names: Vec::new() },
-                Some(stripe) if stripe.stripes.count() >= own.stripes.count() => continue,
-                Some(_) => Step::Repair(Repair::Widen(dir, own.stripes)),
+                Some(stripe) if stripe.stripes == own.stripes => continue,
+                Some(stripe) if stripe.stripes.count() > own.stripes.count() => {
+                    return Err(Errno::Stale.into());
+                }
+                Some(_) => Step::Repair(Repair::Stripes(dir, own.stripes)),
             };
             self.steps.push((shard, step));
         }
         Ok(Outcome::Done)
     }
 
-    /// A linked inode of this shard's, if it is as `fsck` saw it.
+    /// An inode of this shard's, if it is as `fsck` saw it.
     fn unchanged(&mut self, file: FileId, changed: Timestamp) -> Planned<Attr> {
-        require(!self.own_node(file)?.is_unlinked, Errno::Stale)?;
+        self.own_node(file)?;
         require(ask!(self, file.shard(), Changed(file)) == Some(changed), Errno::Stale)?;
         Ok(self.setting.view.attr(file).ok_or(Errno::Stale)?)
     }
@@ -118,16 +153,38 @@ impl Planner<'_> {
         Ok(attr.ok_or(Errno::Stale)?)
     }
 
-    fn place_of<'n>(&mut self, Link { dir, name, file }: &'n Link) -> Planned<Place<'n>> {
+    fn place_of_directory<'n>(&mut self, Link { dir, name, file }: &'n Link) -> Planned<Place<'n>> {
         let place = self.any_place(*dir, name, Stripes::ONE)?;
-        require(place.entry.is_some_and(|entry| entry.file == *file), Errno::Stale)?;
+        require(place.entry == Some(Entry { file: *file, kind: Kind::Directory }), Errno::Stale)?;
         Ok(place)
     }
 
     /// What goes there has lost the directories that kept others away from it.
-    fn place_in_lost_and_found<'n>(&mut self, lost: FileId, name: &'n Name) -> Planned<Place<'n>> {
-        let place = self.any_place(lost, name, Stripes::ONE)?;
+    fn name_in_lost_and_found(
+        &mut self,
+        entry @ Entry { file, kind }: Entry,
+        lost: FileId,
+    ) -> Planned {
+        let name = Name::new(file.to_string())?;
+        let place = self.any_place(lost, &name, Stripes::ONE)?;
         require(place.summary.access.is_only_roots(), Errno::Denied)?;
-        Ok(place)
+        require(place.entry.is_none() && file != lost, Errno::Stale)?;
+        self.bind(&place, Some(entry));
+        match kind {
+            Kind::Directory => self.set_parent(file, lost),
+            _ => self.here(Step::Repair(Repair::Links(file, 1))),
+        }
+    }
+
+    /// A name that this shard stores, wherever it belongs. It has no place if its directory is not here.
+    fn stored_place<'n>(
+        &mut self,
+        Link { dir, name, file }: &'n Link,
+    ) -> Planned<(Entry, Option<Place<'n>>)> {
+        let (shard, dir) = (self.setting.shard, *dir);
+        let entry = ask!(self, shard, Name(dir, name.clone())).filter(|entry| entry.file == *file);
+        let stripe = ask!(self, shard, Node(dir)).filter(|it| it.kind == Kind::Directory);
+        let place = stripe.map(|summary| Place { shard, dir, summary, name, entry, version: None });
+        Ok((entry.ok_or(Errno::Stale)?, place))
     }
 }

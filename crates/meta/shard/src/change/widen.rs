@@ -118,10 +118,9 @@ impl Turn<'_, '_> {
         op: &mut ChangeOp,
         stripes: Stripes,
     ) -> Result<(), Blocked> {
-        let Task::Request { change, .. } = &op.task else {
-            unreachable!("only requests have names")
-        };
-        let dir = change.name().expect("only a name moves").0;
+        // The order that makes lost+found has no name of its own.
+        let named = if let Task::Request { change, .. } = &op.task { change.name() } else { None };
+        let dir = named.map_or(FileId::ROOT, |(dir, _)| dir);
         if dir.shard() == self.config.id || self.config.level < Level::FOUR {
             mark!("a change came to a directory that had split");
             self.finish(op, Err(Refusal::Moved(stripes)), SmallVec::new());

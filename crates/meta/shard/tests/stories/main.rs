@@ -1,6 +1,7 @@
 //! What shards promise, one story each. The simulator tries the same with real clients and Raft.
 
 mod bounds;
+mod damage;
 mod data;
 mod hot_spots;
 mod limits;

@@ -109,6 +109,7 @@ pub struct World {
     pub page_recalls: Vec<SessionId>,
     pub program_recalls: Vec<(SessionId, lock::Stamp)>,
     pub peer_messages: usize,
+    pub damage_reports: usize,
     /// What sessions report in a census.
     pub open: Vec<(SessionId, FileId)>,
     /// A session that answers no census.
@@ -149,6 +150,7 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         shards,
         level: level::Levels::OURS.newest,
         epoch: 1,
+        trusts_links: true,
         may_have_old_clients: true,
         full_disks: Default::default(),
         unavailable: Vec::new(),
@@ -190,6 +192,7 @@ impl World {
             page_recalls: Vec::new(),
             program_recalls: Vec::new(),
             peer_messages: 0,
+            damage_reports: 0,
             open: Vec::new(),
             silent: None,
             censuses: Vec::new(),
@@ -243,6 +246,18 @@ impl World {
             cx.leases.inherited_until = cx.now;
             shard.lead(cx, term, cx.now);
         });
+    }
+
+    pub fn copy_disk(&self, id: ShardId) -> MemoryStore {
+        self.servers[usize::from(id.0)].store.clone()
+    }
+
+    /// The shard goes on from an old disk, as after a vouch.
+    pub fn go_back(&mut self, id: ShardId, disk: MemoryStore) {
+        let server = &mut self.servers[usize::from(id.0)];
+        (server.store, server.log) = (disk, Vec::new());
+        server.term.0 += shoal_state_machine::VOUCH_LEAP;
+        self.fail_over(id);
     }
 
     pub fn has_applied_all(&self, id: ShardId) -> bool {
@@ -354,6 +369,7 @@ impl World {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }
                 },
+                Output::Damaged(_) => self.damage_reports += 1,
                 Output::Leading(_)
                 | Output::Shared(..)
                 | Output::Renewed(..)

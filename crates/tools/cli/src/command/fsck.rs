@@ -70,8 +70,11 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
     let findings = match &mut repairs {
         Some(repairs) => {
             let operator = args.reach.operator(client)?;
-            let removing = &|path: &Path| {
-                shown.suspend(|| eprintln!("removing {}, whose inode is lost", escaped(path)))
+            let removing = &|path: &Path, kept: Option<&Path>| {
+                let reason = kept.map_or("whose inode is lost".into(), |kept| {
+                    format!("a second name of {}", escaped(kept))
+                });
+                shown.suspend(|| eprintln!("removing {}, {reason}", escaped(path)))
             };
             let options = Options { depth, without: &args.without, progress: &progress, removing };
             shoal_fsck::repair(client, &operator, options, repairs).await?
@@ -79,15 +82,11 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
         None => shoal_fsck::check(&client.session(), depth, &progress).await?,
     };
     let Objects { damaged_inodes, written_off_inodes, .. } = &findings.objects;
-    let paths = match findings.tree.can_be_walked() {
-        true => {
-            shoal_fsck::paths_of(client, &(damaged_inodes | written_off_inodes), &progress).await
-        }
-        false => BTreeMap::new(),
-    };
+    let damaged = damaged_inodes | written_off_inodes;
+    let paths = shoal_fsck::paths_of(&client.session(), &damaged, &progress).await?;
     let paths_to = |files: &BTreeSet<FileId>| {
-        let paths = paths.iter().filter(|(_, link)| files.contains(&link.file));
-        BTreeMap::from_iter(paths.map(|(path, link)| (path.clone(), link.file)))
+        let paths = paths.iter().filter(|(_, file)| files.contains(file));
+        BTreeMap::from_iter(paths.map(|(path, file)| (path.clone(), *file)))
     };
     let [mut damaged_files, written_off_files] = [damaged_inodes, written_off_inodes].map(paths_to);
     if let Some(repairs) = &repairs {

@@ -1,0 +1,262 @@
+//! Shards of which some have gone back to old disks, and the orders that mend them.
+
+use std::time::Duration;
+
+use shoal_proto::level::Level;
+use shoal_proto::meta::*;
+use shoal_proto::quota::{Account, SetLimit};
+use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
+use shoal_proto::timeouts::READER_GRACE;
+use shoal_proto::undelete::DeletionId;
+use shoal_proto::*;
+use shoal_shard::Input;
+
+use crate::world::*;
+
+const SETTLING: Duration = Duration::from_secs(3);
+
+fn begin_order(world: &mut World, shard: ShardId, slot: usize, order: Order) -> Call {
+    let key = CAPABILITY_KEY.issue(world.session, FileId::NONE, Rights::WRITE);
+    world.send(shard, Body::Change(Slot(slot as u16), Change::Order(key, order.into())))
+}
+
+fn order(world: &mut World, shard: ShardId, order: Order) -> Result<Answer, Refusal> {
+    let call = begin_order(world, shard, 0, order);
+    world.finish(&call).0
+}
+
+fn lost_and_found(world: &mut World) -> FileId {
+    order(world, ROOT.shard(), Order::MakeLostAndFound).unwrap();
+    world.lookup(ROOT, LOST_AND_FOUND).unwrap()
+}
+
+/// A directory that is not on the root's shard.
+fn far_dir(world: &mut World) -> FileId {
+    let dir = (0..).map(|it| world.mkdir(ROOT, &format!("d{it}"))).find(|it| it.shard().0 > 0);
+    world.pass(SETTLING);
+    dir.unwrap()
+}
+
+fn keep_deleted(world: &mut World, time: Duration) {
+    let set = SetLimit { retention: Some(time), ..SetLimit::hard(Account::Project(0), None, None) };
+    world.change(Change::SetLimit(set)).unwrap();
+}
+
+fn unlink(dir: FileId, text: &str) -> Change {
+    Change::Unlink { dir, name: name(text) }
+}
+
+#[test]
+fn names_without_inodes_can_be_moved_replaced_and_removed_and_each_time_the_shard_tells() {
+    for level in [Level::FOUR, Level::FIVE] {
+        let mut world = World::at_level(level, 2, 1);
+        keep_deleted(&mut world, READER_GRACE);
+        let dir = far_dir(&mut world);
+        let old = world.copy_disk(dir.shard());
+        for text in ["a", "b", "c"] {
+            world.make(dir, text, Kind::File);
+            world.change(rename(dir, text, ROOT, text)).unwrap();
+        }
+        world.pass(SETTLING);
+        world.go_back(dir.shard(), old);
+        let unlink_all = Change::UnlinkAll { dir: ROOT, names: vec![name("c")] };
+        for change in [rename(ROOT, "a", ROOT, "b"), unlink(ROOT, "b"), unlink_all] {
+            world.change(change).unwrap();
+            world.pass(SETTLING);
+            assert_eq!(std::mem::take(&mut world.damage_reports), 1);
+        }
+        assert_eq!(["a", "b", "c"].map(|it| world.lookup(ROOT, it)), [None; 3]);
+        world.assert_sound();
+    }
+}
+
+/// A file of one link, named `final` in the root and `staged` in the returned directory.
+fn undo_half_a_rename(world: &mut World) -> (FileId, FileId) {
+    let dir = far_dir(world);
+    let file = world.make(dir, "staged", Kind::File).attr.file;
+    let old = world.copy_disk(dir.shard());
+    world.change(rename(dir, "staged", ROOT, "final")).unwrap();
+    world.pass(SETTLING);
+    world.go_back(dir.shard(), old);
+    (dir, file)
+}
+
+#[test]
+fn a_file_whose_count_was_too_low_outlives_an_unlink_until_the_repair() {
+    for retention in [Duration::ZERO, SETTLING] {
+        let mut world = World::new(2, 1);
+        keep_deleted(&mut world, retention);
+        let (dir, file) = undo_half_a_rename(&mut world);
+        world.input(dir.shard(), Input::TrustLinks(false));
+        let deleted = world.make(dir, "deleted", Kind::File).attr.file;
+        world.change(unlink(dir, "staged")).and(world.change(unlink(dir, "deleted"))).unwrap();
+        world.pass(READER_GRACE + SETTLING);
+
+        let changed = world.view(file.shard()).attr(file).expect("it was destroyed").changed;
+        let drop = Order::DropDangling(Link { dir: ROOT, name: name("final"), file });
+        assert_eq!(order(&mut world, ROOT.shard(), drop), Err(Errno::Stale.into()));
+        order(&mut world, file.shard(), Order::SetLinks { file, changed, links: 1 }).unwrap();
+        world.input(dir.shard(), Input::TrustLinks(true));
+        world.pass(READER_GRACE);
+        assert_eq!(world.view(file.shard()).attr(deleted), None);
+        assert_eq!(world.lookup(ROOT, "final"), Some(file));
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn a_count_of_no_links_wraps_only_while_a_replica_may_be_of_the_release_before() {
+    for (level, links) in [(Level::FOUR, u32::MAX), (Level::FIVE, 0)] {
+        let mut world = World::at_level(level, 2, 1);
+        let (dir, file) = undo_half_a_rename(&mut world);
+        world.change(unlink(dir, "staged")).and(world.change(unlink(ROOT, "final"))).unwrap();
+        world.pass(SETTLING);
+        assert_eq!(world.view(file.shard()).attr(file).unwrap().links, links);
+    }
+}
+
+#[test]
+fn a_shard_breaks_no_cycle_that_is_not_there() {
+    let mut world = World::new(3, 1);
+    let (lost, dir) = (lost_and_found(&mut world), world.mkdir(ROOT, "a"));
+    let link = Link { dir, name: name("b"), file: world.mkdir(dir, "b") };
+    let outcome = order(&mut world, link.file.shard(), Order::BreakCycle { link, lost });
+    assert_eq!(outcome, Err(Errno::Stale.into()));
+}
+
+#[test]
+fn lost_and_found_takes_so_many_files_that_it_splits() {
+    let mut world = World::new(4, 1);
+    let (lost, dir) = (lost_and_found(&mut world), world.split_dir(ROOT, "dir"));
+    let mut files =
+        Vec::from_iter((0..1500).map(|it| world.make(dir, &it.to_string(), Kind::File).attr));
+    for _ in 0..30 {
+        let batch = files.split_off(files.len().saturating_sub(128));
+        let calls =
+            Vec::from_iter(batch.iter().zip(0..).map(|(&Attr { file, changed, .. }, slot)| {
+                begin_order(&mut world, file.shard(), slot, Order::Adopt { file, changed, lost })
+            }));
+        let refused = batch.into_iter().zip(calls).filter(|(_, it)| world.finish(it).0.is_err());
+        files.extend(refused.map(|(attr, _)| attr));
+    }
+    assert_eq!(files, []);
+    assert!(world.view(lost.shard()).attr(lost).unwrap().stripes.is_split());
+}
+
+#[test]
+fn the_order_to_make_lost_and_found_is_sent_on_by_the_wrong_stripes() {
+    let mut world = World::new(3, 1);
+    world.change(Change::Split { dir: ROOT, stripes: 0 }).unwrap();
+    let outcomes = world.shards().map(|shard| order(&mut world, shard, Order::MakeLostAndFound));
+    assert_eq!(outcomes.filter(|it| matches!(it, Err(Refusal::Moved(_)))).count(), 2);
+}
+
+/// All inodes that there have been, lost or not.
+struct Known {
+    dirs: Vec<FileId>,
+    files: Vec<FileId>,
+}
+
+/// Any change of names or inodes, by a user or by a repair.
+fn begin_any(world: &mut World, Known { dirs, files }: &Known) -> Call {
+    let mut random = world.random.fork();
+    let [dir, to_dir, file] = [dirs, dirs, files].map(|all| *random.choice(all).unwrap());
+    let [name, to_name] = [(); 2].map(|()| name(&random.u8(..4).to_string()));
+    let any = if random.bool() { dir } else { file };
+    let (shard, choice) = (ShardId(random.u16(..3)), random.usize(..));
+    let named = world.view(shard).entry(dir, &name).map_or(any, |it| it.file);
+    let link = Link { dir, name: name.clone(), file: named };
+    let change = match random.u8(..24) {
+        0..4 => create(dir, &name.to_string(), Kind::File),
+        4..6 => create(dir, &name.to_string(), Kind::Directory),
+        6..8 => Change::Link { dir, name, file },
+        8 => Change::Unlink { dir, name },
+        9 => Change::UnlinkAll { dir, names: vec![name] },
+        10 => Change::RemoveDir { dir, name, only: None },
+        11..15 => {
+            let mode = [RenameMode::Replace, RenameMode::Exchange][choice % 2];
+            Change::Rename { dir, name, to_dir, to_name, to_stripes: Stripes::ONE, mode }
+        }
+        15 => Change::Split { dir, stripes: shard.0 + 1 },
+        16 => Change::Undelete { id: DeletionId { dir, serial: random.u64(1..6) }, dir },
+        17 => {
+            let sets = [
+                SetAttr { mode: Some(0o700), ..SetAttr::default() },
+                SetAttr { size: Some(7), ..SetAttr::default() },
+                SetAttr { is_immutable: Some(random.u8(..4) == 0), ..SetAttr::default() },
+            ];
+            Change::SetAttr { file: any, set: sets[choice % 3].clone(), capability: None }
+        }
+        18 => {
+            let (name, value) = ("user.a".into(), random.bool().then(|| "b".into()));
+            Change::SetXattr { file: any, name, value, mode: XattrMode::Either }
+        }
+        19 => Change::CreateUnnamed { dir, node: NewNode::new(Kind::File, 0), open: Rights::READ },
+        20 => {
+            let since = Timestamp { seconds: i64::MAX, nanos: 0 };
+            let expiry = [Expiry::Watch, Expiry::Remove { since }][choice % 2];
+            Change::Expire { dir, name, expiry }
+        }
+        21 if random.bool() => return world.begin_lookup(dir, &name.to_string()),
+        21 => return world.send(dir.shard(), Body::Query(Query::List { dir, with_attrs: true })),
+        _ => {
+            let changed =
+                world.view(any.shard()).attr(any).map(|it| it.changed).unwrap_or_default();
+            let orders = [
+                (shard, Order::DropDangling(link.clone())),
+                (shard, Order::MoveName(link.clone())),
+                (shard, Order::CountNames(dir)),
+                (shard, Order::AddStripes { dir, parent: to_dir }),
+                (named.shard(), Order::SetParent(link.clone())),
+                (named.shard(), Order::BreakCycle { link: link.clone(), lost: to_dir }),
+                (named.shard(), Order::DropSecondName { link, kept: (to_dir, to_name) }),
+                (any.shard(), Order::SetLinks { file: any, changed, links: 1 }),
+                (any.shard(), Order::Adopt { file: any, changed, lost: to_dir }),
+            ];
+            let (shard, order) = random.choice(orders).unwrap();
+            return begin_order(world, shard, choice, order);
+        }
+    };
+    world.begin(change)
+}
+
+/// The disks are copied in the midst of transactions, which no backup is.
+#[test]
+fn no_request_ends_a_shard_whatever_the_others_have_lost() {
+    let mut damage_reports = 0;
+    for seed in 0..60 {
+        let mut world = World::new(3, seed);
+        keep_deleted(&mut world, SETTLING * (seed % 3) as u32);
+        let limit = SetLimit::hard(Account::Project(0), None, Some(1000));
+        world.change(Change::SetLimit(limit)).ok();
+        let (mut known, mut disks) = (Known { dirs: vec![ROOT], files: vec![ROOT] }, Vec::new());
+        let mut calls = Vec::new();
+        for turn in 1..2000 {
+            calls.push(begin_any(&mut world, &known));
+            world.answer_recalls();
+            world.tick();
+            calls.retain(|call| {
+                let Some(reply) = world.poll(call) else { return true };
+                if let Ok(Answer::Found(Found { node: Some(it), .. }) | Answer::Node(it)) =
+                    reply.result
+                {
+                    let is_dir = it.attr.kind == Kind::Directory;
+                    if is_dir { &mut known.dirs } else { &mut known.files }.push(it.attr.file);
+                }
+                false
+            });
+            let shard = ShardId(world.random.u16(..3));
+            if turn % 23 == 0 {
+                disks.push((shard, world.copy_disk(shard)));
+            } else if turn % 300 == 0 {
+                let (shard, disk) = world.random.choice(&disks).unwrap().clone();
+                world.go_back(shard, disk);
+                world.pass(SETTLING);
+            }
+        }
+        calls.iter().for_each(|call| drop(world.finish(call)));
+        world.pass(READER_GRACE + SETTLING);
+        damage_reports += world.damage_reports;
+    }
+    assert!(damage_reports > 100, "{damage_reports}");
+}
