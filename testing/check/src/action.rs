@@ -160,6 +160,16 @@ impl Outcome {
 }
 
 impl Action {
+    /// Whether it makes an `fsync` or an `msync` of a file that others may write too.
+    pub fn syncs(&self) -> bool {
+        matches!(
+            self,
+            Self::Save { manner: Manner::Sync, .. }
+                | Self::Cells { call: Call::Sync, .. }
+                | Self::Shared { op: shoal_shared_file::Op::Sync, .. }
+        )
+    }
+
     pub fn path(&self) -> &str {
         match self {
             Self::Name(op) => op.path(),

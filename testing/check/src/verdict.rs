@@ -6,6 +6,8 @@ use std::fmt;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
+
 use crate::clock::{Nanos, SECOND, nanos, seconds};
 use crate::history::{Disturbance, Excuse, History, Record};
 use crate::topic::{Subject, Topic};
@@ -200,6 +202,8 @@ impl Verdict {
         }
         if CUT_SHORT.contains(&result) && history.is_excused(record, own) {
             self.count("calls failed or cut short on a struck client", 1);
+        } else if result == "EIO" && history.may_have_awaited_an_evicted_writer(record) {
+            self.count("syncs that told of another writer's eviction", 1);
         } else if result == "ENOSPC" && history.is_excused(record, Excuse::NoSpace) {
             self.count("calls refused by a full disk", 1);
         } else {
@@ -209,6 +213,14 @@ impl Verdict {
 }
 
 impl History {
+    /// A killed client's session ends an eviction's time after the fault, and twice that if the managers are away.
+    fn may_have_awaited_an_evicted_writer(&self, record: &Record) -> bool {
+        let span = record.start - 2 * nanos(EVICTION_TIMEOUT)..self.given_up(record);
+        let mut struck =
+            self.disturbances.iter().filter(|it| matches!(it.excuse, Excuse::Client(_)));
+        record.action.syncs() && struck.any(|it| it.meets(&span))
+    }
+
     pub fn subjects(&self) -> Vec<(Topic, Subject<'_>)> {
         let mut subjects = BTreeMap::<_, Vec<_>>::new();
         for record in &self.records {

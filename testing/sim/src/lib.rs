@@ -81,6 +81,8 @@ mod slow;
 #[cfg(test)]
 mod starving;
 #[cfg(test)]
+mod syncs;
+#[cfg(test)]
 mod undelete;
 mod user;
 mod workload;

@@ -200,7 +200,9 @@ fn a_refused_commit_spares_truncations_and_later_handles() {
             let cut = SetAttr { size: Some(4), ..SetAttr::default() };
             client.set_attr(&user(), writer.id(), cut.clone()).await.unwrap();
             let later = open_own(client, WRITE).await;
-            later.append(b"!").await.and(later.sync().await).unwrap();
+            later.append(b"!").await.unwrap();
+            // No call has reported the loss yet.
+            assert_eq!([later.sync().await, later.sync().await], [Err(Errno::OverQuota), Ok(())]);
             assert_eq!(writer.write(0, b"after a gap").await, Err(Errno::OverQuota));
             assert_eq!(later.read(0, 99).await.unwrap(), &b"save!"[..]);
 

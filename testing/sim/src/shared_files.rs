@@ -283,6 +283,8 @@ impl Descriptor<'_> {
         match result {
             Ok(answer) => (call.end, call.answer) = (end, Some(answer)),
             Err(Errno::NotFound) if op == (Op::Open { writes: false }) => {}
+            // It has waited for a writer that was then evicted.
+            Err(Errno::Io) if op == Op::Sync && files.workload.meets_long_outage(began) => {}
             Err(errno) if files.workload.excuses(errno, &self.opened_in, began) => {}
             Err(errno) => {
                 record.failure.get_or_insert(format!("file {file}: {errno:?} at {end}: {call:?}"));

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::data::Layout;
 use crate::undelete::Orphan;
-use crate::{Acls, Errno, FileId, Stripes, Timestamp};
+use crate::{Acls, Errno, FileId, SessionId, Stripes, Timestamp};
 
 /// The type of an inode, as in `st_mode`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,6 +80,9 @@ pub struct Attr {
     /// From level 5 on. A user has asked for the very count of stripes that this directory has.
     #[serde(skip)]
     pub has_fixed_width: bool,
+    /// From level 5 on.
+    #[serde(skip)]
+    pub lost_writers: Option<Box<LostWriters>>,
 }
 
 crate::optional_fields!(Attr {
@@ -89,8 +92,16 @@ crate::optional_fields!(Attr {
     born,
     is_immutable,
     salvages,
-    has_fixed_width
+    has_fixed_width,
+    lost_writers
 });
+
+/// The sessions that have ended with a write lock on a file, and so perhaps with writes that were never committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostWriters {
+    pub count: u64,
+    pub latest: SessionId,
+}
 
 impl Attr {
     /// How far an access time may be behind the last read.
@@ -130,7 +141,13 @@ impl Attr {
             born: None,
             is_immutable: false,
             salvages: 0,
+            lost_writers: None,
         }
+    }
+
+    pub fn add_lost_writer(&mut self, session: SessionId) {
+        let lost = self.lost_writers.get_or_insert_default();
+        (lost.count, lost.latest) = (lost.count.saturating_add(1), session);
     }
 
     /// From level 4 on, for a new inode.

@@ -36,7 +36,7 @@ pub mod timeouts;
 pub mod undelete;
 
 pub use acl::{Acl, AclKind, Acls, Masked};
-pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
+pub use attr::{Access, Attr, Caller, Entry, Kind, LostWriters, Rights};
 pub use capability::{Capability, CapabilityKey};
 pub use errno::Errno;
 pub use id::{FileId, NodeId, RequestSeq, SessionId, ShardId, Slot, Term};

@@ -213,6 +213,9 @@ impl Client {
         }
         if let Some((open, before)) = open.zip(before) {
             open.data.note_own_change(before, &attr);
+            if set.size == Some(0) {
+                open.losses.foreign.lock().note_emptied(&attr);
+            }
         }
         if let Some((scattered, capability)) = compaction {
             let permit = Permit::new(session_state.session.id(), caller.clone(), capability);

@@ -172,6 +172,17 @@ impl Client {
         join_all(unsaved).await.into_iter().flatten().collect()
     }
 
+    /// The files that have lost writes of which no sync or close has told, open or not.
+    pub fn untold_losses(&self) -> Vec<FileId> {
+        self.current().files.written().iter().for_each(|inode| _ = inode.note_if_ended());
+        self.0.losses.untold()
+    }
+
+    /// A `syncfs` has failed for the [`Self::untold_losses`] of these files.
+    pub fn note_told_by_syncfs(&self, files: &[FileId]) {
+        self.0.losses.note_told_by_syncfs(files);
+    }
+
     /// Every later write fails with `EIO`, so that a [`Self::sync_all`] leaves nothing to lose.
     pub fn refuse_writes(&self) {
         self.0.refuses_writes.store(true, SeqCst);
@@ -181,6 +192,7 @@ impl Client {
     pub async fn close(&self) {
         for client in [self].into_iter().chain(self.0.migrator.get().map(|it| &it.client)) {
             *client.0.is_closed.lock().await = true;
+            client.current().files.deregister_saved().await;
             client.session().close().await;
         }
     }

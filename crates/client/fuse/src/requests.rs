@@ -438,8 +438,9 @@ impl Filesystem for Requests {
         });
     }
 
-    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        serve!(self.names, reply, |vfs| vfs.files.sync_all().await);
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        let thread = request.pid();
+        serve!(self.names, reply, |vfs| vfs.files.sync_all(thread).await);
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {

@@ -344,6 +344,10 @@ impl ModelMount {
         self.node.vfs.locks.set(kernel.thread.id, file.handle, lock, None::<Pending<()>>).await
     }
 
+    pub async fn syncfs(&self) -> Result<(), Errno> {
+        self.node.vfs.files.sync_all(self.thread().thread.id).await
+    }
+
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {
         let flushed = self.node.vfs.files.flush(file.handle, 0).await;
         let _unheard = self.node.vfs.files.release(file.handle).await;

@@ -110,6 +110,8 @@ pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
         Activity::Removal => &[" fuse_unlink", " fuse_rename"],
         Activity::Chown => &["chown"],
         Activity::Write => &WRITE_FRAMES,
+        Activity::RingRead => &[" io_read", " __io_read"],
+        Activity::SyncOfAll => &[" ksys_sync", " sync_fs_one_sb"],
     };
     (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
 }

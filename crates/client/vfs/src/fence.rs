@@ -3,7 +3,8 @@
 //! A lock guards more than its own file: a journal, the names in a directory, whatever a script does
 //! under `flock`. So failing the one descriptor is not enough. SQLite would write a journal of stale
 //! pages before it met the error, and the next reader would play that back. A process is fenced for
-//! as long as it may believe that it has the lock, which is until it unlocks or closes the file.
+//! as long as it may believe that it has the lock, which is until it unlocks or closes the file. A mapping
+//! keeps a `flock` or an open-file lock beyond the `close`, and so keeps the fence.
 //!
 //! A store through a mapping comes in nobody's name, and perhaps long after. So while a descriptor is
 //! open through which a fenced process may have stored, no page of its file is written back.
@@ -12,9 +13,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::{Errno, FileId, SessionId};
+use shoal_proto::{Errno, SessionId};
 
-use crate::open::OpenInode;
+use crate::open::{OpenFile, OpenInode};
 use crate::superblock::Superblock;
 use crate::types::Handle;
 
@@ -80,8 +81,8 @@ impl Fence {
         let mut is_tainted = false;
         for open in inode.mappable_for_writing() {
             if open.was_judged_before(now) {
-                let is_fenced = self.is_fenced(open.opener()).await
-                    || self.is_open_to_a_holder(open.file().id()).await;
+                let is_fenced =
+                    self.is_fenced(open.opener()).await || self.is_open_to_a_holder(&open).await;
                 open.judge(now, is_fenced);
             }
             is_tainted |= open.is_fenced();
@@ -89,13 +90,18 @@ impl Fence {
         is_tainted
     }
 
-    /// Whether one who has lost a lock has `file` open too, whoever has opened it.
-    async fn is_open_to_a_holder(&self, file: FileId) -> bool {
-        let processes = &self.sb.processes;
+    /// Whether one who has lost a lock has the file open too, whoever has opened it, or may have inherited its mapping.
+    async fn is_open_to_a_holder(&self, open: &OpenFile) -> bool {
+        let (processes, file) = (&self.sb.processes, open.file().id());
+        let may_map = |holder| {
+            let is_opener = |it: &u32| processes.is_thread_of(*it, open.opener());
+            open.is_only_mapped() && processes.lineage(holder).iter().any(is_opener)
+        };
         let holders = BTreeSet::from_iter(self.lost.lock().handles.iter().map(|it| it.0));
         for holder in holders {
             if !processes.has_ended(holder)
-                && processes.open_files(holder).await.is_none_or(|it| it.contains(&file))
+                && (may_map(holder)
+                    || processes.open_files(holder).await.is_none_or(|it| it.contains(&file)))
                 && self.is_fenced(holder).await
             {
                 return true;
@@ -109,11 +115,16 @@ impl Fence {
     async fn holds_lost_lock(&self, thread: u32) -> bool {
         self.sb.kernel.await_twin_requests().await;
         let lineage = self.sb.processes.lineage(thread);
-        let files = {
+        let opens = {
             let lost = self.lost.lock();
             let of = |&id| lost.handles.range((id, Handle(0))..=(id, Handle(u64::MAX)));
-            BTreeSet::from_iter(lineage.iter().flat_map(of).filter_map(|it| self.lost_file(it.1)))
+            Vec::from_iter(lineage.iter().flat_map(of).filter_map(|it| self.lost_file(it.1)))
         };
+        // A look at who has the mapping could wait for a page fault that waits for this.
+        if opens.iter().any(|open| open.is_only_mapped()) {
+            return true;
+        }
+        let files = BTreeSet::from_iter(opens.iter().map(|open| open.file().id()));
         let open_files = || self.sb.processes.open_files(thread);
         !files.is_empty() && open_files().await.is_none_or(|it| !it.is_disjoint(&files))
             || self.is_heir(&lineage).await
@@ -160,9 +171,8 @@ impl Fence {
         !lost.handles.is_empty()
     }
 
-    /// The file of a handle that is still open, and still has a lost lock.
-    fn lost_file(&self, handle: Handle) -> Option<FileId> {
-        let open = self.sb.files.get(handle).ok()?;
-        open.file().holds_lost_lock().then(|| open.file().id())
+    /// A handle that is still open, and still has a lost lock.
+    fn lost_file(&self, handle: Handle) -> Option<Arc<OpenFile>> {
+        self.sb.files.get(handle).ok().filter(|open| open.file().holds_lost_lock())
     }
 }

@@ -14,7 +14,7 @@ use crate::handles::Handles;
 use crate::handoffs::Handoffs;
 use crate::inodes::Inodes;
 use crate::lookups::Lookups;
-use crate::open::{OpenFile, OpenInode};
+use crate::open::{OpenFile, OpenInode, Paged};
 use crate::ports::{Capability, Kernel, Processes};
 use crate::twin::CopyCache;
 use crate::types::{Ino, InodeReply, Stat, WHOLE_FILE};
@@ -49,6 +49,7 @@ pub(crate) struct Superblock {
     pub users: Users,
     pub lookups: Lookups,
     pub files: Handles<OpenFile>,
+    pub paged: Paged,
     pub handoffs: Handoffs,
     pub copies: CopyCache,
     /// The kernel has given lookups back.
@@ -64,7 +65,7 @@ impl Superblock {
         options: Options,
     ) -> Self {
         let users = Users::new(options.single_user, options.listing_bytes);
-        let (lookups, files, handoffs, copies, forgotten, inodes) = Default::default();
+        let (lookups, files, paged, handoffs, copies, forgotten, inodes) = Default::default();
         Self {
             client,
             kernel,
@@ -73,6 +74,7 @@ impl Superblock {
             users,
             lookups,
             files,
+            paged,
             handoffs,
             copies,
             forgotten,

@@ -8,7 +8,7 @@ mod cache;
 mod write;
 
 pub use cache::{CacheLocks, Effects, Round, Scope};
-pub use write::{Demand, DemandId, Obstacle, Purpose, WriteEffects, WriteLocks};
+pub use write::{Demand, DemandId, EndedWriters, Obstacle, Purpose, WriteEffects, WriteLocks};
 
 /// How many locks of each kind a server's shard has room for.
 pub const LOCK_ROOM: usize = 1 << 20;

@@ -69,6 +69,13 @@ pub struct WriteEffects {
     pub strikes: Vec<(SessionId, u32)>,
 }
 
+/// The registrations of sessions that have ended.
+pub struct EndedWriters {
+    /// With a lock, and so perhaps with unflushed writes.
+    pub holding: Vec<(FileId, SessionId)>,
+    pub idle: Vec<(FileId, SessionId)>,
+}
+
 /// The write locks of the files that have been asked about.
 pub struct WriteLocks {
     last_stamp: Stamp,
@@ -131,14 +138,16 @@ impl WriteLocks {
     }
 
     /// Ends the locks of sessions whose commits the log now refuses, and says whose they were.
-    pub fn fence(&mut self, has_ended: impl Fn(SessionId) -> bool) -> Vec<(FileId, SessionId)> {
+    pub fn fence(&mut self, has_ended: impl Fn(SessionId) -> bool) -> EndedWriters {
         let ended = self.written.iter().filter(|(session, _)| has_ended(**session));
         let ended = Vec::from_iter(
             ended.flat_map(|(session, files)| files.iter().map(|file| (*file, *session))),
         );
+        let (holding, idle) =
+            ended.iter().copied().partition(|(file, session)| self.files[file].is_holder(*session));
         ended.iter().for_each(|(file, session)| self.remove_writer(*file, *session));
         self.recalls.forget(has_ended);
-        ended
+        EndedWriters { holding, idle }
     }
 
     /// Whether a session other than this one holds any of the file. `None` if it is not loaded.

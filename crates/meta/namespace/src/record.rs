@@ -93,6 +93,8 @@ pub enum Record {
     /// From level 5 on. From now on an unlink leaves a count of no links at zero. Release 0.4 wraps it, and all
     /// replicas must write the same row.
     FloorLinks,
+    /// From level 5 on. As `Deregister`, and counts each among its file's lost writers.
+    LoseWriters(Vec<Registration>),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

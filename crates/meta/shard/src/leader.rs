@@ -103,6 +103,8 @@ pub struct Leader {
     pub heat: Heat,
     pub forecast: Forecast,
     pub openers: Openers,
+    /// The end of the log after the last record that deregisters a writer whose session has ended.
+    pub ended_writers_leave_at: u64,
     pub mappers: Mappers,
     pub unlogged_mappers: UnloggedMappers,
     pub changed_ranges: ChangedRanges,
@@ -167,6 +169,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             listings: Listings::default(),
             openers: Openers::default(),
+            ended_writers_leave_at: 0,
             wait_graph: WaitGraph::default(),
             delegations: DelegationRecalls::default(),
             mappers: Mappers::default(),

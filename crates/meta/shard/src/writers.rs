@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use shoal_locks::{Demand, DemandId, Purpose, Scope};
+use shoal_locks::{Demand, DemandId, EndedWriters, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
+use shoal_proto::level::Level;
 use shoal_proto::lock::{Ahead, Generation, LockKey, Recall, WHOLE_FILE};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Answer, FromShard, PAGE_ITEMS};
@@ -30,7 +31,9 @@ impl Turn<'_, '_> {
     /// For an inode in a listing. A `stat` of each is likely to follow, one after another, and would
     /// wait out each dead writer in turn. Probed now, they all have the same deadline.
     pub fn note_listed(&self, reader: &mut Reader, inode: &Inode) {
-        self.offer_lock(reader, inode);
+        if !self.has_uncounted_loss(inode) {
+            self.offer_lock(reader, inode);
+        }
         // One `stat` asks all writers of a shared file at once.
         if inode.writers.others <= 1 && self.has_other_writers(inode, reader.asker.session) {
             reader.listed_writers.extend(self.view().writers(inode));
@@ -155,7 +158,8 @@ impl Turn<'_, '_> {
             let (ended, live): (Vec<_>, Vec<_>) =
                 self.view().writers(inode).into_iter().partition(has_ended);
             self.leader.write_locks.load(file, &live);
-            self.deregister(ended.into_iter().map(|session| (file, session, Generation::LAST)));
+            let holding = ended.into_iter().map(|session| (file, session)).collect();
+            self.deregister_ended(EndedWriters { holding, idle: Vec::new() });
         }
         let demand = Demand { id: DemandId(id.0), file, bytes, spared, purpose };
         holdings.demand = Some((file, demand.id));
@@ -172,10 +176,53 @@ impl Turn<'_, '_> {
     /// The locks end only once this has applied: from then on the log refuses that registration's
     /// commits, one of which may still be on its way.
     pub fn deregister(&mut self, writers: impl Iterator<Item = (FileId, SessionId, Generation)>) {
+        self.log_writers(writers, Record::Deregister);
+    }
+
+    /// Those that held a lock count as lost, which makes other clients' syncs of the file fail.
+    fn deregister_ended(&mut self, EndedWriters { holding, idle }: EndedWriters) {
+        if holding.is_empty() && idle.is_empty() {
+            return;
+        }
+        let for_good = |(file, session)| (file, session, Generation::LAST);
+        let is_counted = self.config.level >= Level::FIVE;
+        let record = if is_counted { Record::LoseWriters } else { Record::Deregister };
+        self.log_writers(holding.into_iter().map(for_good), record);
+        self.deregister(idle.into_iter().map(for_good));
+        self.leader.ended_writers_leave_at = self.leader.log.end();
+    }
+
+    /// Adds the lost writers that the log has yet to count: it hears of those only when their file is asked about.
+    pub fn show_lost_writers(&mut self, id: OpId, inode: &mut Inode) -> Result<(), Blocked> {
+        let is_settled = self.leader.log.has_applied(self.leader.ended_writers_leave_at);
+        let is_counted = is_settled && self.leader.write_locks.knows(inode.attr.file);
+        if is_counted || self.config.level < Level::FIVE {
+            return Ok(());
+        }
+        let mut ended = self.view().writers(inode);
+        ended.retain(|it| self.namespace.fences().has_ended(*it));
+        // Only the records that are on their way tell which of them held no lock.
+        if !is_settled && !ended.is_empty() {
+            return Err(self.block_on(id, Event::Applied));
+        }
+        ended.into_iter().for_each(|it| inode.attr.add_lost_writer(it));
+        Ok(())
+    }
+
+    /// Whether the stored attributes of a file without other writers lack a lost one, and so must not be cached.
+    pub fn has_uncounted_loss(&self, inode: &Inode) -> bool {
+        inode.writers.creator.is_some_and(|it| self.namespace.fences().has_ended(it))
+    }
+
+    fn log_writers(
+        &mut self,
+        writers: impl Iterator<Item = (FileId, SessionId, Generation)>,
+        record: fn(Vec<Registration>) -> Record,
+    ) {
         let writers =
             writers.map(|(file, session, generation)| Registration { file, session, generation });
         for some in Vec::from_iter(writers).chunks(PAGE_ITEMS) {
-            self.leader.log.note(Record::Deregister(some.to_vec()));
+            self.leader.log.note(record(some.to_vec()));
         }
     }
 
@@ -211,7 +258,7 @@ impl Turn<'_, '_> {
         }
         if has_new_fences {
             let ended = locks.fence(|session| self.namespace.fences().has_ended(session));
-            self.deregister(ended.into_iter().map(|(file, it)| (file, it, Generation::LAST)));
+            self.deregister_ended(ended);
         }
     }
 }

@@ -14,7 +14,9 @@ fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> V
         let opened =
             Vec::from_iter(wanted.iter().map(|it| it.0).filter(|_| looker == Looker::Writer));
         let opened = reader.run(&mut cluster, async |client| {
-            join_all(opened.into_iter().map(|file| open_to_write(client, file))).await
+            // An open that can read would have the writer commit before the fault.
+            let root = &Caller::root();
+            join_all(opened.into_iter().map(|file| client.open(root, file, OpenFlags::WRITE))).await
         });
         let phase = cluster.world.rng.u64(1000..2000);
         cluster.world.run_for(phase);

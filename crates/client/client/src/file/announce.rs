@@ -1,14 +1,22 @@
 //! How a writer has the clients that map its file catch up, before its call returns.
 
+use futures_util::future::join_all;
 use shoal_proto::meta::Query;
 use shoal_proto::{Caller, Errno, FileId, level3};
 use tokio::time::Instant;
 
+use super::driver::OpenInode;
 use super::handle::File;
 use crate::Client;
 use crate::connection::unpack;
 
 impl Client {
+    /// As [`File::publish`], for every file.
+    pub async fn publish_all(&self, called: Instant) -> Result<(), Errno> {
+        let all = self.current().files.written();
+        join_all(all.iter().map(|inode| inode.publish(self, called))).await.into_iter().collect()
+    }
+
     /// Returns once the other clients that [map](crate::MappingHold) the file have acknowledged this version,
     /// or have been evicted. Tells whether any are left. It ends a call that began when `called`.
     pub async fn announce(
@@ -41,23 +49,48 @@ impl File {
         self.latest_inode().state.lock().is_mapped_elsewhere()
     }
 
-    /// As [`Client::announce`], for our commits so far. Calls for one version share a request.
+    /// As [`Client::announce`], for all commits that a writer knows of. Any other handle has only ours to tell of.
     pub async fn announce(&self, called: Instant) -> Result<(), Errno> {
         // Also after an eviction, which may have come just after a commit.
         let inode = self.latest_inode();
-        let (ours, grants) =
-            (*inode.data.versions().end(), inode.state.lock().begin_announcement());
-        let Some(grants) = grants.filter(|_| self.is_writable()) else { return Ok(()) };
+        match self.is_writable() {
+            true => inode.announce(&self.client, *inode.data.versions().end(), called).await,
+            false => inode.publish(&self.client, called).await,
+        }
+    }
+
+    /// Returns once other clients' mappings show all that this client has written to the file, through any handle.
+    pub async fn publish(&self, called: Instant) -> Result<(), Errno> {
+        self.latest_inode().publish(&self.client, called).await
+    }
+}
+
+impl OpenInode {
+    /// A client that begins to map the file recalls the write lock, so only those matter that a grant has told of.
+    async fn publish(&self, client: &Client, called: Instant) -> Result<(), Errno> {
+        if !self.state.lock().is_mapped_elsewhere() {
+            return Ok(());
+        }
+        if !self.note_if_ended() {
+            let _told_to_writers = self.commit(None).await;
+        }
+        let version = self.state.lock().own_version();
+        self.announce(client, version, called).await
+    }
+
+    /// Calls for one version share a request.
+    async fn announce(&self, client: &Client, version: u64, called: Instant) -> Result<(), Errno> {
+        let Some(grants) = self.state.lock().begin_announcement() else { return Ok(()) };
         let (version, told) = {
-            let mut latest = inode.announced.lock();
-            if latest.0 < ours {
-                *latest = (ours, Default::default());
+            let mut latest = self.announced.lock();
+            if latest.0 < version {
+                *latest = (version, Default::default());
             }
             latest.clone()
         };
         let tell = async || {
-            if !self.client.announce(self.id(), version, called).await? {
-                inode.state.lock().on_no_mappers(grants);
+            if !client.announce(self.file, version, called).await? {
+                self.state.lock().on_no_mappers(grants);
             }
             Ok(())
         };

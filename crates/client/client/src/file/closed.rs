@@ -37,6 +37,10 @@ impl Closed {
         if std::mem::take(&mut self.has_grown) && self.ticks_waited < MOST_TICKS {
             return HashMap::default();
         }
+        self.take()
+    }
+
+    pub fn take(&mut self) -> HashMap<FileId, Generation> {
         std::mem::take(self).files
     }
 }

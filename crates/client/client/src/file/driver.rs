@@ -83,6 +83,7 @@ impl OpenInode {
         held: HeldBytes,
         losses: Arc<LossHistory>,
     ) -> Self {
+        losses.foreign.lock().add_own_session(common.connection.session.id());
         Self {
             file: attr.file,
             data: FileData::new(&common.connection.data, attr, None),

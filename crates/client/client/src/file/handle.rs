@@ -5,6 +5,7 @@
 //! acts in the present session, or fails.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use shoal_file_data::Caching;
@@ -71,11 +72,18 @@ impl OpenFlags {
 /// errors reach nobody.
 ///
 /// If the file's unflushed writes are lost, every handle that is open by then fails until it is closed.
+/// So does the next sync through any handle, unless a sync or a close has reported the loss.
 pub struct File {
     pub(super) client: Client,
     pub(super) flags: OpenFlags,
     pub(super) attr: Attr,
     pub(super) is_new: bool,
+    /// Whether its sync also reports a loss that a close has.
+    distrusts_closes: bool,
+    /// One was silent at its open, and it has yet to write.
+    pub(super) is_behind_a_silent_writer: AtomicBool,
+    /// Since it last took one.
+    pub(super) was_refused_a_lock: AtomicBool,
     pub(super) lock_budget: Option<Budget>,
     pub(super) pattern: Mutex<Pattern>,
     state: Mutex<HandleState>,
@@ -87,6 +95,8 @@ struct HandleState {
     binding: Arc<Binding>,
     /// The file's losses that are not this handle's to tell.
     earlier: LossCount,
+    /// The same for its count of lost writers.
+    lost_writers: u64,
     /// An eviction took its locks or its unflushed writes. It then fails for good: what the program
     /// has read under the lock may be out of date, and what it would write is the second half of
     /// something whose first half is gone.
@@ -114,8 +124,27 @@ impl File {
     ) -> Self {
         client.begin_reporting(&attr, &binding.permit.caller, flags.rights);
         let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
-        let state = Mutex::new(HandleState { binding, earlier, is_evicted: false, write_backs: 0 });
-        Self { client, flags, attr, is_new, lock_budget: None, pattern: Mutex::default(), state }
+        let lost_writers = binding.inode.losses.foreign.lock().hear(&attr);
+        let state = Mutex::new(HandleState {
+            binding,
+            earlier,
+            lost_writers,
+            is_evicted: false,
+            write_backs: 0,
+        });
+        let (distrusts_closes, was_refused_a_lock, lock_budget, pattern) = Default::default();
+        Self {
+            client,
+            flags,
+            attr,
+            is_new,
+            distrusts_closes,
+            is_behind_a_silent_writer: false.into(),
+            was_refused_a_lock,
+            lock_budget,
+            pattern,
+            state,
+        }
     }
 
     pub fn id(&self) -> FileId {
@@ -182,6 +211,16 @@ impl File {
         self.is_writable() && (is_failing || self.losses() > self.state.lock().earlier.total())
     }
 
+    /// Whether the file has lost writes of which only a close has told.
+    pub fn has_loss_told_by_close(&self) -> bool {
+        self.bound().inode.losses.unsynced().is_some_and(|it| it.is_told_by_close)
+    }
+
+    /// Has the next sync report such a loss too. A gateway closes files where it has nobody to tell.
+    pub fn distrust_closes(&mut self) {
+        self.distrusts_closes = true;
+    }
+
     /// Whether its owner takes a lock for held that was taken through this handle, lost or not.
     pub fn holds_lock(&self) -> bool {
         self.bound().holds_locks()
@@ -237,6 +276,35 @@ impl File {
         state.earlier.evictions = evictions;
         state.is_evicted |= told < evictions && self.is_writable();
         if told < evictions { Err(Errno::Io) } else { Ok(()) }
+    }
+
+    /// The last step of a sync's `outcome`: it fails for any loss that is still to be reported.
+    pub(super) async fn tell_by_sync(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
+        let inode = self.latest_inode();
+        Box::pin(inode.write_off()).await;
+        let due =
+            inode.losses.unsynced().filter(|it| self.distrusts_closes || !it.is_told_by_close);
+        let outcome = outcome.and(due.map_or(Ok(()), |it| Err(it.errno)));
+        outcome.inspect_err(|_| inode.losses.note_told_by_sync())
+    }
+
+    /// Whether `attr` or earlier attributes tell of another client's lost writes, of which this handle did not know.
+    pub(super) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> bool {
+        let HandleState { binding, lost_writers, .. } = &mut *self.state.lock();
+        let mut losses = binding.inode.losses.foreign.lock();
+        attr.inspect(|it| _ = losses.hear(it));
+        losses.tell(lost_writers)
+    }
+
+    /// The last step of a close's `outcome`.
+    pub(super) async fn tell_by_close(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
+        if outcome.is_err() {
+            let inode = self.latest_inode();
+            // Or the loss would be noted only later, and pass for another.
+            Box::pin(inode.write_off()).await;
+            inode.losses.note_told_by_close();
+        }
+        outcome
     }
 
     /// What the present session has of the file, through any handle. Asks nobody.

@@ -1,7 +1,7 @@
 //! The locks that a session may have on one file, and the handle through which each was taken.
 //!
-//! An owner's name may be used again before the handle that it first stood for is closed: the kernel
-//! names an open file after its address, and tells of its end late. So a close ends only the bytes
+//! An owner may lock through a new handle before an earlier one is closed, since the kernel tells of a
+//! handle's end late. So a close ends only the bytes
 //! that were last locked through that handle, and comes out the same before or after the next lock.
 
 use std::collections::BTreeSet;

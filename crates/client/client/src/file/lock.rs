@@ -1,18 +1,25 @@
-//! `flock` and `fcntl` locks. The file's `locker` sets them; here they are tied to the file's bytes.
+//! `flock` and `fcntl` locks. The file's `locker` sets them; here they are tied to the bytes that they guard.
+//!
+//! A lock may guard any file, as a lock file does. So the session commits all its writes before a lock ends, and the
+//! next holder finds them whatever becomes of this client.
 
 mod deadlock;
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use shoal_proto::Errno;
+use futures_util::future::join_all;
+use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
+use shoal_proto::{Attr, Errno, FileId};
 
 use super::driver::OpenInode;
 use super::handle::File;
 use super::held::{HandleId, Turn};
 use super::locker::{Asker, Locker};
-use super::table::Binding;
+use super::table::{Binding, OpenFiles};
 use crate::budget::Budget;
 
 impl File {
@@ -37,14 +44,39 @@ impl File {
         let binding = loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
             let locked = binding.lock(self.turn(&binding.inode, lock).await?, lock).await;
+            self.was_refused_a_lock.fetch_or(locked == Err(Errno::WouldBlock), Relaxed);
             // One that was granted unheard has ended with its session, and has guarded nothing.
             if locked.is_ok() || !binding.has_ended() {
                 break locked.and(Ok(binding))?;
             }
         };
-        self.catch_up().await?;
+        let attr = self.ask_live_writers().await?;
+        // One who takes over from an evicted holder starts from the file as it is, like one who opens it now.
+        let is_whole =
+            lock.family == LockFamily::Flock || lock.first == 0 && lock.last >= MAX_FILE_BYTES - 1;
+        if self.was_refused_a_lock.swap(false, Relaxed) || is_whole {
+            self.learn_of_lost_writers(attr.as_ref());
+        }
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
+    }
+
+    /// Brings the size up to what others have written, for one who has just taken a lock. A silent writer holds
+    /// up the reads under that lock, and not the lock.
+    async fn ask_live_writers(&self) -> Result<Option<Attr>, Errno> {
+        if self.present().is_some_and(|inode| inode.is_sole_writer()) {
+            return Ok(None);
+        }
+        let node = Box::pin(self.client.ask_live_writers(&self.caller(), self.id())).await?;
+        Ok(node.map(|it| it.attr))
+    }
+
+    /// For a close, after which the handle's locks may end in the background. Commits must not delay that, since
+    /// the program takes its locks for free by then.
+    pub async fn commit_guarded_files(&self) {
+        if self.holds_lock() {
+            Box::pin(self.bound().files.commit_others(self.id())).await;
+        }
     }
 
     /// As [`Self::try_lock`], but waits. Fails with `EINTR`, and without the lock, if `cancelled`
@@ -93,7 +125,7 @@ impl File {
                 continue;
             };
             let (turn, range) = (self.turn(&inode, lock).await?, lock.first..=lock.last);
-            result = result.and(inode.unlock(asker, &turn, range).await);
+            result = result.and(inode.unlock(&files, asker, &turn, range).await);
         }
         result
     }
@@ -129,13 +161,14 @@ impl Binding {
         let range = lock.first..=lock.last;
         // Turning an exclusive lock into a shared one lets readers in.
         if lock.mode == LockMode::Shared && turn.overlaps(&range) {
+            Box::pin(self.files.commit_others(self.inode.file)).await;
             let _told_to_writers = self.inode.commit(None).await;
         }
         let result = self.inode.locks.set(self.asker(true), &turn, lock).await;
         // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
         // want the file alone would wait for each other for ever.
         if result == Err(Errno::WouldBlock) && lock.family == LockFamily::Flock {
-            self.inode.unlock(self.asker(true), &turn, range).await?;
+            self.inode.unlock(&self.files, self.asker(true), &turn, range).await?;
         }
         result
     }
@@ -150,23 +183,39 @@ impl Binding {
         for owner in self.inode.locks.held.owners(self.handle) {
             let turn = self.inode.locks.held.turn(owner).await;
             for range in turn.free_of_others(self.handle) {
-                result = result
-                    .and(Box::pin(self.inode.unlock(self.asker(is_awaited), &turn, range)).await);
+                let unlock = self.inode.unlock(&self.files, self.asker(is_awaited), &turn, range);
+                result = result.and(Box::pin(unlock).await);
             }
         }
         result
     }
 }
 
+impl OpenFiles {
+    /// Tasks do it, since a commit that is dropped loses its writes.
+    pub(super) async fn commit_others(&self, locked: FileId) {
+        let commit = |inode: Arc<OpenInode>| {
+            inode.connection().runtime.clone().spawn(async move { inode.commit(None).await })
+        };
+        let unsettled =
+            self.written().into_iter().filter(|it| it.file != locked && it.is_unsettled());
+        let _told_to_writers = join_all(unsettled.map(commit)).await;
+    }
+}
+
 impl OpenInode {
     async fn unlock(
         &self,
+        files: &OpenFiles,
         asker: Asker<'_>,
         turn: &Turn<'_>,
         range: RangeInclusive<u64>,
     ) -> Result<(), Errno> {
         if !turn.overlaps(&range) {
             return Ok(());
+        }
+        if asker.is_awaited {
+            Box::pin(files.commit_others(self.file)).await;
         }
         let _told_to_writers = self.commit(None).await;
         let ((family, owner), (first, last)) = (turn.owner, range.into_inner());

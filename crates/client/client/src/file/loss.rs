@@ -1,24 +1,85 @@
-//! A loss of unflushed writes belongs to the handles that were open when it happened.
+//! A loss of unflushed writes belongs to the handles that were open when it happened, and to the next sync.
 //!
 //! Each file counts its losses, and each handle remembers the count at its open. The count is the
 //! client's and not a session's: a handle may lie idle in one session while the next loses writes.
+//!
+//! Invariant: every loss passes through [`LossHistory::note`], and stays on record until a sync has reported it,
+//! whether or not the file is still open. A mapping's stores are lost after the last `close`, and an NFS gateway
+//! syncs through another descriptor than it wrote through.
+//!
+//! A sync covers other clients' writes too. So it fails, once for each handle, if another client has been evicted
+//! with a write lock on the file while the handle was open.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use shoal_proto::{Errno, FileId, HashMap};
+use shoal_proto::{Attr, Errno, FileId, HashMap, SessionId};
 use tokio::sync::Notify;
+
+/// Of how many files a loss is kept for the next sync.
+const MOST_UNSYNCED: usize = 1 << 18;
 
 /// The histories of all files that are open.
 #[derive(Default)]
 pub struct Losses {
     files: Mutex<HashMap<FileId, Weak<LossHistory>>>,
+    unsynced: Mutex<BTreeMap<FileId, Unsynced>>,
     /// Told of each loss.
     pub noted: Notify,
 }
 
+/// A file's latest loss, which no `fsync` has reported.
+#[derive(Clone, Copy)]
+pub struct Unsynced {
+    pub errno: Errno,
+    pub is_told_by_close: bool,
+    is_told_by_syncfs: bool,
+}
+
+/// What a file's attributes have told of other clients' evictions since its first open here.
+#[derive(Default)]
+pub struct ForeignLosses {
+    /// The most lost writers that any attributes have counted.
+    heard: u64,
+    /// That count as of the latest that was not ours.
+    foreign: u64,
+    /// That count when we last emptied the file. Nobody misses the writes from before.
+    emptied: u64,
+    /// In which the file has been open here. We know ourselves what those have lost.
+    own_sessions: Vec<SessionId>,
+}
+
+impl ForeignLosses {
+    pub fn add_own_session(&mut self, session: SessionId) {
+        self.own_sessions.push(session);
+        self.own_sessions.dedup();
+    }
+
+    /// Returns the count of lost writers so far.
+    pub fn hear(&mut self, attr: &Attr) -> u64 {
+        if let Some(lost) = attr.lost_writers.as_ref().filter(|it| it.count > self.heard) {
+            if lost.count > self.heard + 1 || !self.own_sessions.contains(&lost.latest) {
+                self.foreign = lost.count;
+            }
+            self.heard = lost.count;
+        }
+        self.heard
+    }
+
+    pub fn note_emptied(&mut self, attr: &Attr) {
+        self.emptied = self.emptied.max(attr.lost_writers.as_ref().map_or(0, |it| it.count));
+    }
+
+    /// Whether there is a loss to report to one who `knows` of that many lost writers, and who then knows of it.
+    pub fn tell(&self, knows: &mut u64) -> bool {
+        self.foreign > std::mem::replace(knows, self.heard).max(self.emptied)
+    }
+}
+
 pub struct LossHistory {
     count: Mutex<LossCount>,
+    pub foreign: Mutex<ForeignLosses>,
     file: FileId,
     all: Arc<Losses>,
 }
@@ -42,11 +103,39 @@ impl Losses {
     pub fn of(self: &Arc<Self>, file: FileId) -> Arc<LossHistory> {
         let mut files = self.files.lock();
         files.get(&file).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let history =
-                Arc::new(LossHistory { count: Mutex::default(), file, all: self.clone() });
+            let (count, foreign) = Default::default();
+            let history = Arc::new(LossHistory { count, foreign, file, all: self.clone() });
             files.insert(file, Arc::downgrade(&history));
             history
         })
+    }
+
+    /// The files that have lost writes of which no sync or close has told.
+    pub fn untold(&self) -> Vec<FileId> {
+        let is_untold = |it: &Unsynced| !it.is_told_by_close && !it.is_told_by_syncfs;
+        self.unsynced.lock().iter().filter(|it| is_untold(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// Each file's own next `fsync` still fails.
+    pub fn note_told_by_syncfs(&self, files: &[FileId]) {
+        let mut unsynced = self.unsynced.lock();
+        for file in files {
+            unsynced.entry(*file).and_modify(|it| it.is_told_by_syncfs = true);
+        }
+    }
+
+    fn keep(&self, file: FileId, errno: Errno) {
+        let mut unsynced = self.unsynced.lock();
+        if unsynced.len() >= MOST_UNSYNCED {
+            unsynced.retain(|_, it| !it.is_told_by_close);
+            while unsynced.len() > MOST_UNSYNCED / 2 {
+                unsynced.pop_first().inspect(|(file, _)| {
+                    tracing::error!(inode = file.0, "writes are lost, and no sync will tell");
+                });
+            }
+        }
+        unsynced
+            .insert(file, Unsynced { errno, is_told_by_close: false, is_told_by_syncfs: false });
     }
 }
 
@@ -57,13 +146,30 @@ impl LossHistory {
 
     pub fn note(&self, loss: Loss) {
         let mut count = self.count.lock();
-        match loss {
-            Loss::Eviction => count.evictions += 1,
+        let errno = match loss {
+            Loss::Eviction => {
+                count.evictions += 1;
+                Errno::Io
+            }
             Loss::Failure(errno) => {
                 (count.failures, count.latest_failure) = (count.failures + 1, Some(errno));
+                errno
             }
-        }
+        };
+        self.all.keep(self.file, errno);
         self.all.noted.notify_waiters();
+    }
+
+    pub fn unsynced(&self) -> Option<Unsynced> {
+        self.all.unsynced.lock().get(&self.file).copied()
+    }
+
+    pub fn note_told_by_sync(&self) {
+        self.all.unsynced.lock().remove(&self.file);
+    }
+
+    pub fn note_told_by_close(&self) {
+        self.all.unsynced.lock().entry(self.file).and_modify(|it| it.is_told_by_close = true);
     }
 }
 

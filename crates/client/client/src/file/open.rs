@@ -1,12 +1,14 @@
 //! Opening and creating regular files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use shoal_proto::level::Level;
 use shoal_proto::lock::Releases;
 use shoal_proto::meta::{Change, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
+use tokio::time::Instant;
 
 use super::handle::{File, OpenFlags};
 use super::table::Binding;
@@ -161,8 +163,9 @@ impl Client {
             file.catch_up().await?;
         }
         if flags.truncate {
-            let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+            let (empty, called) = (SetAttr { size: Some(0), ..SetAttr::default() }, Instant::now());
             file.attr = Box::pin(file.set_attr(empty)).await?;
+            Box::pin(self.announce(file.id(), file.attr.version, called)).await?;
         }
         Ok(Opening::File(file))
     }
@@ -175,7 +178,7 @@ impl Client {
         &self,
         Start { session_state, censuses }: Start,
         caller: &Caller,
-        Node { mut attr, opened, .. }: Node,
+        Node { mut attr, opened, passed_over, .. }: Node,
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
@@ -183,10 +186,14 @@ impl Client {
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
         }
+        // An open that cannot read asks no writer, so any may be silent.
+        let is_behind =
+            !passed_over.is_empty() || flags.rights == Rights::WRITE && opened.has_writers;
         let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
         let reopening = binding.permit.reopening();
         let file = File::new(self.clone(), binding, attr, flags, is_new);
+        file.is_behind_a_silent_writer.store(is_behind, Relaxed);
         // A census may have had it reaped since the shard answered, or since the answer was cached.
         if file.attr.links == 0 || self.censuses() != censuses {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;

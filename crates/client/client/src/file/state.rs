@@ -49,6 +49,8 @@ pub struct FileState {
     is_private: bool,
     /// No version up to this needs to be announced.
     unmapped_through: u64,
+    /// That of the session's latest commit of writes.
+    own_version: u64,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -95,6 +97,7 @@ impl FileState {
             is_near_quota: false,
             mapped_grants: 0..0,
             unmapped_through: 0,
+            own_version: 0,
             is_recalled: false,
             has_closed: false,
         }
@@ -277,7 +280,7 @@ impl FileState {
     /// Takes what a commit's answer says. Writes that wait behind that commit are not counted in it.
     pub fn on_committed(&mut self, version: u64, left: BytesLeft, settled: Known) {
         self.allowance.settle_commit(self.coming, left, settled);
-        self.is_near_quota = false;
+        (self.is_near_quota, self.own_version) = (false, version);
         if self.is_private {
             self.unmapped_through = version;
         }
@@ -296,6 +299,10 @@ impl FileState {
     /// What to give to [`Self::on_no_mappers`], unless no other client can have mapped the file.
     pub fn begin_announcement(&self) -> Option<u64> {
         (!self.is_private).then_some(self.mapped_grants.end)
+    }
+
+    pub fn own_version(&self) -> u64 {
+        self.own_version
     }
 
     pub fn needs_announcing(&self, version: u64) -> bool {

@@ -1,15 +1,17 @@
 //! Which files a session has open, and what it has to do for them by the clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
-use shoal_proto::meta::{Opened, PAGE_ITEMS};
+use shoal_proto::meta::{Opened, PAGE_ITEMS, Query};
 use shoal_proto::quota::BytesLeft;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::closed::Closed;
 use super::driver::{Common, OpenInode, ShardLink};
@@ -209,6 +211,18 @@ impl OpenFiles {
             }
             written.into_iter().for_each(|inode| self.tidy(inode));
         }
+    }
+
+    /// Before the session is ended on purpose. Or the shards would take its saved files for ones that have lost writes.
+    pub async fn deregister_saved(&self) {
+        let mut saved = self.table.lock().closed.take();
+        saved.extend(self.written().iter().filter_map(|it| Some((it.file, it.leave_if_saved()?))));
+        let shards = BTreeSet::from_iter(saved.keys().map(|it| it.shard()));
+        self.deregister(saved);
+        // A release has no answer, so a question follows it.
+        let (connection, root) = (&self.common.connection, Caller::root());
+        let ask = |shard| connection.query(shard, &root, Query::IsSilent(connection.session.id()));
+        let _else_taken_for_lost = timeout(LEASE, join_all(shards.into_iter().map(ask))).await;
     }
 
     /// If this is lost, the next to want one of the files has the shard ask.

@@ -178,13 +178,19 @@ impl File {
         written.await.inspect_err(|errno| self.lose(*errno))
     }
 
-    /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far.
+    /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far. It waits for a
+    /// silent one. It gives `EIO` once if one has been evicted since the open.
     pub async fn sync(&self) -> Result<(), Errno> {
-        self.save().await?;
-        match self.present().is_some_and(|inode| inode.is_sole_writer()) {
-            true => Ok(()),
-            false => self.ask_writers().await,
+        self.tell_by_sync(self.save().await).await?;
+        let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) {
+            true => None,
+            false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
+        };
+        if self.learn_of_lost_writers(attr.as_ref()) {
+            tracing::warn!(file = %self.id(), "a sync has failed, as another writer was evicted");
+            return Err(Errno::Io);
         }
+        Ok(())
     }
 
     /// Makes all of this client's writes to the file durable and visible, together.
@@ -204,12 +210,19 @@ impl File {
 
     /// What closing one descriptor does: as [`Self::save`], unless the file is open only to read.
     pub async fn flush(&self) -> Result<(), Errno> {
+        self.commit_guarded_files().await;
+        self.tell_by_close(self.flush_ending(false).await).await
+    }
+
+    /// As [`Self::flush`], where no program hears of the outcome.
+    pub async fn flush_unheard(&self) -> Result<(), Errno> {
         self.flush_ending(false).await
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.
     pub async fn close(self) -> Result<(), Errno> {
-        self.flush_ending(true).await.and(self.end_locks().await)
+        self.commit_guarded_files().await;
+        self.tell_by_close(self.flush_ending(true).await).await.and(self.end_locks().await)
     }
 
     async fn flush_ending(&self, is_closing: bool) -> Result<(), Errno> {
@@ -314,6 +327,10 @@ impl File {
             if binding.has_ended() {
                 self.note_eviction();
                 return Err(Errno::Io);
+            }
+            // A job that restarts and waits out its dead predecessor is like one that opens the file only now.
+            if self.is_behind_a_silent_writer.swap(false, SeqCst) {
+                self.learn_of_lost_writers(None);
             }
             return Ok(start);
         }

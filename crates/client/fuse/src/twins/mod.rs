@@ -193,9 +193,9 @@ impl Filesystem for Requests {
     ) {
         match handle {
             OWN_HANDLE => reply.ok(),
-            _ => self
-                .dispatcher
-                .serve(reply, move |vfs| async move { vfs.files.release(Handle(handle.0)).await }),
+            _ => self.dispatcher.serve(reply, move |vfs| async move {
+                vfs.files.release_twin(Handle(handle.0)).await
+            }),
         }
     }
 }

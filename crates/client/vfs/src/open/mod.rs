@@ -5,10 +5,11 @@
 //! file's twin, where the kernel allows one.
 //!
 //! This file and `opens` know who has what open. `pages` keeps the kernel's size and pages right, with the help of `size`,
-//! and `io` makes a handle's changes.
+//! `paged` does so for all files at a lock, and `io` makes a handle's changes.
 
 mod io;
 mod opens;
+mod paged;
 mod pages;
 mod size;
 
@@ -17,12 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use shoal_client::{Charge, Client, File, Loan, MappingHold, RunHold, Withdrawal};
-use shoal_proto::{Errno, FileId, Rights, SessionId};
+use shoal_proto::{Errno, FileId, HashMap, Rights, SessionId};
 use tokio::sync::OnceCell;
 
 use self::opens::Opens;
+pub use self::paged::Paged;
 use self::size::Resizer;
 use crate::cached::CachedCell;
 use crate::ports::Kernel;
@@ -90,6 +92,8 @@ struct State {
     run: Option<RunHold>,
     /// The process that last locked through it, or zero.
     locker: u32,
+    /// For each of the kernel's names of an `fcntl` lock's owner that has locked through it, the name to go by.
+    lock_owners: HashMap<u64, u64>,
     /// A `close` of it has reported that writes are lost.
     has_told: bool,
     /// A process that has lost a lock has had the descriptor, and may have stored through it.
@@ -103,8 +107,15 @@ struct State {
 enum Stage {
     AwaitsTwin,
     Both,
-    /// One of the two has been released. They come by different connections, in any order.
-    HalfReleased,
+    /// They come by different connections, in any order.
+    Released(Half),
+}
+
+/// One of those two files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Half {
+    Descriptor,
+    Twin,
 }
 
 /// What a descriptor's writes have shown of it, where their flags could not be seen.
@@ -255,6 +266,7 @@ impl OpenFile {
         let Opening { file, thread, flags, is_fenced, charge, run } = opening;
         let (stage, judged_in) = (Stage::AwaitsTwin, file.session());
         let is_mappable = open_flags(flags).rights.contains(Rights::READ | Rights::WRITE);
+        let (locker, lock_owners, has_told) = Default::default();
         let open = Arc::new(Self {
             handle,
             file,
@@ -262,7 +274,7 @@ impl OpenFile {
             opener: thread,
             access: flags & libc::O_ACCMODE,
             mappable_since: is_mappable.then_some(judged_in),
-            state: State { stage, run, locker: 0, has_told: false, is_fenced, judged_in }.into(),
+            state: State { stage, run, locker, lock_owners, has_told, is_fenced, judged_in }.into(),
             appends: Mutex::default(),
             _charge: charge,
         });
@@ -286,12 +298,16 @@ impl OpenFile {
         self.opener
     }
 
-    pub fn appends(&self) -> parking_lot::MutexGuard<'_, AppendHistory> {
+    pub fn appends(&self) -> MutexGuard<'_, AppendHistory> {
         self.appends.lock()
     }
 
     pub fn note_locker(&self, process: u32) {
         self.state.lock().locker = process;
+    }
+
+    pub fn lock_owners(&self) -> MappedMutexGuard<'_, HashMap<u64, u64>> {
+        MutexGuard::map(self.state.lock(), |it| &mut it.lock_owners)
     }
 
     /// Those from whom a process may have inherited this handle's locks.
@@ -316,12 +332,17 @@ impl OpenFile {
         self.file.has_lost_writes() && !self.state.lock().has_told
     }
 
+    /// Whether only mappings keep it. That holds for sure once the twin's queued requests have been begun.
+    pub fn is_only_mapped(&self) -> bool {
+        self.state.lock().stage == Stage::Released(Half::Descriptor)
+    }
+
     /// Returns whether that was the handle's last release.
-    pub fn release(&self) -> bool {
+    pub fn release(&self, half: Half) -> bool {
         let (stage, _run) = {
             let mut state = self.state.lock();
             // The twin's file outlives the program's, so either release shows that a program has ended.
-            (std::mem::replace(&mut state.stage, Stage::HalfReleased), state.run.take())
+            (std::mem::replace(&mut state.stage, Stage::Released(half)), state.run.take())
         };
         self.inode.opens.release(self.handle, stage != Stage::Both);
         stage != Stage::Both

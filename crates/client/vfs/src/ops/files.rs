@@ -11,12 +11,13 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::NewNode;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
 use shoal_proto::{Caller, Errno, FileId, Kind, Rights};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::locks;
 use crate::fence::Fence;
 use crate::lookups::Retry;
-use crate::open::{OpenFile, Opening};
+use crate::open::{Half, OpenFile, Opening};
+use crate::ports::Activity;
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Dentry, Handle, Ino, InodeReply, OpenReply, Thread, WHOLE_FILE, open_flags};
@@ -25,6 +26,8 @@ use crate::{prefetch, replies};
 
 /// Beyond so many unsaved files, only the log names them.
 const MOST_NAMED: usize = 100;
+/// `O_LARGEFILE` as the kernel has it. In the C library of a 64-bit program it is zero.
+const LARGE_FILE: i32 = rustix::fs::OFlags::LARGEFILE.bits() as i32;
 
 pub struct Files {
     sb: Arc<Superblock>,
@@ -40,7 +43,8 @@ impl Files {
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino, flags: i32) -> Result<OpenReply, Errno> {
-        let (sb, caller) = (&*self.sb, Request::begin_open(&self.sb, thread, flags).await?.caller);
+        let (sb, request) = (&*self.sb, Request::begin_open(&self.sb, thread, flags).await?);
+        let caller = &request.caller;
         // An alias would have pages of its own. This has the kernel walk the path again.
         let (file, how) = (ino.own_file().ok_or(Errno::Stale)?, open_flags(flags));
         if how.rights.contains(Rights::WRITE) {
@@ -52,13 +56,17 @@ impl Files {
             true => Some(Box::pin(sb.client.hold_program(file)).await?),
             false => None,
         };
-        let (charge, file) = match sb.handoffs.take(thread.id, caller.uid, file, how.rights) {
+        let (charge, mut file) = match sb.handoffs.take(thread.id, caller.uid, file, how.rights) {
             Some(handoff) => (handoff.charge, handoff.file),
             None => (
                 sb.users.get(caller.uid).charge_handle()?,
-                sb.client.open(&caller, file, how).await?,
+                sb.client.open(caller, file, how).await?,
             ),
         };
+        // One who opens files by their handles is a gateway, whose clients never hear of a `close`.
+        if file.has_loss_told_by_close() && !Box::pin(request.is_by_name(ino)).await {
+            file.distrust_closes();
+        }
         self.install((thread.id, caller.uid), file, flags, charge, run).await
     }
 
@@ -109,16 +117,32 @@ impl Files {
         flushed.and(locks::end_all_of(&self.sb, &open, process).await)
     }
 
-    /// Comes after the last `close`, and from the twin after the last `munmap` too. Nobody waits for it.
+    /// Comes after the last `close`. Nobody waits for it.
     pub async fn release(&self, handle: Handle) -> Result<(), Errno> {
-        if !self.sb.files.get(handle)?.release() {
+        self.release_half(handle, Half::Descriptor).await
+    }
+
+    /// Comes from the twin, after the last `close` and the last `munmap`.
+    pub async fn release_twin(&self, handle: Handle) -> Result<(), Errno> {
+        self.release_half(handle, Half::Twin).await
+    }
+
+    async fn release_half(&self, handle: Handle, half: Half) -> Result<(), Errno> {
+        if !self.sb.files.get(handle)?.release(half) {
             return Ok(());
         }
         let open = self.sb.files.remove(handle)?;
         self.sb.processes.record_locks(handle, None);
-        let flushed = open.file().flush().await;
+        let flushed = open.file().flush_unheard().await;
         self.check_saved(&open);
-        flushed.and(open.drop_lost_pages().await)
+        // The handle keeps the file among those that a `syncfs` waits for, and its locks end only after this.
+        let mut published = Box::pin(open.file().publish(Instant::now())).await;
+        // A mapping may have kept them long after the last `close`.
+        if open.file().holds_lock() && open.inode().has_pages() {
+            open.file().commit_guarded_files().await;
+            published = published.and(Box::pin(self.sb.paged.publish_stores()).await);
+        }
+        flushed.and(published).and(open.drop_lost_pages().await)
     }
 
     /// As `fsync`. It also brings other clients' writes.
@@ -140,12 +164,22 @@ impl Files {
         open.file().seek(from, sought).await
     }
 
-    /// As `syncfs`. It also fails for writes that were lost earlier, until a `close` has told of them.
-    pub async fn sync_all(&self) -> Result<(), Errno> {
+    /// As `syncfs`. It also fails for writes that were lost earlier: until a `close` has told of them, and once if
+    /// the file has been closed without a word.
+    pub async fn sync_all(&self, thread: u32) -> Result<(), Errno> {
+        // Looked for first too, so that all calls fail that overlap.
+        let (client, called) = (&self.sb.client, Instant::now());
+        let had_losses = !client.untold_losses().is_empty();
         let is_written_back = self.write_back_all(CALL_TIMEOUT).await.is_empty();
-        let unsaved = self.sb.client.sync_all(CALL_TIMEOUT).await;
-        let has_losses = self.sb.files.all().iter().any(|open| open.has_untold_losses());
-        (is_written_back && unsaved.is_empty() && !has_losses).then_some(()).ok_or(Errno::Io)
+        let is_saved = client.sync_all(CALL_TIMEOUT).await.is_empty();
+        let is_published = client.publish_all(called).await.is_ok();
+        let is_open_and_lost = self.sb.files.all().iter().any(|open| open.has_untold_losses());
+        let untold = client.untold_losses();
+        if !untold.is_empty() && !self.sb.processes.waits_in(thread, Activity::SyncOfAll).await {
+            client.note_told_by_syncfs(&untold);
+        }
+        let has_losses = had_losses || is_open_and_lost || !untold.is_empty();
+        (is_written_back && is_saved && is_published && !has_losses).then_some(()).ok_or(Errno::Io)
     }
 
     /// For a mount that stops: commits what has been written or stored so far, and has every later write fail.
@@ -216,7 +250,14 @@ impl Files {
         if is_mappable {
             inode.expect_writable_mappings(&sb.copies);
         }
+        if let Some(twin) = inode.twin().filter(|_| flags & LARGE_FILE == 0) {
+            Box::pin(twin.suit_small_offsets(file.attr().size)).await?;
+        }
         inode.drop_older_pages(file.attr()).await?;
+        // The kernel fetches no page past the size that an earlier mapping has given the twin.
+        if is_mappable && inode.twin().is_some_and(|it| it.has_pages()) {
+            Box::pin(inode.hold_mapping(&file)).await?;
+        }
         let is_fenced = is_mappable && self.fence.is_fenced(thread).await;
         let twin = inode.twin().map(|it| it.id());
         let opening = Opening { file, thread, flags, is_fenced, charge, run };

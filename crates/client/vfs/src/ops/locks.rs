@@ -1,5 +1,9 @@
 //! `flock` and `fcntl` locks. The shards decide who has them. The kernel keeps no record, so
 //! ending them on `close`, and ending a wait on a signal, fall to the daemon.
+//!
+//! The kernel names the owner of a `flock` or an open-file lock after the address of its `struct file`. A mapping
+//! keeps the lock and not that structure, whose address the next open then gets. So those locks go by the number
+//! of their handle, which is never used again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +38,7 @@ impl Locks {
     pub async fn test(&self, handle: Handle, lock: FileLock) -> Result<FileLock, Errno> {
         let open = self.sb.files.get(handle)?;
         self.await_closed_locks(&open).await;
-        let conflict = conflict(&open, lock).await?;
+        let conflict = conflict(&open, FileLock { owner: owner(&open, lock), ..lock }).await?;
         Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
     }
 
@@ -48,19 +52,22 @@ impl Locks {
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
         if lock.mode != LockMode::Exclusive && open.file().has_locks() {
-            // Whoever this lets in must find what was stored under the lock.
-            open.inode().write_back().await?;
+            Box::pin(self.sb.paged.publish_stores()).await?;
         }
         self.await_closed_locks(&open).await;
         let is_unlock = lock.mode == LockMode::Unlocked;
         let outcome = match is_unlock {
-            true => open.file().try_lock(lock).await,
+            true => open.file().try_lock(FileLock { owner: owner(&open, lock), ..lock }).await,
             false => {
                 self.fence.unless_fenced(thread, self.take(thread, &open, lock, interrupted)).await
             }
         };
         record(&self.sb, &open);
-        if is_unlock || outcome.is_err() { outcome } else { open.inode().refresh(thread).await }
+        if is_unlock || outcome.is_err() {
+            return outcome;
+        }
+        open.inode().refresh(thread).await?;
+        Box::pin(self.sb.paged.refresh_others(thread, open.file().id())).await
     }
 
     async fn take(
@@ -71,8 +78,16 @@ impl Locks {
         interrupted: Option<impl Future<Output = ()>>,
     ) -> Result<(), Errno> {
         open.note_locker(lock.pid);
-        if lock.family == LockFamily::Flock || self.sb.processes.locks_open_file(thread).await {
-            lock.pid = 0;
+        if lock.family == LockFamily::Flock {
+            (lock.owner, lock.pid) = (open.handle().0, 0);
+        } else {
+            let is_open_files = self.sb.processes.locks_open_file(thread).await;
+            let name = if is_open_files { open.handle().0 } else { owner(open, lock) };
+            // A hint may fail at any time, and an owner must keep its name.
+            lock.owner = *open.lock_owners().entry(lock.owner).or_insert(name);
+            if is_open_files || lock.owner == open.handle().0 {
+                lock.pid = 0;
+            }
         }
         match interrupted {
             Some(interrupted) => open.file().lock(lock, interrupted).await,
@@ -102,9 +117,29 @@ pub(super) async fn end_all_of(
 ) -> Result<(), Errno> {
     let (family, mode) = (LockFamily::Fcntl, LockMode::Unlocked);
     let all = FileLock { family, mode, owner: process, pid: 0, first: 0, last: LOCK_END };
-    let unlocked = open.file().try_lock(all).await;
+    let published = match open.file().has_locks() {
+        true => Box::pin(sb.paged.publish_stores()).await,
+        false => Ok(()),
+    };
+    let owner = open.lock_owners().remove(&process).unwrap_or(process);
+    let unlocked = open.file().try_lock(FileLock { owner, ..all }).await;
     record(sb, open);
-    unlocked
+    unlocked.and(published)
+}
+
+/// The name under which the owner of `lock` has its locks, or would get them without a hint.
+fn owner(open: &OpenFile, lock: FileLock) -> u64 {
+    if lock.family == LockFamily::Flock {
+        return open.handle().0;
+    }
+    let known = open.lock_owners().get(&lock.owner).copied();
+    known.unwrap_or_else(|| {
+        // A process takes its name along when it closes a descriptor, so one that is left is a freed address.
+        let is_freed = |it: &Arc<OpenFile>| {
+            it.lock_owners().get(&lock.owner) == Some(&lock.owner) && it.file().holds_lock()
+        };
+        if open.inode().half_released().iter().any(is_freed) { open.handle().0 } else { lock.owner }
+    })
 }
 
 /// Before the reply to a call that may have taken or ended a handle's locks.

@@ -2,7 +2,9 @@
 //!
 //! A write may come between two of them. So the first takes a snapshot of all of the call's bytes, and the
 //! others are answered from that. No writer waits. Only a hint tells how long the call is, so each request of a
-//! call for which there is none, such as one of io_uring, is a read of its own.
+//! call for which there is none, such as one of io_uring, is a read of its own, but see `short`.
+
+mod short;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -16,6 +18,7 @@ use shoal_proto::{Errno, FileId, HashMap};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::short::ShortReads;
 use crate::open::OpenFile;
 use crate::request_limits::RequestLimits;
 use crate::superblock::Superblock;
@@ -25,6 +28,7 @@ pub struct Reads {
     sb: Arc<Superblock>,
     /// The calls that are between two of their requests, by thread.
     unfinished: Arc<Mutex<HashMap<u32, LongRead>>>,
+    short: ShortReads,
 }
 
 struct LongRead {
@@ -38,7 +42,7 @@ struct LongRead {
 
 impl Reads {
     pub(crate) fn new(sb: Arc<Superblock>) -> Self {
-        Self { sb, unfinished: Arc::default() }
+        Self { sb, unfinished: Arc::default(), short: ShortReads::default() }
     }
 
     /// One request of the call that `thread` is in.
@@ -51,7 +55,8 @@ impl Reads {
     ) -> Result<Bytes, Errno> {
         let open = self.sb.files.get(handle)?;
         let read = pin!(self.read_piece(thread, &open, offset, len));
-        open.around_read(offset..offset + len as u64, read).await
+        let bytes = open.around_read(offset..offset + len as u64, read).await?;
+        self.short.check(&self.sb, (thread.id, &open), offset..offset + len as u64, bytes).await
     }
 
     /// For the inode's own pages, in nobody's name.
@@ -61,7 +66,11 @@ impl Reads {
         offset: u64,
         len: usize,
     ) -> Result<Bytes, Errno> {
-        self.sb.files.get(handle)?.fetch_pages(offset, len).await
+        let open = self.sb.files.get(handle)?;
+        if !self.sb.is_cached() {
+            self.sb.paged.insert(open.inode());
+        }
+        open.fetch_pages(offset, len).await
     }
 
     async fn read_piece(

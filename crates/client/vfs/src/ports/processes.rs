@@ -205,6 +205,10 @@ pub enum Activity {
     Chown,
     /// Any write to one of the mount's files.
     Write,
+    /// A read by io_uring.
+    RingRead,
+    /// The `sync` of all file systems, which reports no error.
+    SyncOfAll,
 }
 
 /// How hard [`Processes::working_directories`] looks.

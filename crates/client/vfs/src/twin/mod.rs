@@ -36,8 +36,10 @@ use crate::ports::{Span, TwinPages, WriteBack};
 use crate::types::WHOLE_FILE;
 
 /// The size of a twin that has had no page. The kernel asks for no page beyond the size, so it is as large
-/// as it can be: a 32-bit program without large-file support could not open a longer file.
-pub const UNUSED_TWIN_BYTES: u64 = i32::MAX as u64;
+/// as a file can be.
+pub const UNUSED_TWIN_BYTES: u64 = MAX_FILE_BYTES;
+/// A 32-bit program without large-file support cannot open a longer twin.
+const SMALL_FILE_BYTES: u64 = i32::MAX as u64;
 /// How much of a file is searched for evicted pages, while its fetches wait.
 const SWEEP_BYTES: u64 = 64 << 20;
 
@@ -349,12 +351,22 @@ impl Twin {
         size.is_settled && size.shown == Some(wanted)
     }
 
+    /// Before an open without `O_LARGEFILE`, of a file of this `size`.
+    pub async fn suit_small_offsets(&self, size: u64) -> Result<(), Errno> {
+        let _turn = self.turn.lock().await;
+        let shown = self.size.read().shown;
+        match shown.is_none() && size > SMALL_FILE_BYTES {
+            true => Ok(()),
+            false => self.shorten_to(shown.unwrap_or(SMALL_FILE_BYTES)).await,
+        }
+    }
+
     /// If there has been no page, has the kernel ask for any up to `size`, and returns true.
     async fn cover_unless_used(&self, size: u64) -> Result<bool, Errno> {
-        if size > UNUSED_TWIN_BYTES && self.size.read().shown.is_none() {
+        if size > self.pages.size() && self.size.read().shown.is_none() {
             let _turn = self.turn.lock().await;
             if self.size.read().shown.is_none() && size > self.pages.size() {
-                Box::pin(self.pages.lengthen(MAX_FILE_BYTES)).await?;
+                Box::pin(self.pages.lengthen(UNUSED_TWIN_BYTES)).await?;
             }
         }
         Ok(!self.has_pages())

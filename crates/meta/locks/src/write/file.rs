@@ -57,6 +57,10 @@ impl FileLocks {
         self.writers[&session].granted.len() > 1
     }
 
+    pub fn is_holder(&self, session: SessionId) -> bool {
+        self.unknown.contains(&session) || !self.writers[&session].granted.is_empty()
+    }
+
     /// Whoever may have unflushed writes in `bytes`, some perhaps many times.
     pub fn holders(&self, bytes: &Range<u64>) -> impl Iterator<Item = SessionId> {
         let owners = self.owners.overlapping(bytes.clone()).map(|(_, owner)| owner);

@@ -93,6 +93,16 @@ impl Writer<'_> {
         self.discards.writers.push(WriterChange::Deregistered(file, session));
     }
 
+    pub(super) fn lose_writer(&mut self, writer: Registration) {
+        if let Some(mut inode) = self.view().inode(writer.file)
+            && self.view().registration(&inode, writer.session).is_some()
+        {
+            inode.attr.add_lost_writer(writer.session);
+            INODES.put(self.store, &writer.file, &inode);
+        }
+        self.deregister(writer);
+    }
+
     /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.
     pub(super) fn edit_content(
         &mut self,

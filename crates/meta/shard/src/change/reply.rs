@@ -68,6 +68,9 @@ impl Turn<'_, '_> {
                 {
                     let is_mapped = self.has_mappers(attr.file, None);
                     self.leader.changed_ranges.note(asker.session, change, attr, is_mapped);
+                    if is_mapped {
+                        self.call_mappers(asker.session, attr.file, attr.version);
+                    }
                 }
             }
         }

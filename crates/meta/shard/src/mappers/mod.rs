@@ -4,7 +4,8 @@
 //! been fenced. A store shows only as a difference from its page, so one into an old page could be lost.
 //!
 //! A new mapper has all write locks recalled, and each later grant tells of it. The writer then commits each
-//! write and announces its version, which the mappers acknowledge.
+//! write and announces its version, which the mappers acknowledge. The shard calls them at every commit, so one
+//! that nobody announces, as after a recall or by a writer that then dies, reaches them too.
 
 mod changes;
 mod level3;
@@ -53,22 +54,33 @@ impl Turn<'_, '_> {
         writer: SessionId,
         (file, version): (FileId, u64),
     ) -> Answering {
+        *blocker = self.call_mappers(writer, file, version);
+        match *blocker {
+            Some(mapper) => Err(self.block_on(id, Event::CaughtUp(file, mapper)).into()),
+            None => Ok(Answer::HasMappers(self.has_mappers(file, Some(writer)))),
+        }
+    }
+
+    /// Has the mappers other than `writer` catch up with `version`. Returns one that has yet to.
+    pub fn call_mappers(
+        &mut self,
+        writer: SessionId,
+        file: FileId,
+        version: u64,
+    ) -> Option<SessionId> {
         let Mappers { acknowledged, due, .. } = &mut self.leader.mappers;
         let is_behind = |it: &_| acknowledged.get(&(file, *it)).copied().unwrap_or(0) < version;
         let others = self.namespace.uses().sessions(file, UseMode::Map).filter(|it| *it != writer);
-        *blocker = None;
+        let mut behind = None;
         for mapper in others.filter(is_behind) {
             let due = due.entry((file, mapper)).or_insert_with(|| {
                 self.cx.outputs.push(invalidation(mapper, file));
                 Due { version, since: self.cx.now }
             });
             due.version = due.version.max(version);
-            *blocker = Some(mapper);
+            behind = Some(mapper);
         }
-        match *blocker {
-            Some(mapper) => Err(self.block_on(id, Event::CaughtUp(file, mapper)).into()),
-            None => Ok(Answer::HasMappers(self.has_mappers(file, Some(writer)))),
-        }
+        behind
     }
 
     pub fn on_acknowledgement(&mut self, session: SessionId, file: FileId, version: u64) -> Answer {

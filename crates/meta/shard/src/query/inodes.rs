@@ -105,9 +105,9 @@ impl Turn<'_, '_> {
             Intent::Read { start, end } => shown_by_read(within_file(&(start..end))?, &attr),
             _ => WHOLE_FILE,
         };
-        // A descriptor that may write asks at each read, and only for the bytes that it reads.
+        // `sendfile` stops at the size that an open has brought, so only one that cannot read asks nobody.
         let passed_over = match rights {
-            Some(rights) if rights.contains(Rights::WRITE) => Vec::new(),
+            Some(Rights::WRITE) => Vec::new(),
             _ => self.await_writes(id, reader, &inode, bytes, Purpose::Inquire(silent))?,
         };
         let opened = rights.map(|rights| {
@@ -210,6 +210,7 @@ impl Turn<'_, '_> {
         self.await_outcome(id, LockKey::Inode(file), reader.horizon)?;
         let mut inode = self.view().inode(file).ok_or(Errno::Stale)?;
         self.leader.atimes.show(&mut inode.attr);
+        self.show_lost_writers(id, &mut inode)?;
         Ok(inode)
     }
 

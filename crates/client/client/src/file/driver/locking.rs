@@ -106,6 +106,7 @@ impl OpenInode {
                 return Err(Errno::Io);
             };
             self.data.follow(&attr).await;
+            self.losses.foreign.lock().hear(&attr);
             let grant = Grant { version: attr.version, token, lock, ahead, has_mappers };
             self.state.lock().on_grant(generation, grant);
         }
@@ -216,6 +217,12 @@ impl OpenInode {
         self.state.lock().close_writer().then(|| self.drop_writes())?;
         let is_registered = self.state.lock().write_lock.may_be_registered();
         is_registered.then(|| self.deregister())
+    }
+
+    /// The same for a session that is about to end, unless it has writes to lose.
+    pub fn leave_if_saved(&self) -> Option<Generation> {
+        let is_registered = self.state.lock().write_lock.may_be_registered();
+        (is_registered && !self.is_unsettled()).then(|| self.deregister())
     }
 
     /// Has `look` see `bytes` as of one instant, with every write that has returned on any client.

@@ -68,7 +68,7 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
 }
 
 /// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.
-fn with_eviction(cluster: &TestCluster, path: &Path, story: impl FnOnce(&dyn Fn()) + Send) {
+pub fn with_eviction(cluster: &TestCluster, path: &Path, story: impl FnOnce(&dyn Fn()) + Send) {
     let ((ask, asked), (tell, told)) = (mpsc::channel(), mpsc::channel());
     thread::scope(|threads| {
         let await_eviction = move || ask.send(()).map(|()| told.recv().unwrap()).unwrap();

@@ -19,6 +19,7 @@ mod quotas;
 pub mod readers;
 mod stopping;
 pub mod suites;
+mod turns;
 mod twins;
 mod undelete;
 pub mod users;

@@ -1,0 +1,59 @@
+//! The open inodes that the kernel has pages of. A lock may guard any of them, as a lock file does, and neither a
+//! load nor a store asks the daemon. So an unlock passes on all stores, and a lock refreshes all pages.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use shoal_proto::{Caller, Errno, FileId};
+use tokio::time::Instant;
+
+use super::OpenInode;
+use crate::types::WHOLE_FILE;
+
+#[derive(Default)]
+pub struct Paged(Mutex<BTreeMap<FileId, Weak<OpenInode>>>);
+
+impl Paged {
+    /// Before `inode` is given a page.
+    pub fn insert(&self, inode: &Arc<OpenInode>) {
+        let mut all = self.0.lock();
+        if all.insert(inode.file, Arc::downgrade(inode)).is_none() && all.len().is_power_of_two() {
+            all.retain(|_, it| it.strong_count() > 0);
+        }
+    }
+
+    /// Before a lock ends. Whoever it lets in must find what was stored under it. Stores that cannot be saved are
+    /// for their own file's descriptors to report.
+    pub async fn publish_stores(&self) -> Result<(), Errno> {
+        let called = Instant::now();
+        let publish = async |inode: Arc<OpenInode>| {
+            inode.write_back().await?;
+            let Some(open) = inode.newest_mappable() else { return Ok(()) };
+            open.file.publish(called).await
+        };
+        let dirty = self.all().into_iter().filter(|it| it.may_be_dirty(&WHOLE_FILE));
+        join_all(dirty.map(publish)).await.into_iter().collect()
+    }
+
+    /// After `thread` has taken a lock on the file `locked`, which refreshes itself. A mapping holder's pages are
+    /// never behind.
+    pub async fn refresh_others(&self, thread: u32, locked: FileId) -> Result<(), Errno> {
+        let refresh = async |inode: Arc<OpenInode>| match inode
+            .client
+            .stat(&Caller::root(), inode.file)
+            .await
+        {
+            Err(Errno::Stale) => Ok(()),
+            attr => inode.catch_up(thread, attr?).await.map(drop),
+        };
+        let others =
+            self.all().into_iter().filter(|it| it.file != locked && !it.hold.initialized());
+        join_all(others.map(refresh)).await.into_iter().collect()
+    }
+
+    fn all(&self) -> Vec<Arc<OpenInode>> {
+        self.0.lock().values().filter_map(Weak::upgrade).collect()
+    }
+}

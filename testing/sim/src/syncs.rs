@@ -1,0 +1,247 @@
+//! A sync that succeeds has saved all that it covers, and a lock's holder reads all that was written under it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_client::{Client, File, OpenFlags};
+use shoal_kernel_model::ModelMount;
+use shoal_proto::lock::{FileLock, LockMode};
+use shoal_proto::map::Role;
+use shoal_proto::meta::SetAttr;
+use shoal_proto::{Caller, Errno};
+use tokio::time::timeout;
+
+use crate::cluster::Cluster;
+use crate::eviction::{FLOCK, open, pause, take_flock, tell};
+use crate::patience::committed_size;
+use crate::slips::restart;
+use crate::user::User;
+
+async fn open_to_read(client: &Client) -> File {
+    client.paths(&Caller::root()).open("/file", OpenFlags::READ).await.unwrap()
+}
+
+/// The result keeps the write unflushed.
+fn write(cluster: &mut Cluster, writer: &User) -> Rc<File> {
+    writer.run(cluster, async |client| {
+        let file = open(client, "/file").await;
+        file.write(0, b"x").await.and(Ok(file)).unwrap()
+    })
+}
+
+/// Makes `call` while a writer with an unflushed byte pauses for less than it takes to be evicted.
+fn beside_a_paused_writer<T: 'static>(
+    cluster: &mut Cluster,
+    (writer, other): (&User, &User),
+    call: impl AsyncFnOnce(&Client) -> T + 'static,
+) -> T {
+    let _open = write(cluster, writer);
+    let mut outcome = other.begin(call);
+    pause(cluster, writer, 15_000);
+    assert!(cluster.world.run_until(10_000, || !outcome.is_empty()));
+    outcome.try_recv().unwrap()
+}
+
+#[test]
+fn a_readers_sync_waits_for_a_paused_writer() {
+    tell(|cluster, writer, other| {
+        let saved = beside_a_paused_writer(cluster, (writer, other), async |client| {
+            let file = open_to_read(client).await;
+            file.sync().await.unwrap();
+            committed_size(client, file.id()).await
+        });
+        assert_eq!(saved, 1);
+    });
+}
+
+/// Returns the other's handle on the file, whose writer has since gone silent for good with an unflushed byte.
+fn open_before_a_death(cluster: &mut Cluster, writer: &User, other: &User) -> [Rc<File>; 2] {
+    let ours = other.run(cluster, async |client| open(client, "/file").await);
+    let unflushed = write(cluster, writer);
+    cluster.world.set_paused(writer.host, true);
+    [ours, unflushed]
+}
+
+fn sync_twice(cluster: &mut Cluster, user: &User, file: Rc<File>) -> [Result<(), Errno>; 2] {
+    let mut synced = user.begin(async move |_| [file.sync().await, file.sync().await]);
+    assert!(cluster.world.run_until(60_000, || !synced.is_empty()));
+    synced.try_recv().unwrap()
+}
+
+fn restart_metadata_servers(cluster: &mut Cluster) {
+    restart(cluster, &cluster.hosts_of(Some(Role::Meta)));
+    cluster.world.run_for(10_000);
+}
+
+#[test]
+fn a_sync_fails_if_a_writer_that_it_waits_for_is_evicted() {
+    tell(|cluster, writer, other| {
+        let [ours, _theirs] = open_before_a_death(cluster, writer, other);
+        assert_eq!(sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
+    });
+}
+
+#[test]
+fn a_sync_fails_if_another_writer_was_evicted_since_the_open_whatever_came_between() {
+    for (has_failovers, writes_too) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        tell(|cluster, writer, other| {
+            let [ours, _theirs] = open_before_a_death(cluster, writer, other);
+            for wait in [45_000, 5000] {
+                if has_failovers {
+                    restart_metadata_servers(cluster);
+                }
+                cluster.world.run_for(wait);
+                if writes_too {
+                    let ours = ours.clone();
+                    other.run(cluster, async move |_| ours.write(9, b"y").await.unwrap());
+                }
+            }
+            let later = other.run(cluster, async |client| open(client, "/file").await);
+            assert_eq!(sync_twice(cluster, other, later), [Ok(()), Ok(())]);
+            assert_eq!(sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
+        });
+    }
+}
+
+#[test]
+fn a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over() {
+    for empties in [false, true] {
+        tell(|cluster, writer, other| {
+            let [ours, _theirs] = open_before_a_death(cluster, writer, other);
+            cluster.world.run_for(45_000);
+            other.run(cluster, async move |_| {
+                let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+                match empties {
+                    true => drop(ours.set_attr(empty).await.unwrap()),
+                    false => ours.try_lock(FLOCK).await.unwrap(),
+                }
+                ours.write(0, b"new").await.and(ours.sync().await).unwrap();
+            });
+        });
+    }
+}
+
+#[test]
+fn a_sync_tells_of_no_writer_that_has_saved_and_left() {
+    tell(|cluster, writer, other| {
+        let ours = other.run(cluster, async |client| open(client, "/file").await);
+        let theirs = write(cluster, writer);
+        writer.run(cluster, async move |client| {
+            theirs.sync().await.unwrap();
+            client.close().await;
+        });
+        cluster.world.run_for(5000);
+        assert_eq!(sync_twice(cluster, other, ours), [Ok(()), Ok(())]);
+    });
+}
+
+#[test]
+fn an_unlock_commits_what_was_written_under_the_lock_in_other_files() {
+    for closes in [false, true] {
+        tell(|cluster, writer, other| {
+            let held = writer.run(cluster, take_flock).unwrap();
+            let _open = write(cluster, writer);
+            let unlock = FileLock { mode: LockMode::Unlocked, ..FLOCK };
+            writer
+                .run(
+                    cluster,
+                    async move |_| {
+                        if closes { held.flush().await } else { held.try_lock(unlock).await }
+                    },
+                )
+                .unwrap();
+            cluster.world.set_paused(writer.host, true);
+            let read =
+                other.run(cluster, async |client| open_to_read(client).await.read(0, 9).await);
+            assert_eq!(read, Ok("x".into()));
+        });
+    }
+}
+
+#[test]
+fn a_read_of_a_locked_file_waits_for_a_paused_writer() {
+    tell(|cluster, writer, other| {
+        let read = beside_a_paused_writer(cluster, (writer, other), async |client| {
+            let file = open_to_read(client).await;
+            file.try_lock(FLOCK).await.unwrap();
+            file.read(0, 9).await
+        });
+        assert_eq!(read, Ok("x".into()));
+    });
+}
+
+#[test]
+fn a_paused_writer_holds_up_no_lock_on_its_file_and_no_reader_without_a_lock() {
+    tell(|cluster, writer, other| {
+        let sizes = beside_a_paused_writer(cluster, (writer, other), async |client| {
+            let read = open_to_read(client).await.read(0, 9).await.unwrap();
+            let mount = ModelMount::new(client.clone(), Caller::root());
+            let file = mount.open("file", libc::O_RDWR, 0).await.unwrap();
+            mount.try_flock(&file).await.unwrap();
+            (read.len(), committed_size(client, open_to_read(client).await.id()).await)
+        });
+        assert_eq!(sizes, (0, 0));
+    });
+}
+
+#[test]
+fn a_loss_that_no_call_has_reported_fails_the_next_syncfs_and_the_next_fsync() {
+    tell(|cluster, victim, _| {
+        let unflushed = write(cluster, victim);
+        pause(cluster, victim, 40_000);
+        cluster.world.run_for(5000);
+        victim.run(cluster, async move |client| {
+            let mount = ModelMount::new(client.clone(), Caller::root());
+            drop((open(client, "/awake").await, unflushed));
+            assert_eq!([mount.syncfs().await, mount.syncfs().await], [Err(Errno::Io), Ok(())]);
+            let later = open(client, "/file").await;
+            assert_eq!([later.sync().await, later.sync().await], [Err(Errno::Io), Ok(())]);
+        });
+    });
+}
+
+#[test]
+fn a_commit_that_nobody_announces_calls_the_mappers() {
+    tell(|cluster, mapper, writer| {
+        let (_hold, mut called) = {
+            let (hold, file) = mapper.run(cluster, async |client| {
+                let file = open(client, "/file").await;
+                (client.hold_mapping(file.id(), 0).await.unwrap(), file)
+            });
+            let (shard, written) = (hold.acknowledger(), write(cluster, writer));
+            let called = mapper.begin(async move |_| {
+                let next = shard.acknowledge(file.committed_version());
+                // Sooner than it would look by itself.
+                timeout(shoal_proto::timeouts::RENEWAL_PERIOD - Duration::from_millis(1), next)
+                    .await
+            });
+            writer.run(cluster, async move |_| written.save().await.unwrap());
+            (hold, called)
+        };
+        cluster.world.run_for(2000);
+        assert_eq!(called.try_recv(), Ok(Ok(())));
+    });
+}
+
+#[test]
+fn an_open_that_empties_a_file_waits_for_its_mappers() {
+    tell(|cluster, mapper, writer| {
+        let (file, hold) = mapper.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            file.write(0, b"old").await.and(file.sync().await).unwrap();
+            let hold = client.hold_mapping(file.id(), 0).await.unwrap();
+            (file, hold)
+        });
+        let emptied = writer.begin(async |client| {
+            let flags = OpenFlags { truncate: true, ..OpenFlags::WRITE.create(0o644) };
+            client.paths(&Caller::root()).open("/file", flags).await.unwrap();
+        });
+        cluster.world.run_for(5000);
+        assert!(emptied.is_empty());
+        mapper.run(cluster, async move |_| {
+            hold.acknowledger().report(file.stat().await.unwrap().version).await.unwrap();
+        });
+        assert!(cluster.world.run_until(5000, || !emptied.is_empty()));
+    });
+}
