@@ -218,6 +218,21 @@ fn a_silent_client_keeps_nobody_from_locking_a_file_that_it_has_only_made_or_emp
 }
 
 #[test]
+fn a_silent_client_keeps_nobody_from_a_range_or_a_mode_that_it_does_not_hold() {
+    for (first, then, wanted) in [(byte(0), byte(1), byte(2)), (FLOCK, SHARED, SHARED)] {
+        tell(|cluster, holder, rival| {
+            let file = hold(cluster, holder, first);
+            let _open = holder
+                .run(cluster, async move |_| file.try_lock(then).await.and(Ok(file)))
+                .unwrap();
+            cluster.world.set_paused(holder.host, true);
+            assert_eq!(try_lock(cluster, rival, wanted), Ok(()));
+            assert_eq!(try_lock(cluster, rival, first), Err(Errno::WouldBlock));
+        });
+    }
+}
+
+#[test]
 fn a_return_that_was_lost_is_asked_for_before_anybody_needs_it() {
     tell(|cluster, holder, rival| {
         let (file, rest) = (hold(cluster, holder, FLOCK), cluster.hosts_of(Some(Role::Meta)));

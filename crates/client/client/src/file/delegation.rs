@@ -2,11 +2,14 @@
 //!
 //! Invariant: while the session has a delegation, all of its locks on the file are held under that, and the shard
 //! knows none of them. Otherwise the shard knows them all.
+//!
+//! A silent delegate counts as holding all of the file, in the delegation's mode. So only a `flock` in that very mode
+//! is taken under one. Or the silence would block locks that the session never had.
 
 use std::time::Duration;
 
 use shoal_proto::Time;
-use shoal_proto::lock::{Delegation, FileLock, Generation, LockMode};
+use shoal_proto::lock::{Delegation, FileLock, Generation, LockFamily, LockMode};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
 
@@ -52,10 +55,13 @@ impl Authority {
     pub fn route(&self, now: Time, lock: FileLock, locks: usize, may_ask: bool) -> Route {
         match &self.held {
             Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
-            Some(held) if held.delegation.covers(lock) => Route::Local,
+            Some(_) if lock.mode == LockMode::Unlocked => Route::Local,
             Some(held) if held.delegation.family != lock.family => Route::HandBack,
+            Some(held) if held.delegation.mode() == lock.mode => Route::Local,
+            Some(held) if held.delegation.is_exclusive => Route::HandBack,
             Some(held) => Route::Upgrade(held.delegation.generation),
             None if may_ask
+                && lock.family == LockFamily::Flock
                 && lock.mode != LockMode::Unlocked
                 && locks == 0
                 && self.asks_from <= now =>
