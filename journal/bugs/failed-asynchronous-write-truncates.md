@@ -10,11 +10,15 @@ The request is that of an `ftruncate`. In Linux 6.12 asynchronous writes with `O
 
 **Fix.** Before a truncation through a descriptor, the daemon reads its thread's kernel stack. If that shows a write, the daemon refuses, and the kernel ignores the error. To remember failed writes would not do, as a bad address fails before any request.
 A thread outside the daemon's namespace of process ids shows no stack. There the first truncation after a failed request on that descriptor may be the kernel's, unless it is to less than the kernel's size.
-It succeeds if the file has that size already, and else is refused. A bad address still truncates.
+It succeeds if the file has that size already, and else is refused.
+A bad address sends no request first, and in release 0.4 still truncated. Now any truncation by such a thread to exactly the kernel's size is refused if the file is longer. The kernel is given the true size, so a program's own `ftruncate` passes at its second try.
+
+**What is left.** If the file is shorter, the kernel's truncation still lengthens it. To refuse that would refuse a rank that sizes a file as before, after another rank has emptied it. By reading, the check also misses if the kernel's size changes while the request is on its way.
+To refuse such mounts would cure both, but a privileged container must work.
 
 **An independent check** found that the first form refused each such truncation, so a program outside could not undo a failed write. Inside, 6,724 of 6,724 calls of `ftruncate` took effect beside 4,866 failing writes through the same descriptor, while servers were killed.
 
-**Test.** `a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts`, `a_refused_append_from_outside_the_daemons_container_cuts_nothing_off` and
+**Test.** `a_write_from_a_bad_address_outside_the_daemons_container_cuts_nothing_off`, `a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts`, `a_refused_append_from_outside_the_daemons_container_cuts_nothing_off` and
 `a_program_outside_the_daemons_container_can_truncate_after_a_write_that_has_failed`.
 
 **Cost.** Two reads of a kernel stack for each truncation through a descriptor.

@@ -2,6 +2,7 @@
 //!
 //! The kernel sends it as a plain write at the size that it holds, which others' writes may have outdated. So an
 //! unseen write at that size is refused if it meets data, unless a hint shows that it has named its offset.
+//! One that meets none is refused if a hint shows an append, and the file ends elsewhere.
 //! The kernel is given the true size, so a second try lands right, whichever of the two it is.
 //!
 //! When an asynchronous write past that size fails, for any reason, `fuse_direct_IO` goes on to truncate the file
@@ -10,6 +11,7 @@
 use std::mem;
 use std::ops::Range;
 
+use shoal_client::Sought;
 use shoal_proto::Errno;
 
 use crate::open::OpenFile;
@@ -28,6 +30,9 @@ pub async fn should_truncate(
     let may_be_kernels = match thread {
         0 => {
             let held = open.appends().size_at_failure.take();
+            if held.is_none() {
+                Box::pin(refuse_blind_cut(open, size)).await?;
+            }
             held.is_some_and(|held| held <= size || open.inode().kernel_size() == Some(size))
         }
         _ => sb.processes.waits_in(thread, Activity::Write).await,
@@ -36,6 +41,19 @@ pub async fn should_truncate(
         return Err(Errno::WouldBlock);
     }
     Ok(!may_be_kernels)
+}
+
+/// A write from a bad address fails before any request, and a thread outside the daemon's namespace shows no stack.
+/// So its truncation to just the kernel's size may cut nothing off. A program's second try passes, as the kernel
+/// then has the true size.
+async fn refuse_blind_cut(open: &OpenFile, size: u64) -> Result<(), Errno> {
+    if open.file().own_end() == Some(size) || !open.inode().kernel_has_size(size).await {
+        return Ok(());
+    }
+    match open.file().stat().await?.size {
+        end if end > size => open.inode().show_size(end).await.and(Err(Errno::WouldBlock)),
+        _ => Ok(()),
+    }
 }
 
 /// One request of an unseen call.
@@ -61,12 +79,12 @@ impl UnseenWrite<'_> {
         }
     }
 
-    /// Gives `EAGAIN` if the request may be an append that would replace data. Returns whether its call may still
-    /// be an append. The caller keeps the write lock on its bytes.
+    /// Gives `EAGAIN` if the request may be an append that would replace data, or is one that would miss the end.
+    /// Returns whether its call may still be an append. The caller keeps the write lock on its bytes.
     pub async fn check_append(self) -> Result<bool, Errno> {
         let file = self.open.file();
         if !file.has_data(self.range.clone()).await? {
-            return Ok(true);
+            return Box::pin(self.check_end()).await.and(Ok(true));
         }
         let is_positioned = self.is(Placement::Positioned).await;
         self.open.appends().suspected_at = (!is_positioned).then_some(self.range.start);
@@ -74,6 +92,29 @@ impl UnseenWrite<'_> {
             return Ok(false);
         }
         self.open.inode().show_size(file.size()).await.and(Err(Errno::WouldBlock))
+    }
+
+    /// Gives `EAGAIN` if the request is seen to be an append, and would land in a hole or past the end.
+    async fn check_end(&self) -> Result<(), Errno> {
+        let (file, inode, offset) = (self.open.file(), self.open.inode(), self.range.start);
+        if file.own_end() == Some(offset) || !self.is(Placement::Appended).await {
+            return Ok(());
+        }
+        // This brings others' later bytes. Two writers that asked for each other's would both wait.
+        file.seek(self.range.end, Sought::Data).await?;
+        let end = file.size();
+        if end == offset {
+            return Ok(());
+        }
+        self.open.appends().suspected_at = Some(offset.min(end));
+        if end > offset {
+            inode.show_size(end).await?;
+        } else {
+            // The kernel may take no smaller size before this write has ended.
+            let inode = inode.clone();
+            tokio::spawn(async move { inode.correct_size(0, end).await });
+        }
+        Err(Errno::WouldBlock)
     }
 
     /// Before the reply to each request of a thread outside the daemon's namespace of process ids.

@@ -257,3 +257,24 @@ fn a_ring_gets_the_rest_of_a_short_read_only_if_the_first_part_has_not_changed()
         assert!([&format!("{first} 2"), "unavailable"].contains(&said.trim()), "{said}");
     }
 }
+
+#[test]
+fn another_nodes_write_breaks_a_lease() {
+    /// `F_SETSIG`. The default signal would end the tests.
+    const SET_SIGNAL: i32 = 10;
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "old").unwrap();
+    let holder = File::open(here).unwrap();
+    // SAFETY: these commands take a number.
+    let control = |command, value: i32| unsafe { libc::fcntl(holder.as_raw_fd(), command, value) };
+    assert_eq!(control(SET_SIGNAL, libc::SIGURG), 0);
+    let is_granted = control(libc::F_SETLEASE, libc::F_RDLCK) == 0;
+    fs::write(&there, "new").unwrap();
+    shoal_testkit::known_bug::always("lease-is-never-broken", || {
+        match is_granted && control(libc::F_GETLEASE, 0) == libc::F_RDLCK {
+            true => Err("the lease stands after an overwrite".into()),
+            false => Ok(()),
+        }
+    });
+}

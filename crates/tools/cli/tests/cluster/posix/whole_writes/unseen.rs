@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use shoal_testkit::{TestCluster, cluster, open, run};
+use shoal_testkit::{TestCluster, cluster, known_bug, open, run};
 
 use super::{LARGE, MIB, Ring, first_committed, on_both, race};
 use crate::posix::{errno, fixture, remount_from_a_container};
@@ -141,9 +141,54 @@ fn a_refused_append_from_outside_the_daemons_container_cuts_nothing_off() {
 
 #[test]
 fn a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts() {
+    write_from_a_bad_address(&cluster!(mounts: 2));
+}
+
+#[test]
+fn a_write_from_a_bad_address_outside_the_daemons_container_cuts_nothing_off() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    write_from_a_bad_address(&cluster);
+
+    let [here, there] = on_both(&cluster, "emptied");
+    let file = open(here);
+    fs::write(&there, "saved").unwrap();
+    assert_eq!(errno(file.set_len(0)), libc::EAGAIN);
+    file.set_len(0).unwrap();
+    assert_eq!(fs::read_to_string(there).unwrap(), "");
+}
+
+#[test]
+fn an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end() {
+    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
+    let cluster = cluster!(mounts: 2);
+    assert_eq!([100, 1].map(|len| size_after_append(&cluster, &ring, len)), [101, 2]);
+}
+
+#[test]
+fn an_append_by_flag_from_outside_the_daemons_container_lands_in_no_hole() {
     let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "file");
+    let _daemon = remount_from_a_container(&cluster);
+    known_bug::always("append-by-flag", || match size_after_append(&cluster, &ring, 100) {
+        101 => Ok(()),
+        size => Err(format!("an append to 100 bytes has left {size}")),
+    });
+}
+
+/// Appends a byte to an open file that another mount has just made `len` bytes long.
+fn size_after_append(cluster: &TestCluster, ring: &Ring, len: u64) -> u64 {
+    let [here, there] = on_both(cluster, &format!("log-{len}"));
+    fs::write(&there, "old").unwrap();
+    let file = open(here);
+    open(&there).set_len(len).unwrap();
+    append(ring, &file, b"!");
+    there.metadata().unwrap().len()
+}
+
+fn write_from_a_bad_address(cluster: &TestCluster) {
+    let Some(ring) = Ring::new() else { return };
+    let [here, there] = on_both(cluster, "file");
     let file = File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(here);
     let (file, unreadable) = (file.unwrap(), memmap2::MmapMut::map_anon(4096).unwrap());
     fs::write(&there, "saved").unwrap();
