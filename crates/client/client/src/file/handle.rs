@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use shoal_file_data::Caching;
 use shoal_proto::meta::Intent;
-use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId, Time};
 
 use super::driver::OpenInode;
 use super::loss::{Loss, LossCount};
@@ -82,6 +82,8 @@ pub struct File {
     distrusts_closes: bool,
     /// One was silent at its open, and it has yet to write.
     pub(super) is_behind_a_silent_writer: AtomicBool,
+    /// Since when it has held some lock, if it holds any.
+    pub(super) locked_at: Mutex<Time>,
     /// Since it last took one.
     pub(super) was_refused_a_lock: AtomicBool,
     pub(super) lock_budget: Option<Budget>,
@@ -140,6 +142,7 @@ impl File {
             is_new,
             distrusts_closes,
             is_behind_a_silent_writer: false.into(),
+            locked_at: Mutex::default(),
             was_refused_a_lock,
             lock_budget,
             pattern,

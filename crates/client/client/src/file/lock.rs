@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::join_all;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
-use shoal_proto::{Attr, Errno, FileId};
+use shoal_proto::{Attr, Errno, FileId, Time};
 
 use super::driver::OpenInode;
 use super::handle::File;
@@ -43,6 +43,9 @@ impl File {
         }
         let binding = loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
+            if !binding.holds_locks() {
+                *self.locked_at.lock() = binding.inode.connection().now();
+            }
             let locked = binding.lock(self.turn(&binding.inode, lock).await?, lock).await;
             self.was_refused_a_lock.fetch_or(locked == Err(Errno::WouldBlock), Relaxed);
             // One that was granted unheard has ended with its session, and has guarded nothing.
@@ -75,7 +78,8 @@ impl File {
     /// the program takes its locks for free by then.
     pub async fn commit_guarded_files(&self) {
         if self.holds_lock() {
-            Box::pin(self.bound().files.commit_others(self.id())).await;
+            let since = *self.locked_at.lock();
+            Box::pin(self.bound().files.commit_others(self.id(), since)).await;
         }
     }
 
@@ -161,7 +165,7 @@ impl Binding {
         let range = lock.first..=lock.last;
         // Turning an exclusive lock into a shared one lets readers in.
         if lock.mode == LockMode::Shared && turn.overlaps(&range) {
-            Box::pin(self.files.commit_others(self.inode.file)).await;
+            Box::pin(self.files.commit_others(self.inode.file, Time::default())).await;
             let _told_to_writers = self.inode.commit(None).await;
         }
         let result = self.inode.locks.set(self.asker(true), &turn, lock).await;
@@ -192,13 +196,14 @@ impl Binding {
 }
 
 impl OpenFiles {
-    /// Tasks do it, since a commit that is dropped loses its writes.
-    pub(super) async fn commit_others(&self, locked: FileId) {
+    /// Those that have been written `since` then. Tasks do it, since a commit that is dropped loses its writes.
+    pub(super) async fn commit_others(&self, locked: FileId, since: Time) {
         let commit = |inode: Arc<OpenInode>| {
             inode.connection().runtime.clone().spawn(async move { inode.commit(None).await })
         };
-        let unsettled =
-            self.written().into_iter().filter(|it| it.file != locked && it.is_unsettled());
+        let unsettled = self.written().into_iter().filter(|it| {
+            it.file != locked && it.is_unsettled() && since <= it.state.lock().written_at()
+        });
         let _told_to_writers = join_all(unsettled.map(commit)).await;
     }
 }
@@ -215,7 +220,7 @@ impl OpenInode {
             return Ok(());
         }
         if asker.is_awaited {
-            Box::pin(files.commit_others(self.file)).await;
+            Box::pin(files.commit_others(self.file, Time::default())).await;
         }
         let _told_to_writers = self.commit(None).await;
         let ((family, owner), (first, last)) = (turn.owner, range.into_inner());

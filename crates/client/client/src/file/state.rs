@@ -30,6 +30,8 @@ pub struct FileState {
     permit: Option<Permit>,
     /// How many writes have begun.
     writes: u64,
+    /// When the latest of them began.
+    written_at: Time,
     /// When the first write since the last commit began.
     dirty_since: Option<Time>,
     /// From how many requests for the write lock have ended, to how many have begun.
@@ -89,6 +91,7 @@ impl FileState {
             unclosed_writers: 0,
             permit: None,
             writes: 0,
+            written_at: Time::default(),
             dirty_since: None,
             requests: 0..0,
             wanted: RangeSet::new(),
@@ -234,12 +237,16 @@ impl FileState {
 
     /// A write begins. It `is_first` if no other is unflushed or under way.
     pub fn on_write(&mut self, now: Time, by: &Permit, is_first: bool) {
-        self.writes += 1;
+        (self.writes, self.written_at) = (self.writes + 1, now);
         self.dirty_since.get_or_insert(now);
         let so_far = self.permit.as_ref().map(|it| it.clearing);
         if so_far.is_some_and(|it| it < by.clearing || it > by.clearing && is_first) {
             self.permit = Some(by.clone());
         }
+    }
+
+    pub fn written_at(&self) -> Time {
+        self.written_at
     }
 
     pub fn writes(&self) -> u64 {

@@ -24,6 +24,10 @@ impl Paged {
         }
     }
 
+    pub fn may_be_dirty(&self) -> bool {
+        self.all().iter().any(|it| it.may_be_dirty(&WHOLE_FILE))
+    }
+
     /// Before a lock ends. Whoever it lets in must find what was stored under it. Stores that cannot be saved are
     /// for their own file's descriptors to report.
     pub async fn publish_stores(&self) -> Result<(), Errno> {

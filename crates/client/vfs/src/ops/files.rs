@@ -137,10 +137,10 @@ impl Files {
         self.check_saved(&open);
         // The handle keeps the file among those that a `syncfs` waits for, and its locks end only after this.
         let mut published = Box::pin(open.file().publish(Instant::now())).await;
-        // A mapping may have kept them long after the last `close`.
-        if open.file().holds_lock() && open.inode().has_pages() {
-            open.file().commit_guarded_files().await;
+        // A mapping may have kept them long after the last `close`, which has committed no other file's stores.
+        if open.file().holds_lock() && (open.inode().has_pages() || self.sb.paged.may_be_dirty()) {
             published = published.and(Box::pin(self.sb.paged.publish_stores()).await);
+            open.file().commit_guarded_files().await;
         }
         flushed.and(published).and(open.drop_lost_pages().await)
     }
