@@ -191,7 +191,7 @@ impl Mender<'_> {
     }
 
     /// Tells of the paths that mending these flaws removes. A directory keeps the name by which the root reaches it.
-    async fn announce(&self, flaws: &mut [Flaw]) -> Result<Ways, Error> {
+    async fn announce(&self, flaws: &mut Vec<Flaw>) -> Result<Ways, Error> {
         let dirs = flaws.iter().flat_map(|flaw| match flaw {
             Flaw::Dangling { link, .. } => vec![link.dir],
             Flaw::SecondName { link, kept, .. } => vec![link.dir, kept.0],
@@ -200,7 +200,7 @@ impl Mender<'_> {
         let session = self.client.session();
         let shards = Shards::of(&session, self.options.progress).await;
         let ways = Ways::to(&shards, dirs.collect()).await?;
-        for flaw in flaws {
+        for flaw in flaws.iter_mut() {
             match flaw {
                 Flaw::Dangling { link, .. } => (self.options.removing)(&ways.path(link), None),
                 Flaw::SecondName { link, kept, .. } => {
@@ -210,11 +210,24 @@ impl Mender<'_> {
                     if is_astray && ways.reaches(link.dir) {
                         std::mem::swap(link, &mut other);
                     }
-                    (self.options.removing)(&ways.path(link), Some(&ways.path(&other)));
                     *kept = (other.dir, other.name);
                 }
                 _ => {}
             }
+        }
+        // The paths below such a directory are settled only once it has one name, so those wait for a later pass.
+        let twice_named = flaws.iter().filter_map(|it| both_paths(&ways, it));
+        let twice_named = BTreeSet::from_iter(twice_named.flatten());
+        let is_settled = |flaw: &Flaw| {
+            let is_below =
+                |path: &PathBuf| path.ancestors().skip(1).any(|it| twice_named.contains(it));
+            both_paths(&ways, flaw).is_none_or(|[second, _]| !is_below(&second))
+        };
+        if flaws.iter().any(is_settled) {
+            flaws.retain(is_settled);
+        }
+        for [second, kept] in flaws.iter().filter_map(|it| both_paths(&ways, it)) {
+            (self.options.removing)(&second, Some(&kept));
         }
         Ok(ways)
     }
@@ -328,6 +341,12 @@ impl Mender<'_> {
     async fn order(&self, shard: ShardId, order: Order) -> Result<bool, Error> {
         Ok(unless_outdated(self.operator.order(shard, order).await)?.is_some())
     }
+}
+
+/// A directory's second path, and the one that it keeps.
+fn both_paths(ways: &Ways, flaw: &Flaw) -> Option<[PathBuf; 2]> {
+    let Flaw::SecondName { link, kept: (dir, name), .. } = flaw else { return None };
+    Some([ways.path(link), ways.path(&Link { dir: *dir, name: name.clone(), file: link.file })])
 }
 
 /// `None` if the shard has refused because things have changed since the check.

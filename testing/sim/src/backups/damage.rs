@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use shoal_client::OpenFlags;
-use shoal_proto::meta::{RenameMode, SetAttr};
+use shoal_proto::manager::Verb;
+use shoal_proto::meta::{Change, RenameMode, SetAttr};
+use shoal_proto::quota::{Account, QUOTA_MASTER, SetLimit};
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Caller, FileId, Kind};
 use tokio::time::timeout;
 
-use super::stories::{back_up, walk};
+use super::stories::{back_up, delete_and_wait, walk, write};
 use super::*;
 use crate::user::tell_of;
 
@@ -84,7 +86,7 @@ fn repair_aloud(cluster: &mut Cluster) -> BTreeSet<PathBuf> {
 
 #[test]
 fn a_damaged_tree_that_has_been_used_is_repaired_and_no_path_goes_untold() {
-    tell_of(0..10, |cluster| {
+    tell_of(0..20, |cluster| {
         let dir = tempfile::tempdir().unwrap();
         cluster.world.run_for(15_000);
         let backups = ["a", "b", "c"].map(|name| {
@@ -208,5 +210,45 @@ fn the_objects_of_shards_that_came_after_the_backup_are_orphans() {
         restore(cluster, |_| &backup);
         cluster.kill(cluster.hosts_of(Some(Role::Meta)).pop().unwrap());
         assert_eq!(repair(cluster).unwrap().0.objects.orphan_objects, 1);
+    });
+}
+
+#[test]
+fn a_kept_file_whose_objects_a_restore_lacks_is_listed() {
+    let keep_for = |cluster: &mut Cluster, seconds| {
+        let retention = Some(Duration::from_secs(seconds));
+        let set = SetLimit { retention, ..SetLimit::hard(Account::Project(0), None, None) };
+        let set = async move |_: &Client, it: &Operator| {
+            it.change(QUOTA_MASTER, Change::SetLimit(set)).await
+        };
+        operate(cluster, set).unwrap().unwrap();
+        cluster.world.run_for(30_000);
+    };
+    tell_of(0..1, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        keep_for(cluster, 3600);
+        write(cluster, 0..1, 0);
+        delete_and_wait(cluster, 0..1);
+        let backup = back_up(cluster, dir.path(), LIMIT);
+        keep_for(cluster, 0);
+        restore(cluster, |_| &backup);
+        assert_eq!(repair(cluster).unwrap().1.written_off.len(), 1);
+    });
+}
+
+#[test]
+fn a_vouch_calls_for_no_repair_because_a_newcomer_is_empty() {
+    tell_of(0..1, |cluster| {
+        cluster.world.run_for(15_000);
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        metas[..2].iter().for_each(|&host| cluster.kill(host));
+        cluster.start(metas[1]);
+        cluster.add_server(Role::Meta);
+        cluster.world.run_for(90_000);
+        cluster.operate(metas[0], Verb::Vouch);
+        let health = async |client: &Client, _: &Operator| {
+            audit::eventually(SETTLING, || audit::problems(client)).await
+        };
+        operate(cluster, health).unwrap().unwrap();
     });
 }

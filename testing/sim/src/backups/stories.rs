@@ -34,7 +34,7 @@ pub fn back_up(cluster: &mut Cluster, dir: &Path, limit: u64) -> Backup {
 }
 
 /// Each file is filled with its number. Several share a pack.
-fn write(cluster: &mut Cluster, numbers: std::ops::Range<u8>, offset: usize) {
+pub fn write(cluster: &mut Cluster, numbers: std::ops::Range<u8>, offset: usize) {
     let write = async move |client: &Client, _: &Operator| {
         let (root, mut files) = (Caller::root(), Vec::new());
         let flags = if offset == 0 { OpenFlags::WRITE.create_new(0o644) } else { OpenFlags::WRITE };
@@ -49,7 +49,7 @@ fn write(cluster: &mut Cluster, numbers: std::ops::Range<u8>, offset: usize) {
     operate(cluster, write).unwrap();
 }
 
-fn delete_and_wait(cluster: &mut Cluster, numbers: std::ops::Range<u8>) {
+pub fn delete_and_wait(cluster: &mut Cluster, numbers: std::ops::Range<u8>) {
     let delete = async move |client: &Client, _: &Operator| {
         for nth in numbers.clone() {
             client.paths(&Caller::root()).unlink(format!("/{nth}")).await.unwrap();

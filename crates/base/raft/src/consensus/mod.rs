@@ -550,7 +550,9 @@ impl Consensus {
         if self.applied.is_empty() && self.is_unwanted() {
             return None;
         }
-        let wait = match self.verdict() {
+        let verdict = self.verdict();
+        let is_outsider = verdict == Some(Err(Wait::CatchingUp));
+        let wait = match verdict {
             // Answers of different ages can look so for a moment.
             Some(Err(Wait::Forgotten)) if !self.is_long_unled(now) => Some(Wait::CatchingUp),
             Some(Err(wait @ Wait::Forgotten)) => Some(wait),
@@ -574,7 +576,7 @@ impl Consensus {
             sync_delay: self.raft.store().delay(now),
             lag: self.lag(now),
             wait: self.salvage_wait(now).or(wait),
-            is_forgetful: self.standing().is_forgetful(),
+            is_forgetful: !is_outsider && self.standing().is_forgetful(),
         })
     }
 

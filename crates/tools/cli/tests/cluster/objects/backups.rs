@@ -282,6 +282,9 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
     writer.write_all_at(b"rest", MIB).and_then(|()| writer.sync_all()).unwrap();
     let paths = [0, 1].map(|mount| [partly_lost, all_lost].map(|name| path(mount, name))).concat();
     let earlier = Vec::from_iter(paths.iter().map(|path| fs::File::open(path).unwrap()));
+    let deleted = path(1, b"deleted");
+    run(Command::new(program).args(["project", "--keep-deleted", "1h"]).arg(cluster.mount(1)));
+    fs::hard_link(path(1, partly_lost), &deleted).and_then(|()| fs::remove_file(&deleted)).unwrap();
 
     let repaired: Value = serde_json::from_str(&shoal("fsck --repair --json")).unwrap();
     assert_eq!(repaired["damaged_files"], json!([r#""/\xFE""#, r#""/\xFF""#]));
@@ -298,6 +301,8 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
         assert_fails(&fs::File::open(path).unwrap());
     }
     assert_fails(&writer);
+    run(Command::new(program).args(["undelete", "--since", "1h"]).arg(&deleted));
+    assert_fails(&fs::File::open(deleted).unwrap());
     for mount in [0, 1] {
         let mut rest = [0; 4];
         open(path(mount, partly_lost)).read_exact_at(&mut rest, MIB).unwrap();

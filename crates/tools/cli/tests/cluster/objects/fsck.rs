@@ -116,11 +116,14 @@ fn a_shard_whose_every_disk_was_rolled_back_leaves_dangling_names() {
         for advice in status["problems"].to_string().split("accept the loss with `shoal ").skip(1) {
             let _told_again = cluster.shoal(advice.split_once('`').unwrap().0).output();
         }
-        status["healthy"] == true
+        let problems = status["problems"].as_array().map_or(&[][..], Vec::as_slice);
+        matches!(problems, [only] if only.to_string().contains("names and inodes may disagree"))
     });
     let is_lost =
         |home: &&ShardId| map.shards[usize::from(home.0)].iter().all(|it| victim.contains(it));
     let lost = homes.iter().filter(is_lost).count();
     let (found, is_sound) = outcome(&cluster, "fsck");
     assert!(!is_sound && lost > 0 && found["dangling_names"] == lost, "{lost} lost: {found}");
+    assert_eq!(cluster.json("fsck --repair")["damaged_files"].as_array().unwrap().len(), lost);
+    run(&mut cluster.shoal("status --wait 120"));
 }
