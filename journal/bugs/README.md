@@ -1,32 +1,303 @@
 # Bugs
 
-One page for each bug that has been found since release 0.2: how the bug showed, its cause, its cure, its test, and the cure's cost. The worst come first.
-[The known issues](../../docs/known-issues.md) tell users what is left of the bugs that are not wholly fixed. The ids are those of [the promises](../../testing/promises.md).
+A bug's page tells how it showed, its cause, its cure, its test, and the cure's cost. [The known issues](../../docs/known-issues.md) tell users what is open. The ids are those of [the promises](../../testing/promises.md).
 
-† marks a page that is new or changed in release 0.4.
+## Bugs of release 0.4, and later finds
 
-## Rank 1
+Testers and readers were models, and ranks and states are model-labelled. A bug without a page of its own links to the page that tells of it, if there is one. A few stand twice, under two names or sources.
+
+| source | fixed | no bug | given up | not reached |
+|---|---|---|---|---|
+| *script*: testers showed it on release 0.4 with a script | 49 | 0 | 0 | 15 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 12 | 1 | 9 | 117 |
+| *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 11 |
+
+*Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
+Of the 151 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
+
+### Rank 1
+
+Loses confirmed data, or is a serious security hole.
+
+| bug | source | state | expected failure |
+|---|---|---|---|
+| [async-write-truncates](failed-asynchronous-write-truncates.md) | list | **not reached**; a part is fixed | none |
+| [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
+| create-follows-a-removed-symlink | new | **not reached** | none |
+| [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
+| [five-replicas-trust-clocks](../five-replicas.md) | list | **not reached** | none |
+| growth-in-steps-keeps-one-parity | script | **not reached** | none |
+| half-started-pool-takes-all-data | script | **not reached** | none |
+| [ids-repeat-after-vouches](ids-repeat-after-a-vouch.md) | list | **not reached** | none |
+| [local-trusts-renamed-files](local-trusts-moved-links.md) | list | **not reached** | none |
+| [long-misread-cuts-log](long-misread-cuts-log.md) | list | **not reached**; fixed except on a full disk | yes |
+| [lost-table-beside-old-disk](../second-reading.md) | list | **not reached** | none |
+| [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
+| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
+| [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
+| restore-reuses-inode-numbers | script | **not reached** | none |
+| [two-servers-rolled-back](two-old-disks.md) | list | **not reached** | none |
+| [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
+| [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
+| [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
+| vouch-wipes-the-current-disk | script | **not reached** | none |
+| [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
+| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
+| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
+| [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
+| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
+| [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
+| [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; creates and `shoal rm` are left |  |
+| [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
+| [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
+| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed |  |
+| [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
+| [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
+| [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |  |
+| [preload-passes-a-renamed-mount](preload-passes-a-renamed-mount.md) | new | fixed |  |
+| [read-error-at-start-erases-fragments](read-error-at-start-erases-fragments.md) | script | fixed |  |
+| [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
+| [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
+| [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
+| [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
+| [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
+| [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
+| [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
+| [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |  |
+| [second-put-not-compared](second-put-not-compared.md) | list | fixed |  |
+| [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
+| [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
+| [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
+| [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
+| [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
+| [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
+| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
+
+### Rank 2
+
+A wrong answer.
+
+| bug | source | state | expected failure |
+|---|---|---|---|
+| [append-offset](append-offset.md) | list | **given up** | yes |
+| [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
+| [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
+| [empty-chown](empty-chown-is-not-refused.md) | list | **not reached** | none |
+| [getcwd-beyond-2048-watches](stale-owner-and-acl.md) | list | **not reached** | none |
+| [getcwd-old-after-failover](../failover-in-a-second.md) | list | **not reached** | none |
+| [getcwd-old-path](getcwd-old-path.md) | list | **not reached** | yes |
+| [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
+| [library-writer-does-not-announce](sendfile-misses-writes.md) | list | **not reached** | none |
+| linked-kept-file-holds-the-room | new | **not reached** | none |
+| listing-fails-in-32-bit-programs | new | **not reached** | none |
+| [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
+| [mapped-load-is-torn](../twins.md) | list | **not reached** | none |
+| [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
+| [mount-helper-ignores-options](mount-helper-false-success.md) | list | **not reached** | none |
+| [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
+| [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
+| [preloaded-private-name](preloaded-create-fails-after-effect.md) | list | **not reached** | none |
+| [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
+| restored-kept-file-is-damaged-unseen | script | **not reached** | none |
+| [scan-misses-renamed-name](../scan.md) | list | **not reached** | none |
+| [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
+| [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
+| [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
+| [sendfile-short-in-own-resize](resizing-mappers-deadlock.md) | list | **not reached** | none |
+| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached** | none |
+| [splice-gives-zeros](truncation-hangs-for-good.md) | list | **not reached** | none |
+| [stale-mode-detached](stale-mode-race.md) | list | **not reached** | none |
+| [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
+| sticky-create-gives-estale | new | **not reached** | none |
+| [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
+| undelete-prefers-a-live-directorys-older-file | new | **not reached** | none |
+| [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
+| [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
+| [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |  |
+| [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |  |
+| [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |  |
+| [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |  |
+| [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
+| [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
+| [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
+| [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
+| [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
+| [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
+| [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
+| [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
+| [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
+| [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |  |
+| [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
+| [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
+| [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
+| [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
+| [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed |  |
+| [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
+| [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
+| [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
+| [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |  |
+
+### Rank 3
+
+A crash, a hang, or a stall beyond a promise.
+
+| bug | source | state | expected failure |
+|---|---|---|---|
+| [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
+| [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
+| [crossing-mappers](mappers-wait-for-each-other.md) | list | **not reached** | none |
+| dead-rack-passes-for-healthy | list | **not reached** | none |
+| [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
+| [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
+| [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
+| drain-crowds-shards-into-a-domain | script | **not reached** | none |
+| [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
+| [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| five-replicas-crowd-a-domain | script | **not reached** | none |
+| hung-metadata-disk-is-never-replaced | script | **not reached** | none |
+| [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
+| late-server-stops-restored-managers | script | **not reached** | none |
+| [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
+| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **not reached** | none |
+| [missed-move-waits-for-ever](../fault-runs.md) | list | **not reached** | none |
+| narrowing-stops-rebuilds | new | **not reached** | none |
+| one-full-heir-stops-a-rebuild | script | **not reached** | none |
+| [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
+| open-near-a-quota-stalls | list | **not reached** | none |
+| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
+| [outage-limits-overrun](long-writes-give-up-in-turn.md) | list | **not reached** | none |
+| [power-cut-waits-for-one-server](../results/reliability-0.4.md) | script, list | **not reached** | none |
+| [read-starved-by-commits](torn-read-across-segments.md) | list | **not reached** | none |
+| [reads-wait-for-lost-map](../../testing/README.md) | list | **not reached** | none |
+| [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
+| [repeated-pauses-slow-failover](../leads.md) | list | **not reached** | none |
+| replaced-disk-wedges-narrowing | new | **not reached** | none |
+| [restarted-object-servers-lack-detour](../leads.md) | list | **not reached** | none |
+| [seat-on-full-server](replacement-fills-the-disks.md) | list | **not reached** | none |
+| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
+| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
+| [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
+| [small-third-domain](old-objects-stay-crowded.md) | list | **not reached** | none |
+| [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | none |
+| two-gray-servers-stop-five-replicas | new | **not reached** | none |
+| [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
+| [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
+| [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
+| [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
+| [endless-drain](../narrowing.md) | list | fixed; from level 5 on |  |
+| [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
+| [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | fixed |  |
+| [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
+| [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
+| [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
+| [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
+
+### Rank 4
+
+A wrong error, or another broken promise.
+
+| bug | source | state | expected failure |
+|---|---|---|---|
+| [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
+| [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
+| [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
+| [census-reaps-held-file](census-misses-a-new-session.md) | list | **not reached** | none |
+| copied-cluster-shares-marks | list | **not reached** | none |
+| [create-meets-symlink](create-meets-symlink.md) | list | **not reached** | yes |
+| drain-fills-the-other-disks | script | **not reached** | none |
+| [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
+| [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
+| [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
+| [healthy-misses-a-copy](../corner-cases.md) | list | **not reached** | none |
+| [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
+| [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
+| [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
+| [kept-files-pass-quota](../undelete.md) | list | **not reached** | none |
+| [late-quota](open-files-share-their-room.md) | list | **not reached** | none |
+| [late-release-gives-etxtbsy](../file-uses.md) | list | **not reached** | none |
+| [launch-bench-overcounts](../lenders.md) | list | **not reached** | none |
+| [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
+| [link-count-falls-to-zero](link-beside-its-own-nodes-rename.md) | list | **not reached** | none |
+| [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
+| [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
+| [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
+| [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
+| [marks-false-alarm](../host-marks.md) | list | **not reached** | none |
+| [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
+| [moved-directory-estale](moved-directory-parent.md) | list | **not reached** | none |
+| [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
+| [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
+| [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
+| [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
+| [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
+| [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
+| [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
+| [purge-spares-hard-links](purge-spares-hard-links.md) | new | **not reached** | yes |
+| [quota-overshoot](paused-bystander-stalls-a-quota.md) | list | **not reached** | none |
+| [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
+| refused-start-fails-a-write | list | **not reached** | none |
+| remount-says-writable | list | **not reached** | none |
+| [restart-forgets-kept-log](../catching-up.md) | list | **not reached** | none |
+| restore-leaves-objects-for-ever | script | **not reached** | none |
+| [rollback-panics-on-old-disk](../upgrades.md) | list | **not reached** | none |
+| rotten-manifest-stays-unhealthy | list | **not reached** | none |
+| second-restore-stops-the-managers | script | **not reached** | none |
+| [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
+| [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
+| simulator-fault-tests-failed | list | **not reached** | none |
+| [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
+| [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
+| [sticky-bit-stale](stale-owner-and-acl.md) | list | **not reached** | none |
+| stopping-daemon-panics | list | **not reached** | none |
+| [store-over-fresh-write-gives-eio](../twins.md) | list | **not reached** | none |
+| [stores-refused](foreign-change-drops-every-page.md) | list | **not reached** | none |
+| [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
+| [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
+| [unseen-write-eagain](append-by-flag.md) | list | **not reached** | none |
+| [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
+| [xfstests-failures](../xfstests.md) | list | **not reached** | none |
+| [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
+| [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
+| [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
+| [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
+| [flaky-request-counts](flaky-request-counts.md) | list | fixed; the tests were wrong |  |
+| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
+| [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
+| [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
+| [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
+| [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
+| [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
+| [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
+| [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed; `SIGKILL` is left |  |
+| [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
+| [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
+
+## Bugs from release 0.2 to release 0.4
+
+These pages go by an earlier scale of three ranks, and the states are those of release 0.4. What they left open is listed above.
+
+### Earlier rank 1
 
 Loses saved data, stops the cluster or a node for good, or lets a user in, in ordinary use or after one slip.
 
 | bug | breaks | state |
 |---|---|---|
-| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) † | P2, P58 | **partly fixed** |
-| [A server's open files grew with its age](table-files-outgrow-the-limit.md) † | P11, P54 | **partly fixed** |
+| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | **partly fixed** |
+| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | **partly fixed** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
-| [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) † | P13, P27 | fixed |
-| [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) † | P13 | fixed |
-| [A mapping's first store was patched over, and loads saw writes in pieces](first-store-is-patched-over.md) † | P33, P34 | fixed |
-| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) † | P5, P32 | fixed |
-| [A truncation dropped the stores of its own mount's mapping](own-cut-drops-stores.md) † | P32, P33 | fixed |
-| [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) † | P11, P34 | fixed |
-| [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) † | P5, P32 | fixed |
-| [A file that was mapped again missed writes](remapped-file-misses-writes.md) † | P27, P34 | fixed |
-| [A repair gave up data that a stopped server had](repair-gives-up-data.md) † | P13 | fixed |
-| [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) † | P11, P27, P34 | fixed |
-| [Three calls passed over a mapping's stores](stores-left-behind.md) † | P33, P34 | fixed |
-| [`syncfs` succeeded after writes had been lost](syncfs-passes-over-a-loss.md) † | P5 | fixed |
-| [A mount that stopped dropped what it had not committed](umount-drops-mapped-stores.md) † | P5, P13 | fixed |
+| [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) | P13, P27 | fixed |
+| [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) | P13 | fixed |
+| [A mapping's first store was patched over, and loads saw writes in pieces](first-store-is-patched-over.md) | P33, P34 | fixed |
+| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | fixed |
+| [A truncation dropped the stores of its own mount's mapping](own-cut-drops-stores.md) | P32, P33 | fixed |
+| [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) | P11, P34 | fixed |
+| [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | fixed |
+| [A file that was mapped again missed writes](remapped-file-misses-writes.md) | P27, P34 | fixed |
+| [A store was not seen where it equalled an old page](store-equal-to-an-old-page.md) | P11, P27, P34 | fixed |
+| [Three calls passed over a mapping's stores](stores-left-behind.md) | P33, P34 | fixed |
+| [`syncfs` succeeded after writes had been lost](syncfs-passes-over-a-loss.md) | P5 | fixed |
+| [A mount that stopped dropped what it had not committed](umount-drops-mapped-stores.md) | P5, P13 | fixed |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
 | [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
@@ -70,41 +341,37 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [Before Linux 6.6 a write and a page fault hung past `SIGKILL`](write-after-a-cut-hangs.md) | P7 | fixed |
 | [Readers found zeros that nobody wrote](zeros-in-a-cut-log.md) | P40 | fixed |
 
-## Rank 2
+### Earlier rank 2
 
 Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 
 | bug | breaks | state |
 |---|---|---|
-| [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) † | P28, P30 | **open** |
-| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) † | P5 | **open** before Linux 6.18 |
-| [Two mappings of one file were different memory](hard-link-mappings.md) † | P32, P34 | **partly fixed** |
-| [A read of over 1 MiB could mix two writes](long-read-is-torn.md) † | P39 | **partly fixed** |
-| [A reader on another node never saw new bytes](reader-never-sees-more.md) † | P30, P36 | **partly fixed** |
-| [`sendfile` can miss a store that was just made](sendfile-misses-stores.md) † | P32, P33 | **given up** |
-| [`sendfile` gives short or old bytes](sendfile-misses-writes.md) † | P5, P28, P30 | **given up** |
-| [What was held without an open turned stale after its unlink](unlinked-fifo.md) † | P23 | **partly fixed** |
+| [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) | P28, P30 | **open** |
+| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) | P5 | **open** before Linux 6.18 |
+| [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
+| [A read of over 1 MiB could mix two writes](long-read-is-torn.md) | P39 | **partly fixed** |
+| [A reader on another node never saw new bytes](reader-never-sees-more.md) | P30, P36 | **partly fixed** |
+| [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **partly fixed** |
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
-| [A removed member was elected by a vote that its giver had forgotten](removed-member-wins-a-term.md) † | P12, P13 | fixed |
-| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) † | P22 | fixed |
-| [A path through a moved directory gave `ESTALE` across a partition](move-gives-up-across-a-partition.md) † | P7, P11, P22 | fixed |
-| [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) † | P23 | fixed |
-| [A `close` moved the modification time](close-moves-mtime.md) † | P79 | fixed |
-| [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) † | P40 | fixed |
-| [A daemon that was killed in its own remount hung every `sync`](killed-daemon-hangs-sync.md) † |  | fixed |
-| [A long write stalled beside a short write and an unlock](long-write-waits-for-an-unlock.md) † | P32 | fixed |
-| [Waiting writes held the memory that a long write needed](long-writes-run-out-of-room.md) † | P39 | fixed |
-| [`mmap` beside another thread's write hung for good](mmap-beside-a-write-hangs.md) † | P32 | fixed |
-| [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) † | P6, P13 | fixed |
-| [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) † | P16, P48 | fixed |
-| [A repaired file read as zeros](repaired-file-reads-zeros.md) † | P40 | fixed |
-| [Another node could overwrite a running program](running-program-is-overwritten.md) † | P78 | fixed |
-| [The self-test refused a sound machine](self-test-meets-a-page-fault.md) † |  | fixed |
-| [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) † | P34 | fixed |
-| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) † | P24 | fixed |
-| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) † | P30 | fixed |
-| [Two members on old disks elected a third that was behind](two-old-disks.md) † | P12, P13 | fixed |
-| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) † | P32, P34 | fixed |
+| [A removed member was elected by a vote that its giver had forgotten](removed-member-wins-a-term.md) | P12, P13 | fixed |
+| [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) | P22 | fixed |
+| [A path through a moved directory gave `ESTALE` across a partition](move-gives-up-across-a-partition.md) | P7, P11, P22 | fixed |
+| [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) | P23 | fixed |
+| [A `close` moved the modification time](close-moves-mtime.md) | P79 | fixed |
+| [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) | P40 | fixed |
+| [A long write stalled beside a short write and an unlock](long-write-waits-for-an-unlock.md) | P32 | fixed |
+| [Waiting writes held the memory that a long write needed](long-writes-run-out-of-room.md) | P39 | fixed |
+| [`mmap` beside another thread's write hung for good](mmap-beside-a-write-hangs.md) | P32 | fixed |
+| [Object servers on old disks took new objects while the managers were away](old-object-disks-without-managers.md) | P6, P13 | fixed |
+| [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) | P16, P48 | fixed |
+| [Another node could overwrite a running program](running-program-is-overwritten.md) | P78 | fixed |
+| [The self-test refused a sound machine](self-test-meets-a-page-fault.md) |  | fixed |
+| [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) | P34 | fixed |
+| [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | fixed |
+| [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | fixed |
+| [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | fixed |
+| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | fixed |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
 | [A call that begins before its mount has heard of its eviction fails](call-before-eviction-is-heard.md) | P44 | fixed |
@@ -174,7 +441,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A squashed root read what the cache held](squashed-root-and-the-cache.md) | P52 | fixed |
 | [A metadata server that started on a full disk left, and stayed away](start-on-a-full-disk.md) | P62, P67 | fixed |
 | [A daemon that was told to stop unmounted its successor](stop-unmounts-its-successor.md) | P13, P59 | fixed |
-| [After a full disk had room again, its table took no writes for good](table-stays-stopped.md) | P62, P67 | fixed |
 | [A read across two large segments mixed two versions](torn-read-across-segments.md) | P39 | fixed |
 | [One refused write made `truncate`, `chmod` and new descriptors fail](truncation-after-refused-write.md) | P56 | fixed |
 | [After a loss of power, shards on old disks were elected before their witness](witness-loses-the-race.md) | P12, P13 | fixed |
@@ -182,40 +448,36 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A write that waited behind a commit let a later one pass the quota](write-behind-commit-passes-quota.md) | P56 | fixed |
 | [A user's waiting writes grew the daemon without bound](writers-bloat-the-daemon.md) | P53, P76 | fixed |
 
-## Rank 3
+### Earlier rank 3
 
 Rare and of little harm, or the kernel may allow no cure.
 
 | bug | breaks | state |
 |---|---|---|
-| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) † | P27, P29 | **partly fixed** |
-| [An open that may create gave `ESTALE`](create-meets-symlink.md) † | P2, P24 | **partly fixed** |
-| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) † | P24 | **partly fixed** |
-| [`fallocate` reserves no space](fallocate-reserves-nothing.md) † |  | **partly fixed** |
-| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) † | P2 | **partly fixed** |
-| [A part of one large write outlived its mount](large-write-in-part.md) † | P10, P27, P39 | **given up** |
-| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) † | P19 | **given up** |
-| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) † | P48 | **partly fixed** |
-| [Three mappers that resized one file waited for each other for two minutes](resizing-mappers-deadlock.md) † | P48 | fixed |
-| [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) † | P56 | **partly fixed** |
-| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) † | P24, P51 | **given up** |
-| [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) † | P2, P24 | fixed |
-| [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) † | P43, P48 | **partly fixed** |
-| [A node's readers outgrew their delegation](delegation-overflows.md) † | P53 | **open** |
-| [An `open` to write can wait for a dead writer's eviction](open-waits-behind-a-fault.md) † | P48 | **open** |
-| [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) † | P14 | fixed |
-| [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) † | P41 | fixed |
-| [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) † | P2 | fixed |
-| [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) † | P10, P29, P39 | fixed |
-| [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) † | P2 | fixed |
-| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) † | P67 | fixed |
-| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) † | P62 | fixed |
-| [The digests of a mapped file had no bound](page-digests-grow.md) † | P76 | fixed |
-| [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) † | P58 | fixed |
-| [A write went by its descriptor's opener in what it left of setgid and setuid](setgid-goes-by-the-opener.md) † | P24, P52 | fixed |
-| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) † | P50 | fixed |
-| [`syncfs` succeeded and saved nothing](stopped-mount-drops-writes-kill.md) † | P5, P13 | fixed |
-| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) † | P67 | fixed |
+| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **partly fixed** |
+| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | **partly fixed** |
+| [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **partly fixed** |
+| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) | P2 | **partly fixed** |
+| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
+| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | **partly fixed** |
+| [Three mappers that resized one file waited for each other for two minutes](resizing-mappers-deadlock.md) | P48 | fixed |
+| [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) | P56 | **partly fixed** |
+| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
+| [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) | P2, P24 | fixed |
+| [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) | P43, P48 | **partly fixed** |
+| [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) | P14 | fixed |
+| [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) | P41 | fixed |
+| [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) | P2 | fixed |
+| [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) | P10, P29, P39 | fixed |
+| [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) | P2 | fixed |
+| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | fixed |
+| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | fixed |
+| [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
+| [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | fixed |
+| [A write went by its descriptor's opener in what it left of setgid and setuid](setgid-goes-by-the-opener.md) | P24, P52 | fixed |
+| [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
+| [`syncfs` succeeded and saved nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | fixed |
+| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | fixed |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
 | [`link` could give `ESTALE` under a daemon that cannot read kernel stacks](blind-link-is-stale.md) | P22 | fixed |
