@@ -28,6 +28,15 @@ pub struct Placement {
     pub is_new: bool,
 }
 
+/// An operator's word that a group is to go on with the disks that are left.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Vouch {
+    /// These are lost for good, and what only they held is given up, even if they have answered.
+    pub lost: BTreeSet<NodeId>,
+    /// These are known to run, so their disks are not missing. Their answers are waited for.
+    pub running: BTreeSet<NodeId>,
+}
+
 /// The size of a majority.
 pub(crate) fn quorum(voters: usize) -> usize {
     voters / 2 + 1

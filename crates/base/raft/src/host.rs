@@ -16,7 +16,7 @@ use shoal_state_machine::Machine;
 use crate::disk::Disk;
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status, Witness};
+use crate::{Vouch, GroupId, Limits, Message, Placement, Replica, Setup, Status, Witness};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
@@ -112,7 +112,7 @@ struct Mailbox {
     message_bytes: usize,
     placement: Option<Placement>,
     hearsay: Option<Membership>,
-    is_vouched: bool,
+    vouch: Option<Vouch>,
     is_stood_down: bool,
     is_stopped: bool,
     status: Option<Status>,
@@ -188,8 +188,8 @@ impl<M: Machine> Replicas<M> {
 
     /// Passes on an operator's word that the members a restarted replica waits for are gone, and
     /// that the remaining disks are current. If they are not, acknowledged changes are lost.
-    pub fn vouch(&self, group: GroupId) {
-        self.post(group, |mailbox| mailbox.is_vouched = true);
+    pub fn vouch(&self, group: GroupId, vouch: Vouch) {
+        self.post(group, |mailbox| mailbox.vouch = Some(vouch));
     }
 
     /// Has every leader here hand over, on word that has come sooner than a placement.
@@ -237,7 +237,7 @@ impl<M: Machine> Replicas<M> {
             message_bytes: 0,
             placement: briefing.placements.get(&group).cloned(),
             hearsay: briefing.hearsay.get(&group).cloned(),
-            is_vouched: false,
+            vouch: None,
             is_stood_down: false,
             is_stopped: false,
             status: None,
@@ -309,7 +309,7 @@ impl<M: Machine> Worker<M> {
         let messages = std::mem::take(&mut mailbox.messages);
         mailbox.message_bytes = 0;
         let (placement, hearsay) = (mailbox.placement.take(), mailbox.hearsay.take());
-        let is_vouched = std::mem::take(&mut mailbox.is_vouched);
+        let vouch = mailbox.vouch.take();
         if std::mem::take(&mut mailbox.is_stood_down) {
             replica.stand_down();
         }
@@ -321,8 +321,8 @@ impl<M: Machine> Worker<M> {
         replica.hear_witness(self.owner.witness(group));
         hearsay.iter().for_each(|membership| replica.hear_of(membership));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
-        if is_vouched {
-            replica.vouch(now);
+        if let Some(vouch) = vouch {
+            replica.vouch(now, &vouch);
         }
         let has_room = replica.has_room();
         let (mut end, mut last, mut delays) = (None, None, Delays::default());

@@ -27,7 +27,7 @@ mod shares;
 mod status;
 
 pub use consensus::{Limits, Witness};
-pub use group::{GroupId, Placement};
+pub use group::{GroupId, Placement, Vouch};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
 pub use inputs::Queue;
 pub use log_window::FloodLimits;

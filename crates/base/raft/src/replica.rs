@@ -11,7 +11,7 @@ use shoal_state_machine::{Context, Machine};
 use crate::consensus::Consensus;
 use crate::digest::DigestingStore;
 use crate::disk::Disk;
-use crate::{GroupId, Limits, Message, Placement, Status, Witness};
+use crate::{Vouch, GroupId, Limits, Message, Placement, Status, Witness};
 
 /// Where a replica lives.
 pub struct Setup {
@@ -60,8 +60,8 @@ impl<M: Machine> Replica<M> {
     }
 
     /// An operator's word that the members this replica waits for have nothing to tell it.
-    pub fn vouch(&mut self, now: Time) {
-        self.consensus.vouch(now);
+    pub fn vouch(&mut self, now: Time, vouch: &Vouch) {
+        self.consensus.vouch(now, vouch);
     }
 
     /// Its node is stood down, whatever the placement says. This holds for the present term.

@@ -10,7 +10,11 @@ use crate::survey::Survey;
 use crate::watch::{Presence, Watch};
 
 /// Admits the servers that are heard, and marks those that are not.
+///
+/// A vouch for a server that is up accepts other servers' losses, and one for a server that is down gives
+/// up its own disk. So a vouch lapses when its server comes or goes, lest it pass for the other kind.
 pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
+    let were_up = Vec::from_iter(cluster.vouched.iter().map(|&id| (id, cluster.map.is_up(id))));
     for heartbeat @ Heartbeat { id, profile, .. } in watch.heartbeats(now) {
         // It was vetted on arrival, but may have been forgotten or lost its name to another since.
         if cluster.vet(heartbeat).is_ok() {
@@ -25,6 +29,7 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
             Presence::Gone => (node.up, node.gone) = (false, true),
         }
     }
+    cluster.vouched.retain(|&id| were_up.contains(&(id, cluster.map.is_up(id))));
 }
 
 /// Stands down the servers that work badly, and restores those that are well again.

@@ -14,7 +14,7 @@ use shoal_proto::manager::{
     Answer, Orders, Profile, Refusal, ReplicaState, Reply, Report, Request, Space, Verb,
 };
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas, Wait};
+use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas, Vouch, Wait};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
 use tokio::sync::oneshot;
@@ -95,7 +95,7 @@ async fn serve_until_displaced(
             (Request::Operate { server, verb: Verb::Vouch }, Identity::Server(_))
                 if names.contains(server) && is_lost() =>
             {
-                called.vouch(GROUP);
+                called.vouch(GROUP, Vouch::default());
                 None
             }
             _ => None,

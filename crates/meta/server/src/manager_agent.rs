@@ -12,7 +12,7 @@ use shoal_proto::manager::{
 };
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId, Time};
-use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
+use shoal_raft::{Placement, Queue, Replicas, Status, Vouch, Wait};
 use shoal_rpc::{Endpoint, Listener};
 use shoal_session::{Edition, Gossip, Prober, Reporter, Unanswered, Uplink};
 use shoal_shard::{Input, Shard};
@@ -263,7 +263,10 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
                 _ => false,
             };
             if waits_in_vain {
-                self.replicas.vouch(group);
+                let lost = map.nodes.keys().chain(&self.vouched).copied().filter(is_lost).collect();
+                let members = map.shards.get(group.0 as usize).into_iter().flatten();
+                let running = members.copied().filter(|&id| map.is_up(id)).collect();
+                self.replicas.vouch(group, Vouch { lost, running });
             }
         }
     }

@@ -24,6 +24,8 @@ pub struct Inquiry {
     /// From the first verdict on: the lowest [`Verdict::floor`] so far. The replica goes on asking
     /// until it has reached it, since the witness that set it may lose those entries in its turn.
     pub floor: Option<Position>,
+    /// After a vouch: the term that it began, and the voters that were not called lost.
+    vouched: Option<(u64, BTreeSet<NodeId>)>,
 }
 
 /// The terms on which a replica takes part again.
@@ -46,6 +48,7 @@ impl Inquiry {
             answers: BTreeMap::new(),
             words_expire: Some(now + timing::EXPIRED),
             floor: None,
+            vouched: None,
         }
     }
 
@@ -73,8 +76,25 @@ impl Inquiry {
         self.words_expire = None;
     }
 
+    /// A vouch has done without the silent voters. One that answers after all raises the floor again.
     pub fn record(&mut self, from: NodeId, answer: Standing) {
+        if let Some((term, voters)) = &self.vouched
+            && voters.contains(&from)
+            && answer.last.term < *term
+        {
+            self.floor = self.floor.max(Some(answer.last));
+        }
         self.answers.insert(from, answer);
+    }
+
+    pub fn note_vouch(&mut self, term: u64, voters: BTreeSet<NodeId>) {
+        self.vouched = Some((term, voters));
+    }
+
+    /// Where the best log ends that any of these has reported.
+    pub fn best_log(&self, nodes: BTreeSet<NodeId>) -> Position {
+        let logs = nodes.iter().filter_map(|node| Some(self.answers.get(node)?.last));
+        logs.max().unwrap_or_default()
     }
 
     /// Every node that an answer has named.
@@ -230,7 +250,7 @@ impl Inquiry {
         successors.chain([membership.voters.clone()]).all(is_covered)
     }
 
-    fn silent(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+    pub fn silent(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
         let is_silent = |node: &NodeId| *node != self.me && !self.answers.contains_key(node);
         nodes.into_iter().filter(is_silent).collect()
     }

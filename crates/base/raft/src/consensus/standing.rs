@@ -8,13 +8,16 @@ use shoal_state_machine::VOUCH_LEAP;
 use super::rejoin::Verdict;
 use super::snapshot::Incoming;
 use super::{Consensus, follower, raft_id, timing};
-use crate::Wait;
+use crate::{Vouch, Wait};
 use crate::disk::{Applied, Membership, Position};
 use crate::message::{Body, Standing};
 
 impl Consensus {
-    /// Stops waiting for members that have not answered, or for entries that no member has.
-    pub fn vouch(&mut self, now: Time) {
+    /// Stops waiting for members that have not answered, or for entries that no voter has any more.
+    ///
+    /// Invariant: the floor stays at the log of each voter that has answered, unless the operator has
+    /// called that voter lost. Otherwise empty members could elect each other, and erase the last copy.
+    pub fn vouch(&mut self, now: Time, vouch: &Vouch) {
         if self.salvage.is_some() {
             return self.abandon_salvage(now);
         }
@@ -23,16 +26,22 @@ impl Consensus {
         else {
             return;
         };
-        if inquiry.floor.is_some() {
+        let voters = &verdict.membership.voters;
+        if !inquiry.silent(voters & &vouch.running).is_empty() {
+            return;
+        }
+        if let Some(floor) = inquiry.floor {
+            verdict.floor = inquiry.best_log(voters - &vouch.lost);
             let is_stuck = now >= self.promised_until + timing::STALL;
             // A learner's vote is of use only to one who missed its removal, and its return.
-            if !is_stuck || !verdict.membership.voters.contains(&self.me) {
+            if !is_stuck || !voters.contains(&self.me) || verdict.floor >= floor {
                 return;
             }
-            verdict.floor = Position::default();
         }
         tracing::warn!(group = %self.group, "rejoining on an operator's word");
-        self.rejoin(now, Verdict { term: verdict.term + VOUCH_LEAP, ..verdict });
+        let term = verdict.term + VOUCH_LEAP;
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_vouch(term, voters - &vouch.lost));
+        self.rejoin(now, Verdict { term, ..verdict });
     }
 
     /// Takes in a membership that the managers know the group to have had.

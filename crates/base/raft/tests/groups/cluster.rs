@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_proto::{Membership, NodeId, Position, Term, Time, Timestamp, codec};
 use shoal_raft::memory::MemoryDisk;
-use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status, Witness};
+use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status, Vouch, Witness};
 
 use crate::ledger::{self, Input, Ledger, Output};
 
@@ -141,7 +141,16 @@ impl Cluster {
     }
 
     pub fn place(&mut self, members: &[usize]) {
-        self.placement = Placement { members: ids(members), stood_down: [].into(), is_new: false };
+        self.publish(Placement { members: ids(members), stood_down: [].into(), is_new: false });
+    }
+
+    /// As the managers place their own group.
+    pub fn place_as_new(&mut self, members: &[usize]) {
+        self.publish(Placement { members: ids(members), stood_down: [].into(), is_new: true });
+    }
+
+    fn publish(&mut self, placement: Placement) {
+        self.placement = placement;
         for replica in self.nodes.iter_mut().filter_map(|node| node.replica.as_mut()) {
             replica.place(self.placement.clone());
         }
@@ -232,9 +241,15 @@ impl Cluster {
         self.in_flight.retain(|(_, from, to, _)| (*from, *to) != (sender, receiver));
     }
 
+    /// Tells a node that those which are down are lost.
     pub fn vouch(&mut self, node: usize) {
+        let down = Vec::from_iter((0..self.nodes.len()).filter(|&other| !self.is_up(other)));
+        self.vouch_with(node, &Vouch { lost: ids(&down).into_iter().collect(), ..Vouch::default() });
+    }
+
+    pub fn vouch_with(&mut self, node: usize, vouch: &Vouch) {
         let now = self.clock(node);
-        self.nodes[node].replica.as_mut().expect("it is up").vouch(now);
+        self.nodes[node].replica.as_mut().expect("it is up").vouch(now, vouch);
     }
 
     pub fn status(&self, node: usize) -> Option<Status> {

@@ -17,3 +17,4 @@ mod room;
 mod seeded;
 mod standing_down;
 mod stories;
+mod vouches;
