@@ -217,8 +217,10 @@ impl Site {
     }
 
     /// Also has the files read without one domain, and without as many servers as may be lost.
+    /// A healthy cluster keeps its present promise for the older files too.
     fn assert_survival_once_healthy(&mut self) {
         await_health(&mut self.cluster, 60_000);
+        self.raise_promises();
         self.assert_survival();
         let mut losses = self.losses();
         self.cluster.world.rng.shuffle(&mut losses);
@@ -234,6 +236,11 @@ impl Site {
             lost.iter().for_each(|&host| self.cluster.start(host));
             await_health(&mut self.cluster, 60_000);
         }
+    }
+
+    fn raise_promises(&mut self) {
+        let Record { promise, files, .. } = &mut *self.record.borrow_mut();
+        files.values_mut().for_each(|(_, it)| it.servers = it.servers.max(promise.servers));
     }
 
     /// Has the files count as written now. That is how a release before level 3 would have left them.
@@ -543,6 +550,19 @@ fn what_was_written_before_the_groups_had_widened_gets_its_parity() {
         site.save(2);
         site.add(&"A".repeat(6 - domains.len()));
         site.record.borrow_mut().files.values_mut().for_each(|(_, it)| it.servers = 2);
+        site.assert_survival_once_healthy();
+    }
+}
+
+#[test]
+fn a_cluster_that_grows_in_steps_is_healthy_only_once_every_file_survives_two_losses() {
+    for (first, steps) in [("A", ["AAAA", "A"]), ("ABC", ["D", "EF"])] {
+        let mut site = Site::new(0, first);
+        for domains in steps {
+            site.save(2);
+            site.add(domains);
+            await_health(&mut site.cluster, 60_000);
+        }
         site.assert_survival_once_healthy();
     }
 }

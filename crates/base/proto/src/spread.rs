@@ -42,13 +42,17 @@ pub fn parity_of(servers: usize, width: usize) -> usize {
     }
 }
 
-/// What the new objects of a pool must survive.
+/// What the objects of a pool must survive.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Promise {
+    /// What new objects get.
     pub parity: usize,
     /// Whether they must survive the loss of a failure domain. That begins with enough domains of
     /// servers that stay, and does not end when one of them is drained or lost.
     pub has_domains: bool,
+    /// What older objects are brought up to. It goes by the servers that stay, so a newcomer that only
+    /// replaces a server has nothing written again.
+    pub least_parity: usize,
 }
 
 impl Promise {
@@ -66,7 +70,8 @@ impl Promise {
         // The objects that are being written again must survive as much as they did.
         let is_narrowing = own_groups().any(Group::is_narrowing);
         let parity = if is_narrowing { MOST_PARITY } else { parity_of(count, width) };
-        Self { parity, has_domains }
+        let staying = servers().filter(|node| node.stays()).count();
+        Self { parity, has_domains, least_parity: parity.min(losses_to_survive(staying)) }
     }
 
     /// Whether an object that keeps this promise keeps the `other` too.
@@ -75,12 +80,9 @@ impl Promise {
     }
 
     /// Whether an object survives less, in a group that is so spread.
-    ///
-    /// Most keep the parity that they were written with. But releases before level 3 gave too little
-    /// to those in groups that had yet to widen, which look like those of one or two servers.
     pub fn exposes(self, placement: Placement, spread: &Spread<'_>) -> bool {
         let parity = usize::from(placement.fragments().saturating_sub(placement.needed));
-        (parity < self.parity && placement.positions >> MOST_PARITY == 0)
+        parity < self.least_parity
             || (self.has_domains && parity < spread.worst_loss(placement.positions))
     }
 }

@@ -34,7 +34,10 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             let is_spread = pools.resolve(pool).promise.has_domains;
             let owns =
                 "still owns placement groups; if this lasts, add an object server to take them";
-            say(&format!("{owns}{}", if is_spread { WHERE_TO_ADD } else { "" }));
+            let place = if is_spread { WHERE_TO_ADD } else { "" };
+            let may_narrow = node.draining && !map.has_level(Level::FIVE);
+            let upgrade = if may_narrow { "; from level 5 on a drain may need fewer" } else { "" };
+            say(&format!("{owns}{place}{upgrade}"));
         }
         if let Some(count) = exiled.get(&id) {
             say(&format!(

@@ -127,7 +127,7 @@ impl<'a> Seating<'a> {
                 self.groups.resize(count.max(self.groups.len()), Group::default());
                 self.widen(width);
             }
-            // These cannot wait. An object keeps the parity that it was written with, and a third
+            // These cannot wait. An object with too little parity must be written again, and a third
             // domain that held nothing could leave again, and take the promise with it.
             self.widen(losses_to_survive(self.servers.len()) + 1);
             if self.names.len() >= HEAD && self.servers.values().all(|server| server.is_up) {
@@ -156,9 +156,10 @@ impl<'a> Seating<'a> {
     }
 
     /// Whether a drain has found no heirs, though the servers that stay can keep every object as safe as it is.
+    /// Servers of release 0.4 know no retired positions.
     fn must_narrow(&self, width: usize) -> bool {
         let owners = || self.groups.iter().flat_map(|it| &it.owners).map(|id| &self.map.nodes[id]);
-        self.map.has_level(Level::FOUR)
+        self.map.has_level(Level::FIVE)
             && (MOST_PARITY + 1..self.widest()).contains(&width)
             && (!self.is_spread || self.names.len() >= ENOUGH_DOMAINS)
             && owners().any(|owner| owner.draining)

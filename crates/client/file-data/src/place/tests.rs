@@ -173,8 +173,8 @@ impl Site {
 
 #[test]
 fn whenever_a_changing_cluster_is_healthy_every_object_survives_what_it_was_promised() {
-    // Groups narrow only from level 4 on.
-    for (seed, level) in (0..300).flat_map(|seed| [(seed, Level(3)), (seed, Level::FOUR)]) {
+    // Groups narrow only from level 5 on.
+    for (seed, level) in (0..300).flat_map(|seed| [(seed, Level::FOUR), (seed, Level::FIVE)]) {
         println!("seed {seed} at level {level}");
         let mut random = Rng::with_seed(seed);
         let (servers, domains) = (random.usize(1..=12), random.u32(1..=5));
@@ -338,5 +338,34 @@ fn a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back() {
         assert_eq!(place(1, 3), Ok(()));
         assert_eq!(place(2, 3), Err(Unplaceable::TooFewServers));
         assert_eq!(place(1, 2), Err(Unplaceable::NoSpace));
+    }
+}
+
+#[test]
+fn groups_narrow_for_a_drain_only_once_level_5_is_active() {
+    let mut site = Site::new(1, &Vec::from_iter(0..9));
+    let leaving = [1, 2, 3].map(NodeId);
+    site.map.level = Switch { active: Level::FOUR, target: Level::FIVE };
+    leaving.into_iter().for_each(|id| site.node(id).draining = true);
+    site.settle();
+    assert!(site.map.groups.list.iter().all(|group| group.owners.len() == 8));
+    assert!(problems(&site.map, &site.reports).iter().any(|it| it.contains("level 5")));
+
+    site.map.level = Switch::at(Level::FIVE);
+    site.settle();
+    assert!(leaving.into_iter().all(|id| site.forget(id)));
+}
+
+#[test]
+fn a_sixth_server_exposes_objects_with_one_parity_unless_it_replaces_another() {
+    for (replaces, is_exposed) in [(false, true), (true, false)] {
+        let mut site = Site::new(1, &[0; 5]);
+        let placement = site.written[0].placement;
+        site.set_gone(NodeId(1), replaces);
+        site.add(0);
+        site.settle();
+        let spread = Spread::of(&site.map.nodes, site.map.groups.get(placement.group).unwrap());
+        let promise = Pools::of(&site.map).resolve(PoolName::DEFAULT).promise;
+        assert_eq!(promise.exposes(placement, &spread), is_exposed);
     }
 }
