@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod damage;
 #[cfg(test)]
+mod futures;
+#[cfg(test)]
 mod stories;
 
 use std::cell::RefCell;
@@ -75,21 +77,28 @@ pub fn check_restore(cluster: &mut Cluster, backup: &Backup) -> Result<(), Failu
 
 /// Destroys the disks of all managers and metadata servers, and starts each group from its backup.
 pub fn restore<'a>(cluster: &mut Cluster, backup_of: impl Fn(GroupId) -> &'a Backup) {
+    restore_without(cluster, &[], backup_of);
+}
+
+/// The `late` servers keep their disks, and stay down.
+fn restore_without<'a>(cluster: &mut Cluster, late: &[Host], backup_of: impl Fn(GroupId) -> &'a Backup) {
+    let is_on_time = |host: &Host| !late.contains(host);
     cluster.hosts_of(None).into_iter().for_each(|host| cluster.kill(host));
     for role in [Role::Manager, Role::Meta] {
-        for host in cluster.hosts_of(Some(role)) {
+        for host in cluster.hosts_of(Some(role)).into_iter().filter(is_on_time) {
             cluster.put_in(host, crate::server::Drive::empty());
+            let now = cluster.world.wall_clock(host);
             cluster.servers[&host].drive.load_replicas(role, |disk| {
                 for group in (0..backup_of(GroupId(0)).shards() as u32).map(GroupId) {
                     let replicas = backup_of(group).replicas(NodeId(host.0 as u32));
                     for replica in replicas.filter(|replica| replica.group == group) {
-                        replica.load(disk).unwrap();
+                        replica.load(disk, now).unwrap();
                     }
                 }
             });
         }
     }
-    cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
+    cluster.hosts_of(None).into_iter().filter(is_on_time).for_each(|host| cluster.start(host));
 }
 
 /// After a repair, `fsck` must find no damage, and the cluster must become healthy.

@@ -34,6 +34,12 @@ pub struct ClusterMap {
     pub revisions: Revisions,
 }
 
+/// A restore sets the map's epoch to the time in milliseconds, and other counts that must pass every lost
+/// future leap by that time too. They take it from 2026 on, to spare their range. Any other epoch gives zero.
+pub fn leap_millis(millis: u64) -> u64 {
+    millis.saturating_sub(1_767_225_600_000)
+}
+
 impl ClusterMap {
     /// A map of no servers. A new cluster has no earlier release to go back to.
     pub fn blank(epoch: u64, name_key: NameKey) -> Self {

@@ -3,7 +3,7 @@
 use metrics::gauge;
 use shoal_proto::NodeId;
 use shoal_proto::level::{Levels, Switch};
-use shoal_proto::manager::{ReplicaState, Resource, ServerStatus, ShardStatus, Status};
+use shoal_proto::manager::{Profile, ReplicaState, Resource, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
@@ -55,6 +55,12 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
+    for (_, Profile { name, address, .. }) in watch.left_over.values() {
+        problems.push(format!(
+            "{name} ({address}) is refused, as its disk is from before the restore; stop it, move \
+             the contents of its data directory away, and start it again"
+        ));
+    }
     if let Some(&first) = barred.first() {
         let (names, first) = (cluster.names(&barred), cluster.names(&[first]));
         problems.push(format!(

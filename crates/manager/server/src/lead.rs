@@ -25,7 +25,7 @@ use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::disks::stand_ins;
 use crate::machine::{Call, Config, Cx};
-use crate::past::Reach;
+use crate::past::{FAR, Reach};
 use crate::reasons::Reasons;
 use crate::roll::Roll;
 use crate::state::{Entry, OpenSession, Record, State};
@@ -45,8 +45,6 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_WAITING: usize = 1 << 15;
 /// The most numbers of sessions that a new leader skips.
 const LONGEST_LEAP: u64 = 1 << 32;
-/// No count of the managers gets so far. A heartbeat that says more is not believed.
-const FAR: u64 = u64::MAX / 2;
 
 /// All that a leader knows beyond the log.
 pub struct Lead<Ticket> {
@@ -420,6 +418,10 @@ impl<Ticket> Lead<Ticket> {
         if shown.epoch.max(shown.fences).max(shown.session.0).max(age) >= FAR {
             return Err(Refusal::Denied);
         }
+        if restore::is_left_over(cluster, &beat, shown) {
+            self.watch.left_over.insert(id, (now, beat.profile));
+            return Err(Refusal::Barred);
+        }
         // It has had no orders since it started, whatever map it has kept.
         if beat.seen.round == Default::default() {
             beat.seen.epoch = 0;
@@ -474,10 +476,10 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>) {
+    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>, state: &State, restored: &Cluster) {
         if self.in_flight.is_none() {
             self.has_leapt = false;
-            self.propose(cx, Entry::Restore(cx.wall), Vec::new());
+            self.propose(cx, restore::entry(restored, &state.ledger, cx.wall), Vec::new());
         }
     }
 

@@ -98,8 +98,10 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         match &self.state.cluster {
             Some(cluster) if !is_served(cluster) => {}
             Some(cluster) => lead.decide(cx, &self.config, &self.state, cluster),
-            None if self.state.restored.is_some() => lead.restore(cx),
-            None => lead.form(cx, &self.config),
+            None => match &self.state.restored {
+                Some(restored) => lead.restore(cx, &self.state, restored),
+                None => lead.form(cx, &self.config),
+            },
         }
     }
 }

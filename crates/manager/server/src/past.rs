@@ -11,6 +11,9 @@ use shoal_proto::manager::{Heartbeat, Report};
 use crate::cluster::Cluster;
 use crate::state::State;
 
+/// No count of the managers gets so far. A heartbeat that says more is not believed.
+pub const FAR: u64 = u64::MAX / 2;
+
 /// How far the managers have come, in all that only ever rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {

@@ -3,15 +3,20 @@
 //! Object servers and clients have seen a future that the backup knows nothing of. So every count that only
 //! rises must leap over that future, and over those of earlier restores from the same backup.
 
-use shoal_proto::map::Role;
+use shoal_proto::level::Level;
+use shoal_proto::manager::Heartbeat;
+use shoal_proto::map::{Role, leap_millis};
 use shoal_proto::recovery::{ManagersBackup, Restore};
 use shoal_proto::{SessionId, Timestamp};
 
 use crate::cluster::Cluster;
-use crate::state::{Ledger, State};
+use crate::past::{FAR, Reach};
+use crate::state::{Entry, Ledger, State};
 
 /// Each leader skips up to 2^32 sessions, so this is beyond thousands of them.
 const SESSION_LEAP: u64 = 1 << 44;
+/// As many as a new leader every second would skip.
+const SESSIONS_PER_MILLI: u64 = 1 << 22;
 
 /// Each shard is founded anew on the members that it should have, so no move is left under way.
 pub fn backup(state: &State, cluster: &Cluster) -> ManagersBackup {
@@ -33,6 +38,34 @@ pub fn backup(state: &State, cluster: &Cluster) -> ManagersBackup {
     }
 }
 
+/// The entry by which the `restored` cluster goes on.
+pub fn entry(restored: &Cluster, ledger: &Ledger, at: Timestamp) -> Entry {
+    if !restored.map.has_level(Level::FIVE) {
+        return Entry::Restore(at);
+    }
+    let by_time = SessionId(leap_millis(at.millis()).saturating_mul(SESSIONS_PER_MILLI));
+    let is_clock_right = (ledger.last_opened.0 + 1..FAR).contains(&by_time.0);
+    Entry::RestoreBeyond(at, if is_clock_right { by_time } else { fixed_leap(ledger) })
+}
+
+/// Passes the sessions that followed the backup, but not those that followed an earlier restore of it.
+pub fn fixed_leap(ledger: &Ledger) -> SessionId {
+    SessionId(ledger.last_opened.0 + SESSION_LEAP)
+}
+
+/// Whether a metadata server has kept its disk through the last restore. What it shows is of the lost
+/// future, and must not pass for proof that the managers have gone back.
+///
+/// Its map is from before the restore. Or else it has had a later map from a peer, and has shards that
+/// no map up to that one has named.
+pub fn is_left_over(cluster: &Cluster, beat: &Heartbeat, shown: Reach) -> bool {
+    let Some(Restore { at, .. }) = cluster.restore else { return false };
+    let has_unknown_shards = shown.shards as usize > cluster.shards.len();
+    beat.profile.role == Role::Meta
+        && ((1..at.millis()).contains(&shown.epoch)
+            || has_unknown_shards && beat.seen.round == Default::default() && shown.epoch <= cluster.map.epoch)
+}
+
 /// Ends every session, and turns collection off. No count rises a thousand times a second, so the time in
 /// milliseconds is beyond all. With a clock that is wrong the managers stop, as on old disks.
 pub fn go_on(cluster: &mut Cluster, ledger: &mut Ledger, clock: &mut u64, at: Timestamp) {
@@ -41,7 +74,6 @@ pub fn go_on(cluster: &mut Cluster, ledger: &mut Ledger, clock: &mut u64, at: Ti
     map.supersede(leap(map.epoch));
     cluster.restore = Some(Restore { at, is_collecting: false });
     *clock = leap(*clock);
-    ledger.last_opened = SessionId(ledger.last_opened.0 + SESSION_LEAP);
     let fences = std::sync::Arc::make_mut(&mut ledger.fences);
     fences.version = leap(fences.version);
     fences.ended.insert(1..ledger.last_opened.0 + 1);

@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::disks::Records;
 use crate::past::Reach;
 use crate::reasons::Reasons;
+use crate::restore;
 use crate::watch::Silence;
 
 const RESTORED_KEY: &[u8] = b"b";
@@ -44,6 +45,8 @@ pub enum Entry {
     Tick(u64, Records),
     /// From level 4 on. The restored cluster goes on, at this time.
     Restore(Timestamp),
+    /// From level 5 on. The same, and the sessions up to this are ended.
+    RestoreBeyond(Timestamp, SessionId),
 }
 
 /// All that the leader has decided since its last entry.
@@ -144,18 +147,22 @@ impl State {
                 store.put(DISKS_KEY, &codec::encode(&(clock, &disks)));
                 (self.clock, self.disks) = (clock, disks);
             }
-            Entry::Restore(at) => {
-                let mut cluster = self.restored.take().expect("the leader has seen it");
-                crate::restore::go_on(&mut cluster, &mut self.ledger, &mut self.clock, at);
-                store.delete(RESTORED_KEY);
-                store.put(DISKS_KEY, &codec::encode(&(self.clock, &self.disks)));
-                self.apply_record(store, Record { cluster: Some(cluster), ..Record::default() });
-            }
+            Entry::Restore(at) => self.go_on(store, at, restore::fixed_leap(&self.ledger)),
+            Entry::RestoreBeyond(at, session) => self.go_on(store, at, session),
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));
                 self.commits = commits;
             }
         }
+    }
+
+    fn go_on(&mut self, store: &mut dyn Store, at: Timestamp, last_session: SessionId) {
+        let Some(mut cluster) = self.restored.take() else { return };
+        self.ledger.last_opened = last_session;
+        restore::go_on(&mut cluster, &mut self.ledger, &mut self.clock, at);
+        store.delete(RESTORED_KEY);
+        store.put(DISKS_KEY, &codec::encode(&(self.clock, &self.disks)));
+        self.apply_record(store, Record { cluster: Some(cluster), ..Record::default() });
     }
 
     /// The rows that a restore gives to each manager, as encoded pairs of a key and a value.

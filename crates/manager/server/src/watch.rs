@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::group::Incarnation;
-use shoal_proto::manager::{Heartbeat, Refusal, Report, Space};
+use shoal_proto::manager::{Heartbeat, Profile, Refusal, Report, Space};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_DEADLINE, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT,
@@ -46,6 +46,8 @@ pub struct Watch {
     /// The servers whose last heartbeat showed that the managers' disks are not the ones they knew.
     pub objections: BTreeMap<NodeId, Objection>,
     pub disks: Disks,
+    /// The servers that have lately been refused for a disk from before the last restore, and when.
+    pub left_over: BTreeMap<NodeId, (Time, Profile)>,
 }
 
 /// What a server has seen, and the managers have no record of.
@@ -111,6 +113,7 @@ impl Watch {
             sessions: sessions.map(inherit).collect(),
             objections: BTreeMap::new(),
             disks: Disks::new(disks),
+            left_over: BTreeMap::new(),
         }
     }
 
@@ -124,6 +127,7 @@ impl Watch {
         self.last_look = now;
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
         self.steady_since.retain(|id, _| self.servers.contains_key(id));
+        self.left_over.retain(|_, (at, _)| now - *at < DOWN_AFTER);
         self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
         let (metas, objects) =
             (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
@@ -162,6 +166,7 @@ impl Watch {
         let at = if heartbeat.disk_fault().is_some() { last_sign } else { now };
         self.steady_since.insert(heartbeat.id, self.steady_since(now, heartbeat.id));
         self.objections.remove(&heartbeat.id);
+        self.left_over.remove(&heartbeat.id);
         self.servers.insert(heartbeat.id, (at, heartbeat));
     }
 

@@ -106,6 +106,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             let asked = self.host.env.now();
             let answer = self.reporter.report(self.space(), report, wrap).await;
             let is_away = matches!(answer, Err(Unanswered::Away));
+            // Its disk is from before a restore, which a later map on that disk would hide.
+            let is_barred = matches!(answer, Err(Unanswered::Barred));
             let (orders, progress) = answer.ok().unzip();
             let (commits, ages) = progress.map(|it| (it.commits, it.ages)).unwrap_or_default();
             witness.hear(ages);
@@ -126,7 +128,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
                 if is_away {
                     self.do_without_testimony();
                 }
-                if let Some(later) = self.gossip.ask_around().await {
+                if !is_barred && let Some(later) = self.gossip.ask_around().await {
                     self.keep(later);
                 }
             }

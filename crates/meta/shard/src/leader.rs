@@ -19,6 +19,7 @@ use shoal_proto::meta::{
 };
 use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
+use shoal_proto::map::leap_millis;
 use shoal_state_machine::{Context, VOUCH_LEAP};
 
 use crate::alerts::AlertOp;
@@ -126,10 +127,16 @@ pub struct Leader {
     pub tally: Tally,
 }
 
-/// After a vouch a shard may have forgotten ids that it gave out, and that other shards still have
-/// as inodes or names. So each vouch skips a share of them, until a quarter is left.
-fn skipped_serials(term: Term) -> u64 {
-    (term.0 / VOUCH_LEAP).min(96) * (FileId::SERIALS / 128)
+/// The serials that a shard may have given out and forgotten. Other shards and clients may still have them
+/// as inodes, names or file handles.
+///
+/// Each vouch or restore leaps the term, and skips a share for that. Two restores of one backup leap it
+/// alike, and a shard that came after the backup is founded anew. So the time of the last restore, which
+/// the map's `epoch` shows, skips more: as many as a shard makes at 4,000 files a second.
+pub fn skipped_serials(term: Term, epoch: u64) -> u64 {
+    const SHARE: u64 = FileId::SERIALS / 128;
+    let by_time = leap_millis(epoch).saturating_mul(4);
+    by_time.saturating_add((term.0 / VOUCH_LEAP).min(96) * SHARE).min(120 * SHARE)
 }
 
 impl Leader {
@@ -147,7 +154,7 @@ impl Leader {
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
-            last_serial: namespace.last_serial().max(skipped_serials(term)),
+            last_serial: namespace.last_serial(),
             changes_from,
             watchers_from: match namespace.is_formatted() {
                 true => vacant_since + LEASE_WITH_DRIFT,

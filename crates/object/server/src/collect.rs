@@ -13,7 +13,7 @@ use shoal_proto::data::{Object, ObjectId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, PAGE_ITEMS, Query};
 use shoal_proto::object::{Cursor, Part, Refusal, Request};
-use shoal_proto::{Caller, FileId, HashMap, NodeId, ShardId};
+use shoal_proto::{Caller, FileId, HashMap, NodeId, ShardId, manager};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
@@ -68,8 +68,9 @@ pub async fn judge(
     for object in objects {
         by_shard.entry(object.file.shard()).or_default().push(object);
     }
-    // A manifest is its writer's word, and may name any shard.
-    by_shard.retain(|shard, _| usize::from(shard.0) < session.map().shards.len());
+    // A manifest is its writer's word, and may name any shard. A restore takes shards away, too.
+    let unknown = by_shard.split_off(&ShardId(session.map().shards.len() as u16));
+    let dead = lost_in_restore(session, unknown).await.map(|object| (object, Verdict::Dead));
     let judged = by_shard.into_iter().map(async |(shard, objects)| {
         let mut verdicts = Vec::new();
         for page in objects.chunks(PAGE_ITEMS) {
@@ -80,7 +81,24 @@ pub async fn judge(
         }
         objects.into_iter().zip(verdicts)
     });
-    join_all(judged).await.into_iter().flatten().collect()
+    join_all(judged).await.into_iter().flatten().chain(dead).collect()
+}
+
+/// Those of the objects whose shards a restored file system lacks. That takes the managers' own map: a
+/// shard is there before any writer knows of it, and the session's may be older than the object.
+async fn lost_in_restore(
+    session: &Session,
+    mut objects: BTreeMap<ShardId, Vec<ObjectId>>,
+) -> impl Iterator<Item = ObjectId> {
+    let mut lost = BTreeMap::new();
+    if !objects.is_empty()
+        && session.recovery().await.is_some_and(|it| it.restore.is_some())
+        && let Ok(manager::Answer::Map(map)) =
+            session.managers().call_within(TIMEOUT, &manager::Request::Map { known: 0 }).await
+    {
+        lost = objects.split_off(&ShardId(map.shards.len() as u16));
+    }
+    lost.into_values().flatten()
 }
 
 struct Collector<'a> {
@@ -93,8 +111,16 @@ struct Collector<'a> {
 impl Collector<'_> {
     /// Only a restore turns collection off, and that ends every session. So leave holds for a whole session.
     async fn ask_leave_to_delete(&self) -> bool {
-        if !self.may_delete.get() {
-            self.may_delete.set(self.session.recovery().await.is_some_and(|it| it.is_collecting()));
+        if !self.may_delete.get()
+            && let Some(recovery) = self.session.recovery().await.filter(|it| it.is_collecting())
+        {
+            self.may_delete.set(true);
+            // No survey or handover comes upon the groups and positions that a restored map lacks.
+            if recovery.restore.is_some() {
+                let held = Vec::from_iter(self.server.store.index().positions().keys().copied());
+                let mut duties = self.server.duties.lock();
+                held.into_iter().for_each(|(group, _)| duties.doubt_group(group));
+            }
         }
         self.may_delete.get()
     }

@@ -315,6 +315,10 @@ impl Duties {
         self.has_room_for_doubts().then(|| self.doubted_groups.pop_first())?
     }
 
+    pub fn doubt_group(&mut self, group: PlacementGroupId) {
+        self.doubted_groups.insert(group, None);
+    }
+
     /// Puts back the rest of a group, unless all of it has been doubted afresh meanwhile.
     pub fn doubt_rest(&mut self, group: PlacementGroupId, after: Option<Cursor>) {
         self.doubted_groups.entry(group).or_insert(after);

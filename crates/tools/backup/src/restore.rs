@@ -5,11 +5,11 @@
 
 use std::io::ErrorKind;
 use std::task::Waker;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use shoal_config::NodeConfig;
-use shoal_proto::map::Role;
-use shoal_proto::{Membership, NodeId, Position};
+use shoal_proto::map::{Role, leap_millis};
+use shoal_proto::{Membership, NodeId, Position, Timestamp};
 use shoal_raft::disk::{Applied, Discard, Disk, Log, LogHead, LogWrite};
 use shoal_raft::{GroupId, Platform};
 use shoal_state_machine::VOUCH_LEAP;
@@ -48,7 +48,8 @@ impl Backup {
         let (native, dir) = (shoal_node::open_disk(config)?, &config.data_dir);
         shoal_datadir::pledge(native.anchor(), self.manifest.level).map_err(at(dir))?;
         shoal_datadir::join(native.anchor(), self.manifest.formation).map_err(at(dir))?;
-        let logs = self.replicas(config.id).map(|replica| replica.load(&*native.disk()));
+        let now = SystemTime::now().into();
+        let logs = self.replicas(config.id).map(|replica| replica.load(&*native.disk(), now));
         let logs: Vec<_> = logs.collect::<Result<_, _>>()?;
         while logs.iter().any(|log| log.synced() == 0) {
             std::thread::sleep(Duration::from_millis(1));
@@ -73,7 +74,7 @@ pub struct Replica<'a> {
 
 impl Replica<'_> {
     /// Returns the group's log, with one write that has yet to be synced.
-    pub fn load(&self, disk: &dyn Disk) -> Result<Box<dyn Log>, Error> {
+    pub fn load(&self, disk: &dyn Disk, now: Timestamp) -> Result<Box<dyn Log>, Error> {
         // As after a vouch, no term or file id of the lost future is used again. The index tells two
         // backups apart, so a member that was given an earlier one is sent a snapshot.
         let (term, index) = (self.saved.term.0 + VOUCH_LEAP, self.backup.began().millis());
@@ -81,6 +82,8 @@ impl Replica<'_> {
         self.backup.read(self.saved, |rows| table.stage(rows))?;
         let membership = Membership::founded_by(&self.saved.members);
         table.install(&Applied { position, membership, ..Applied::default() });
+        // No group has an election a second for long, so this passes the terms of earlier restores too.
+        let term = term + leap_millis(now.millis()) / 1000;
         let head = LogHead { term, vote: 0, committed: index, base: position };
         let mut log = disk.log(self.group, Waker::noop().clone());
         log.write(LogWrite { head, discard: Discard::Everything, entries: Vec::new() });

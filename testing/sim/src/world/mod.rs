@@ -163,6 +163,10 @@ impl World {
         self.machines[host.0].throttle = period;
     }
 
+    pub fn wall_clock(&self, host: Host) -> Timestamp {
+        self.machines[host.0].clock.wall()
+    }
+
     pub fn step_wall_clock(&mut self, host: Host, seconds: i64) {
         self.machines[host.0].clock.wall_offset_s.fetch_add(seconds, Relaxed);
     }

@@ -44,7 +44,7 @@ pub use widen::Widenings;
 use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
-use crate::leader::{Asker, Blocked, Op, Turn};
+use crate::leader::{Asker, Blocked, Op, Turn, skipped_serials};
 use crate::log::Handling;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
@@ -204,7 +204,10 @@ impl Turn<'_, '_> {
                 ..
             }
         );
-        self.leader.last_serial += u64::from(is_create);
+        if is_create {
+            let skipped = skipped_serials(self.leader.term(), self.config.epoch);
+            self.leader.last_serial = self.leader.last_serial.max(skipped) + 1;
+        }
         let expects_crowd =
             task.mkdir().is_some_and(|(dir, name)| self.leader.forecast.expects_crowd(dir, name));
         ChangeOp {

@@ -1,0 +1,140 @@
+//! A restore leaps over every future: that of the backup, of earlier restores, and of later servers.
+
+use std::collections::BTreeSet;
+
+use shoal_client::OpenFlags;
+use shoal_proto::manager::Request;
+use shoal_proto::{Caller, FileId, SessionId};
+
+use super::*;
+use crate::outages::{as_new_client, await_health, status};
+use crate::server::Drive;
+use crate::slips::swap;
+use crate::user::tell_of;
+
+fn back_up(cluster: &mut Cluster, dir: &TempDir, name: &str) -> Backup {
+    await_health(cluster, 60_000);
+    let dir = dir.path().join(name);
+    let take =
+        async move |_: &Client, it: &Operator| shoal_backup::take(it, &dir, LIMIT, &drop).await;
+    operate(cluster, take).unwrap().unwrap()
+}
+
+fn add(cluster: &mut Cluster, role: Role, count: usize) {
+    (0..count).for_each(|_| cluster.add_server(role));
+    cluster.world.run_for(10_000);
+    await_health(cluster, 60_000);
+}
+
+/// Saves a file with an object in each of many new directories, and returns the numbers of them all.
+fn fill(cluster: &mut Cluster) -> BTreeSet<FileId> {
+    await_health(cluster, 60_000);
+    as_new_client(cluster, async |client| {
+        let (root, mut made) = (Caller::root(), BTreeSet::new());
+        let (paths, flags) = (client.paths(&root), OpenFlags::WRITE.create_new(0o644));
+        for nth in 0..24 {
+            let dir = format!("/{}-{nth}", client.session().id());
+            made.insert(paths.mkdir(&dir, 0o755).await.unwrap().file);
+            let file = paths.open(format!("{dir}/file"), flags).await.unwrap();
+            file.write(0, &vec![1; [20_000, 1_100_000][nth % 2]]).await.unwrap();
+            made.insert(file.id());
+            file.close().await.unwrap();
+        }
+        made
+    })
+}
+
+#[test]
+fn no_inode_number_repeats_whichever_backup_is_restored_and_whichever_shards_came_later() {
+    tell_of(0..2, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        let first = back_up(cluster, &dir, "first");
+        add(cluster, Role::Meta, 1);
+        let mut used = fill(cluster);
+        let mut restore_and_fill = |cluster: &mut Cluster, backup: &Backup| {
+            restore(cluster, |_| backup);
+            cluster.world.run_for(10_000);
+            let made = fill(cluster);
+            assert_eq!(&made & &used, [].into());
+            used.extend(made);
+        };
+        restore_and_fill(cluster, &first);
+        let second = back_up(cluster, &dir, "second");
+        [&first, &second, &second].into_iter().for_each(|it| restore_and_fill(cluster, it));
+    });
+}
+
+#[test]
+fn each_restore_goes_on_beyond_the_sessions_of_all_earlier_ones() {
+    tell_of(0..2, |cluster| {
+        let (dir, mut last) = (tempfile::tempdir().unwrap(), SessionId::default());
+        let mut restore_and_open = |cluster: &mut Cluster, backup: &Backup| {
+            restore(cluster, |_| backup);
+            let session = as_new_client(cluster, async |client| client.session().id());
+            assert!(session > last, "{session} follows {last}");
+            last = session;
+            cluster.world.run_for(10_000);
+        };
+        let first = back_up(cluster, &dir, "first");
+        (0..3).for_each(|_| restore_and_open(cluster, &first));
+        let second = back_up(cluster, &dir, "second");
+        [&second, &second, &first].into_iter().for_each(|it| restore_and_open(cluster, it));
+    });
+}
+
+#[test]
+fn a_server_that_has_kept_its_disk_through_a_restore_is_named_and_stops_nobody() {
+    tell_of(0..2, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        let backup = back_up(cluster, &dir, "backup");
+        add(cluster, Role::Meta, 1);
+        let late = *cluster.hosts_of(Some(Role::Meta)).last().unwrap();
+        restore_without(cluster, &[late], |_| &backup);
+        fill(cluster);
+
+        let refusal = format!("{} ({}) is refused", cluster.world.name(late), late.address());
+        for _ in 0..2 {
+            cluster.kill(late);
+            cluster.start(late);
+            cluster.world.run_for(15_000);
+            let problems = status(cluster).problems;
+            assert!(matches!(&problems[..], [only] if only.starts_with(&refusal)), "{problems:?}");
+        }
+        swap(cluster, &[late], vec![Drive::empty()]);
+        cluster.world.run_for(10_000);
+        fill(cluster);
+        assert_eq!(status(cluster).servers.len(), cluster.servers.len());
+    });
+}
+
+#[test]
+fn later_objects_are_collected_though_the_restored_map_lacks_their_groups_and_shards() {
+    tell_of(0..2, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        let backup = back_up(cluster, &dir, "backup");
+        add(cluster, Role::Meta, 1);
+        add(cluster, Role::Object, 8);
+        fill(cluster);
+        let late = *cluster.hosts_of(Some(Role::Meta)).last().unwrap();
+        restore_without(cluster, &[late], |_| &backup);
+        cluster.world.run_for(30_000);
+        let stored = |cluster: &mut Cluster| {
+            let objects = cluster.hosts_of(Some(Role::Object));
+            as_new_client(cluster, async move |client| count_fragments(client, &objects).await)
+        };
+        assert!(stored(cluster) > 0);
+        cluster.order(Request::ResumeCollection);
+        cluster.world.run_for(60_000);
+        assert_eq!(stored(cluster), 0);
+    });
+}
+
+async fn count_fragments(client: &Client, servers: &[Host]) -> usize {
+    let (session, mut count) = (client.session(), 0);
+    let (peers, map) = (shoal_erasure::Servers::new(session.endpoint()), session.map());
+    for host in servers {
+        let inventory = shoal_proto::object::Request::Inventory { after: None, depth: Depth::Index };
+        count += peers.at(&map, NodeId(host.0 as u32)).list(&inventory).await.unwrap().0.len();
+    }
+    count
+}
