@@ -9,7 +9,7 @@ use shoal_proto::pool::{PoolName, Pools};
 use shoal_proto::spread::{ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
 use shoal_proto::{HashMap, NodeId};
 
-use crate::{Reports, object_servers};
+use crate::{Reports, object_servers, room};
 
 const WHERE_TO_ADD: &str = ", in its failure domain or a new one, or else some files would not survive the loss of a domain";
 
@@ -30,7 +30,18 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     for (id, node) in object_servers(map) {
         let mut say = |problem: &str| problems.push(format!("{} {problem}", node.name));
         let pool = map.groups.pool_of_server(id);
-        if !node.stays() && behind.contains_key(&id) {
+        let is_owner = behind.contains_key(&id);
+        let shortfall = match is_owner && node.draining && !node.gone {
+            true => room::drain_shortfall(map, &map.groups, pool, reports),
+            false => 0,
+        };
+        if shortfall > 0 {
+            say(&format!(
+                "is not being drained, as the other disks lack {} MiB for that; delete files, or \
+                 add an object server",
+                shortfall.div_ceil(1 << 20)
+            ));
+        } else if !node.stays() && is_owner {
             let is_spread = pools.resolve(pool).promise.has_domains;
             let owns =
                 "still owns placement groups; if this lasts, add an object server to take them";

@@ -5,6 +5,7 @@
 
 mod health;
 mod pools;
+mod room;
 mod seating;
 #[cfg(test)]
 mod tests;
@@ -31,7 +32,7 @@ pub fn plan(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
         return None;
     }
     let mut groups = as_reported(map, reports);
-    pools::arrange(map, &mut groups);
+    pools::arrange(map, &mut groups, reports);
     (groups != map.groups).then_some(groups)
 }
 
@@ -39,6 +40,12 @@ pub fn plan(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
 /// it is before, it would again; and asking this costs far less.
 pub fn has_news(map: &ClusterMap, reports: &Reports) -> bool {
     as_reported(map, reports) != map.groups
+}
+
+/// Whether [`plan`] may come to another result without news: room for a drain shows in no map.
+pub fn is_draining(map: &ClusterMap) -> bool {
+    let is_draining = |owner| map.nodes.get(owner).is_some_and(|node| node.draining);
+    map.groups.list.iter().flat_map(|group| &group.owners).any(is_draining)
 }
 
 fn as_reported(map: &ClusterMap, reports: &Reports) -> Groups {
@@ -64,7 +71,7 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
             Some(Standing {
                 incarnation: Some(report.incarnation),
                 weight: weight(*space, before.map(|standing| standing.weight)),
-                is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
+                is_full: room::is_full(*space, before.is_some_and(|standing| standing.is_full)),
                 pool: pools::admit(map, id, report.pool)?,
             })
         });
@@ -91,12 +98,6 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
 fn weight(space: Space, before: Option<u32>) -> u32 {
     let weight = (space.total_bytes >> 20).clamp(1, u32::MAX.into()) as u32;
     before.filter(|before| before.abs_diff(weight) < before / 20).unwrap_or(weight)
-}
-
-/// It takes twice the room to stop being full, lest every write and unlink change the map.
-fn is_full(space: Space, was_full: bool) -> bool {
-    let margin = (space.total_bytes / 50).clamp(8 << 20, 256 << 20);
-    space.free_bytes < if was_full { 2 * margin } else { margin }
 }
 
 /// An owner catches up from the group's other owners. That makes it whole if all of them were whole

@@ -10,8 +10,8 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
 use shoal_proto::spread::{self, Promise};
 
-use crate::holdings;
 use crate::seating::Seating;
+use crate::{Reports, holdings, room};
 
 /// A pool beside others gets groups once it has so many servers. Groups are never removed, so one
 /// misspelt name would otherwise make a pool for good, and one that survives no loss.
@@ -26,7 +26,7 @@ pub fn admit(map: &ClusterMap, server: NodeId, wished: PoolName) -> Option<PoolN
     if is_allowed && !is_bound { Some(wished) } else { present }
 }
 
-pub fn arrange(map: &ClusterMap, groups: &mut Groups) {
+pub fn arrange(map: &ClusterMap, groups: &mut Groups, reports: &Reports) {
     let mut sizes = BTreeMap::<PoolName, usize>::new();
     for (_, standing) in groups.servers.iter().filter(|(id, _)| map.nodes[id].stays()) {
         *sizes.entry(standing.pool).or_default() += 1;
@@ -41,7 +41,8 @@ pub fn arrange(map: &ClusterMap, groups: &mut Groups) {
         if ids.is_empty() && servers < FEWEST_SERVERS && !groups.list.is_empty() {
             continue;
         }
-        Seating::new(map, groups, pool, &mut list).arrange();
+        let may_drain = room::drain_shortfall(map, groups, pool, reports) == 0;
+        Seating::new(map, groups, pool, &mut list).arrange(may_drain);
         groups.list.extend(list.split_off(ids.len()));
         ids.iter().zip(list).for_each(|(&id, group)| groups.list[id] = group);
 

@@ -110,17 +110,19 @@ impl<'a> Seating<'a> {
         Self { map, groups, servers, names, queues, fronts, room, is_spread }
     }
 
-    pub fn arrange(mut self) {
+    /// Unless it `may_drain`, only servers that are gone are replaced.
+    pub fn arrange(mut self, may_drain: bool) {
         if !self.servers.is_empty() {
             self.reinstate();
-            self.replace_leavers();
+            self.replace_leavers(may_drain);
+            self.replace_full_heirs();
             if self.is_spread {
                 self.end_crowded_claims();
             }
             self.balance();
             if self.groups.is_empty() || self.is_at_rest() {
                 let width = self.width();
-                if self.must_narrow(width) {
+                if may_drain && self.must_narrow(width) {
                     self.narrow(width);
                 }
                 let count = POSITIONS_PER_SERVER.div_ceil(width) * self.servers.len();
@@ -202,7 +204,7 @@ impl<'a> Seating<'a> {
         }
     }
 
-    fn replace_leavers(&mut self) {
+    fn replace_leavers(&mut self, may_drain: bool) {
         // Where one of two domains takes the place of another, the groups must never be in three.
         // That would be taken for a promise, and what is left could not follow.
         let in_use = self.groups.iter().flat_map(|it| Spread::of(&self.map.nodes, it).domains());
@@ -215,8 +217,8 @@ impl<'a> Seating<'a> {
                 let owner = self.groups[id].owners[usize::from(position)];
                 let is_gone = self.is_gone(owner);
                 // The heir, or its domain, may have a fragment of the same object in a retired position.
-                if self.servers.contains_key(&owner) || (self.groups[id].is_narrowing() && !is_gone)
-                {
+                let must_wait = !may_drain || self.groups[id].is_narrowing();
+                if self.servers.contains_key(&owner) || (must_wait && !is_gone) {
                     continue;
                 }
                 let anywhere = || {
@@ -234,6 +236,25 @@ impl<'a> Seating<'a> {
             }
             if is_changing {
                 self.groups[id].displaced.clear();
+            }
+        }
+    }
+
+    /// An heir whose disk has filled would never catch up. It is read from until the next one has.
+    fn replace_full_heirs(&mut self) {
+        for id in 0..self.groups.len() {
+            for position in self.groups[id].positions() {
+                let group = &self.groups[id];
+                let heir = self.servers.get(&group.owners[usize::from(position)]);
+                let is_stuck = group.is_catching_up(position)
+                    && group.holders(position).count() > 1
+                    && !group.is_narrowing()
+                    && heir.is_some_and(|heir| heir.is_up && !heir.is_inviting);
+                let moves = is_stuck.then(|| self.way_out(id, position, None)).flatten();
+                let has_room = |it: &Moves| it.iter().all(|(_, it)| self.servers[it].is_inviting);
+                for (position, heir) in moves.filter(has_room).unwrap_or_default() {
+                    self.hand_over(id, position, heir);
+                }
             }
         }
     }

@@ -324,3 +324,55 @@ fn groups_narrow_for_a_drain_and_give_up_no_position_that_has_fragments() {
     cluster.settle();
     assert_eq!(([0, 1, 2].map(|id| cluster.holds(id)), cluster.problems()), ([0; 3], vec![]));
 }
+
+#[test]
+fn a_drain_waits_until_the_other_disks_have_room_but_a_rebuild_does_not() {
+    for frees_room in [true, false] {
+        let mut cluster = Cluster::new(6, 6);
+        let fill = |cluster: &mut Cluster, percent: u64| {
+            for (space, report) in cluster.reports.values_mut() {
+                report.stored_bytes = DISK / 100 * percent;
+                space.free_bytes = DISK - report.stored_bytes;
+            }
+        };
+        let before = cluster.map.groups.clone();
+        fill(&mut cluster, 88);
+        cluster.node(5).draining = true;
+        cluster.settle();
+        assert_eq!(cluster.map.groups, before);
+        assert!(is_draining(&cluster.map));
+        assert!(cluster.problems()[0].starts_with("object5 is not being drained"));
+
+        if frees_room {
+            fill(&mut cluster, 80);
+        } else {
+            (cluster.node(5).up, cluster.node(5).gone) = (false, true);
+        }
+        cluster.settle();
+        assert_eq!((cluster.holds(5), cluster.problems()), (0, vec![]));
+    }
+}
+
+#[test]
+fn an_heir_whose_disk_fills_is_replaced_and_read_from_meanwhile() {
+    let mut cluster = Cluster::new(14, 14);
+    (cluster.node(13).up, cluster.node(13).gone) = (false, true);
+    cluster.step();
+    let inherited = |cluster: &Cluster| {
+        let groups = cluster.map.groups.iter().filter(|(_, group)| {
+            group.position_of(NodeId(0)).is_some_and(|position| group.is_catching_up(position))
+        });
+        Vec::from_iter(groups.map(|(id, _)| id))
+    };
+    let stuck = inherited(&cluster);
+    assert_ne!(stuck, []);
+
+    cluster.report(0).0.free_bytes = 0;
+    cluster.step();
+    assert_eq!(inherited(&cluster), []);
+    for group in stuck.iter().map(|&id| cluster.map.groups.get(id).unwrap()) {
+        assert!(group.former.iter().any(|&(_, holder)| holder == NodeId(0)));
+    }
+    cluster.settle();
+    assert_eq!((cluster.holds(13), cluster.problems()), (0, vec![]));
+}

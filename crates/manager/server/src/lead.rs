@@ -548,6 +548,9 @@ impl<Ticket> Lead<Ticket> {
         if now >= self.next_publication {
             self.next_publication = now + PUBLICATION_PERIOD;
             health::publish(&health::status(cluster, &self.watch, &survey, state));
+            if shoal_placement::is_draining(&cluster.map) {
+                self.planned_epoch = 0;
+            }
             record.silences = Some(self.silences(state)).filter(|it| *it != state.silences);
         }
         // Those that hold an earlier file system are not absent, so a new one cannot do without them.
