@@ -81,7 +81,11 @@ pub fn restore<'a>(cluster: &mut Cluster, backup_of: impl Fn(GroupId) -> &'a Bac
 }
 
 /// The `late` servers keep their disks, and stay down.
-fn restore_without<'a>(cluster: &mut Cluster, late: &[Host], backup_of: impl Fn(GroupId) -> &'a Backup) {
+fn restore_without<'a>(
+    cluster: &mut Cluster,
+    late: &[Host],
+    backup_of: impl Fn(GroupId) -> &'a Backup,
+) {
     let is_on_time = |host: &Host| !late.contains(host);
     cluster.hosts_of(None).into_iter().for_each(|host| cluster.kill(host));
     for role in [Role::Manager, Role::Meta] {

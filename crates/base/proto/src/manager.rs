@@ -16,6 +16,7 @@ use crate::level::{Level, Release, Switch};
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
 use crate::recovery::{ManagersBackup, Recovery, Retention};
+use crate::timeouts::HUNG_LOG_WAIT;
 use crate::{Membership, NodeId, Position, ReplicaCount, SessionId, ShardId, Term};
 
 /// A call to the managers. Who may make it follows from the key that its connection proved.
@@ -191,7 +192,10 @@ pub enum Refusal {
     /// To an object server. It must take no fragment.
     #[error("this server lacks its latest disk, and too many others may; see `shoal status`")]
     Barred,
-    #[error("{0} replicas take as many metadata servers that are neither drained nor gone")]
+    #[error(
+        "{0} replicas take as many metadata servers that are neither drained nor gone; from three \
+         failure domains on, at most two servers of each count, so that any one domain can be lost"
+    )]
     TooFewServers(ReplicaCount),
 }
 
@@ -225,9 +229,16 @@ impl Heartbeat {
         replicas.iter().filter(|it| it.state == ReplicaState::Lost).map(|it| it.shard).collect()
     }
 
+    /// A metadata server's disk has failed if it hangs. One that is only full recovers by deletions.
     pub fn disk_fault(&self) -> Option<&str> {
-        let Report::Object(report) = &self.report else { return None };
-        report.disk_fault.as_deref()
+        match &self.report {
+            Report::Object(report) => report.disk_fault.as_deref(),
+            Report::Meta(MetaReport { waits, .. }) => {
+                let hangs = waits[Resource::Disk as usize].present >= HUNG_LOG_WAIT;
+                (hangs && !self.space.is_full()).then_some("a write of its log hangs")
+            }
+            Report::Manager(_) => None,
+        }
     }
 }
 
@@ -474,7 +485,7 @@ pub struct ServerStatus {
     pub release: Option<Release>,
     /// As last reported.
     pub space: Space,
-    /// Why an object server's disk does not work, as last reported.
+    /// Why its disk does not work, as last reported.
     pub disk_fault: Option<String>,
     /// What its peers find slow about it.
     pub slow: Option<Resource>,

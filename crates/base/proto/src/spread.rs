@@ -1,4 +1,4 @@
-//! The one rule for what an object survives, by which writers, managers and `fsck` all go.
+//! The one rule for what an object or a Raft group survives, by which writers, managers and `fsck` all go.
 //!
 //! An object outlasts as many lost servers as it has parity fragments, and the loss of a failure
 //! domain if none has more of its positions than that. Writers see to both. The managers do not know
@@ -94,6 +94,25 @@ pub fn are_enough<'a>(mut domains: impl Iterator<Item = &'a str>) -> bool {
         seen.extend(Some(domain).filter(|it| !seen.contains(it)));
         seen.len() == ENOUGH_DOMAINS
     })
+}
+
+/// The failure domain whose loss would leave a Raft group without a quorum, if its members are in these.
+/// `status`, the managers' plans, `shoal replicas` and `shoal init` all go by this.
+pub fn fatal_domain<'a>(members: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
+    let size = members.clone().count();
+    members.clone().find(|&lost| members.clone().filter(|&it| it == lost).count() > may_lose(size))
+}
+
+/// Whether servers in these failure domains can make a Raft group of `size` that has no [`fatal_domain`].
+pub fn can_seat<'a>(servers: impl Iterator<Item = &'a str>, size: usize) -> bool {
+    let mut counts = BTreeMap::<_, usize>::new();
+    servers.for_each(|domain| *counts.entry(domain).or_default() += 1);
+    counts.into_values().map(|count| count.min(may_lose(size))).sum::<usize>() >= size
+}
+
+/// How many members a Raft group of this size can do without.
+pub const fn may_lose(size: usize) -> usize {
+    size.saturating_sub(1) / 2
 }
 
 /// The failure domains of a group's positions. Sets of positions are bit masks.

@@ -140,6 +140,8 @@ pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;
 pub const RECOVERED_WAIT: Duration = scale(SLOW_WAIT, 1, 2);
 /// A link is judged sooner, since the handovers must then cross it behind all that has queued.
 pub const SLOW_LINK_WAIT: Duration = RECOVERED_WAIT;
+/// A metadata server whose log has waited so long for its disk counts as down, and is replaced like a dead one.
+pub const HUNG_LOG_WAIT: Duration = scale(GONE_AFTER, 1, 2);
 
 // A server whose manager dies in silence finds that out, and tries another, before it is marked down.
 const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));

@@ -16,7 +16,7 @@ use shoal_state_machine::Machine;
 use crate::disk::Disk;
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::{Vouch, GroupId, Limits, Message, Placement, Replica, Setup, Status, Witness};
+use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status, Vouch, Witness};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;

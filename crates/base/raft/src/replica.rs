@@ -11,7 +11,7 @@ use shoal_state_machine::{Context, Machine};
 use crate::consensus::Consensus;
 use crate::digest::DigestingStore;
 use crate::disk::Disk;
-use crate::{Vouch, GroupId, Limits, Message, Placement, Status, Witness};
+use crate::{GroupId, Limits, Message, Placement, Status, Vouch, Witness};
 
 /// Where a replica lives.
 pub struct Setup {

@@ -19,7 +19,12 @@ fn margin(space: Space) -> u64 {
 
 /// By how many bytes the servers that stay in a pool are short of taking what its draining servers still own.
 /// A drain waits for that room, or it would turn the jobs' writes into `ENOSPC`. A rebuild never waits.
-pub fn drain_shortfall(map: &ClusterMap, groups: &Groups, pool: PoolName, reports: &Reports) -> u64 {
+pub fn drain_shortfall(
+    map: &ClusterMap,
+    groups: &Groups,
+    pool: PoolName,
+    reports: &Reports,
+) -> u64 {
     let (mut wanted, mut room) = (0u64, 0u64);
     for (&id, (space, report)) in reports.iter().filter(|it| groups.pool_of_server(*it.0) == pool) {
         match map.nodes.get(&id) {

@@ -8,7 +8,7 @@ use shoal_proto::level::Level;
 use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Space, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::recovery::Restore;
-use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId};
+use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId, spread};
 
 use crate::damage::Damage;
 use crate::shards::{Planner, Seats};
@@ -34,9 +34,12 @@ pub struct Cluster {
     /// From level 5 on.
     #[serde(skip)]
     pub damage: Damage,
+    /// From level 5 on. Three failure domains have had metadata servers that stay, under their present names.
+    #[serde(skip)]
+    has_had_domains: bool,
 }
 
-shoal_proto::optional_fields!(Cluster { replicas, restore, damage });
+shoal_proto::optional_fields!(Cluster { replicas, restore, damage, has_had_domains });
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
@@ -49,6 +52,7 @@ impl Cluster {
             replicas: ReplicaCount::default(),
             restore: None,
             damage: Damage::default(),
+            has_had_domains: false,
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster
@@ -93,11 +97,26 @@ impl Cluster {
         managers.count() < self.replicas.get()
     }
 
+    /// Whether the shards and the managers must survive the loss of a failure domain. That does not end
+    /// when the third domain's last metadata server is lost, drained or forgotten.
+    pub fn has_domains(&self) -> bool {
+        self.has_had_domains || spread::are_enough(self.metas().map(|node| &*node.domain))
+    }
+
+    /// The failure domain that a Raft group with these members should be able to lose, and cannot.
+    pub fn fatal_domain(&self, members: &[NodeId]) -> Option<&str> {
+        let nodes = members.iter().filter_map(|member| self.map.nodes.get(member));
+        spread::fatal_domain(nodes.map(|node| &*node.domain)).filter(|_| self.has_domains())
+    }
+
+    fn metas(&self) -> impl Iterator<Item = &Node> {
+        self.map.nodes.values().filter(|node| node.role == Role::Meta)
+    }
+
     pub fn set_replicas(&mut self, count: ReplicaCount) -> Result<(), Refusal> {
-        let metas = self.map.nodes.values().filter(|node| node.role == Role::Meta && node.stays());
         if !self.map.has_level(Level::FOUR) {
             return Err(Refusal::NeedsLevel(Level::FOUR));
-        } else if count > self.replicas && metas.count() < count.get() {
+        } else if count > self.replicas && !self.planner(&BTreeMap::new()).can_seat(count) {
             return Err(Refusal::TooFewServers(count));
         }
         self.replicas = count;
@@ -110,6 +129,7 @@ impl Cluster {
         let mut node = Node::up(name, role, address, domain);
         if let Some(known) = self.map.nodes.get(&id) {
             (node.draining, node.in_maintenance) = (known.draining, known.in_maintenance);
+            self.has_had_domains &= role != Role::Meta || known.domain == node.domain;
         }
         self.map_mut().nodes.insert(id, node);
     }
@@ -194,6 +214,9 @@ impl Cluster {
 
     /// Decides where the shards should be, and publishes the first `born`.
     pub fn place_shards(&mut self, born: usize, disks: &BTreeMap<NodeId, Space>) {
+        let staying = self.metas().filter(|node| node.stays()).map(|node| &*node.domain);
+        let has_domains = spread::are_enough(staying);
+        self.has_had_domains |= has_domains && self.map.has_level(Level::FIVE);
         self.planner(disks).mend(born);
         let holders = self.shards[..born].iter().map(|seats| seats.holders().collect());
         Arc::make_mut(&mut self.map).shards = holders.collect();
@@ -201,6 +224,7 @@ impl Cluster {
 
     fn planner<'a>(&'a mut self, disks: &'a BTreeMap<NodeId, Space>) -> Planner<'a> {
         Planner {
+            has_domains: self.has_domains(),
             nodes: &self.map.nodes,
             shards: &mut self.shards,
             moves: &self.map.moves,

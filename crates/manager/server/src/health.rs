@@ -11,8 +11,8 @@ use crate::disks::stand_ins;
 use crate::faults::Faults;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
-use crate::upgrade;
 use crate::watch::{Objection, Watch};
+use crate::{domains, upgrade};
 
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
 /// missing, however lately they were heard.
@@ -124,6 +124,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     }
 
     problems.extend(cluster.needs_repair().then(|| crate::damage::PROBLEM.to_owned()));
+    problems.extend(domains::problems(cluster, &managers));
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     // By the log, or a next leader would count it against the next disk that is changed.
     for server in stand_ins(&state.disks).filter(|server| !barred.contains(server)) {

@@ -7,6 +7,7 @@ mod capacity;
 mod cluster;
 mod damage;
 mod disks;
+mod domains;
 mod faults;
 mod health;
 mod lead;

@@ -63,7 +63,9 @@ pub fn is_left_over(cluster: &Cluster, beat: &Heartbeat, shown: Reach) -> bool {
     let has_unknown_shards = shown.shards as usize > cluster.shards.len();
     beat.profile.role == Role::Meta
         && ((1..at.millis()).contains(&shown.epoch)
-            || has_unknown_shards && beat.seen.round == Default::default() && shown.epoch <= cluster.map.epoch)
+            || has_unknown_shards
+                && beat.seen.round == Default::default()
+                && shown.epoch <= cluster.map.epoch)
 }
 
 /// Ends every session, and turns collection off. No count rises a thousand times a second, so the time in

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{Node, Role};
-use shoal_proto::{Membership, NodeId, ReplicaCount, ShardId};
+use shoal_proto::{Membership, NodeId, ReplicaCount, ShardId, spread};
 
 /// Where one shard should be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub struct Planner<'a> {
     /// Of the servers that have told of theirs.
     pub disks: &'a BTreeMap<NodeId, Space>,
     pub replicas: ReplicaCount,
+    /// Whether each shard must survive the loss of a failure domain.
+    pub has_domains: bool,
     /// The epoch at which the plan will be published.
     pub epoch: u64,
 }
@@ -75,7 +77,11 @@ impl Planner<'_> {
             self.shards.extend(groups.into_iter().map(|members| Seats { members, moving: None }));
         }
         let wanted = self.staying().count() * usize::from(per_server);
-        while self.is_calm() && self.shards.len() < wanted.min(ShardId::LIMIT.into()) {
+        let keeps_promise = !self.has_domains || self.can_seat(ReplicaCount::Three);
+        while self.is_calm()
+            && keeps_promise
+            && self.shards.len() < wanted.min(ShardId::LIMIT.into())
+        {
             let led = self.led();
             let leader =
                 self.staying().min_by_key(|server| led[server]).expect("`wanted` is not 0");
@@ -96,8 +102,16 @@ impl Planner<'_> {
     /// How many members a group is brought up to, as far as there are servers. Four would survive no
     /// more than three do.
     fn size(&self) -> usize {
-        let has_servers = self.staying().count() >= self.replicas.get();
-        if has_servers { self.replicas } else { ReplicaCount::Three }.get()
+        if self.can_seat(self.replicas) { self.replicas } else { ReplicaCount::Three }.get()
+    }
+
+    /// Whether the servers that stay can give a shard so many replicas, and keep the promise.
+    pub fn can_seat(&self, count: ReplicaCount) -> bool {
+        let domains = self.staying().map(|server| &*self.nodes[&server].domain);
+        match self.has_domains {
+            true => spread::can_seat(domains, count.get()),
+            false => domains.count() >= count.get(),
+        }
     }
 
     /// Changes at most one member of each of the first `born` shards, then evens out the leaders.
@@ -141,18 +155,27 @@ impl Planner<'_> {
     fn improved(&self, shard: usize, pinned: usize) -> Option<Vec<NodeId>> {
         let mut members = self.shards[shard].members.clone();
         if members.len() < self.size() {
-            members.push(self.cheapest_newcomer(shard, &members)?);
+            // Below three, a replica anywhere is better than none.
+            let is_few = members.len() < ReplicaCount::Three.get();
+            let most = if is_few { usize::MAX } else { self.most_neighbours(self.size()) };
+            members.push(self.cheapest_newcomer(shard, &members, most)?);
             return Some(members);
         }
-        if members.len() > self.replicas.get() {
+        // A group that stops on its way to five goes back: half of four may be in one domain.
+        if members.len() > self.size() && members.len() != self.replicas.get() {
             members.remove(self.spare_seat(shard));
             return Some(members);
         }
         let exchanges = (pinned..members.len()).filter_map(|seat| {
             let mut others = members.clone();
             let member = others.remove(seat);
-            let newcomer = self.cheapest_newcomer(shard, &others)?;
             let cost = self.cost(shard, member, &others);
+            // A drain waits rather than crowd a domain. A lost replica is rebuilt wherever it can be.
+            let most = match self.nodes[&member].gone {
+                true => usize::MAX,
+                false => self.most_neighbours(members.len()).max(cost.neighbours),
+            };
+            let newcomer = self.cheapest_newcomer(shard, &others, most)?;
             let is_short = self.disks.get(&newcomer).is_some_and(|disk| disk.free_bytes == 0);
             let is_due = cost.is_leaving || self.is_calm() && !is_short;
             (is_due && self.cost(shard, newcomer, &others) < cost).then_some((cost, seat, newcomer))
@@ -162,6 +185,11 @@ impl Planner<'_> {
         Some(members)
     }
 
+    /// With how many others a member of a group of this size may share its failure domain.
+    fn most_neighbours(&self, size: usize) -> usize {
+        if self.has_domains { spread::may_lose(size).saturating_sub(1) } else { usize::MAX }
+    }
+
     /// The seat that a group can best do without. Its leader's goes only if it must.
     fn spare_seat(&self, shard: usize) -> usize {
         let members = &self.shards[shard].members;
@@ -169,20 +197,27 @@ impl Planner<'_> {
             let mut others = members.clone();
             let member = others.remove(seat);
             let cost = self.cost(shard, member, &others);
-            (!self.nodes[&member].up, cost.is_leaving, seat > 0, cost)
+            let keeps_domains = spread::are_enough(others.iter().map(|it| &*self.nodes[it].domain));
+            (!self.nodes[&member].up, keeps_domains, cost.is_leaving, seat > 0, cost)
         };
         (0..members.len()).max_by_key(burden).expect("a group has members")
     }
 
     /// One that seems to have room, if any does. Among equals, the one that makes the fewest new
     /// pairs of servers that share a shard: see [`copysets`].
-    fn cheapest_newcomer(&self, shard: usize, others: &[NodeId]) -> Option<NodeId> {
+    fn cheapest_newcomer(
+        &self,
+        shard: usize,
+        others: &[NodeId],
+        most_neighbours: usize,
+    ) -> Option<NodeId> {
         let strangers = |server: NodeId| {
             let is_partner = |id| self.groups_of(server).any(|(_, it)| it.members.contains(id));
             others.iter().filter(|id| !is_partner(id)).count()
         };
         self.staying()
             .filter(|server| self.nodes[server].up && !self.shards[shard].members.contains(server))
+            .filter(|&server| self.neighbours(server, others) <= most_neighbours)
             .min_by_key(|&server| {
                 (
                     self.lacks_room(server, others),
@@ -209,12 +244,15 @@ impl Planner<'_> {
     }
 
     fn cost(&self, shard: usize, server: NodeId, others: &[NodeId]) -> Cost {
-        let node = &self.nodes[&server];
         Cost {
-            is_leaving: !node.stays(),
-            neighbours: others.iter().filter(|id| self.nodes[id].domain == node.domain).count(),
+            is_leaving: !self.nodes[&server].stays(),
+            neighbours: self.neighbours(server, others),
             load: self.groups_of(server).filter(|&(other, _)| other != shard).count(),
         }
+    }
+
+    fn neighbours(&self, server: NodeId, others: &[NodeId]) -> usize {
+        others.iter().filter(|id| self.nodes[id].domain == self.nodes[&server].domain).count()
     }
 
     /// Takes one lead from a server that is leaving or has two more than another, if it can.

@@ -14,6 +14,8 @@ use shoal_state_machine::{Context, Machine, MemoryStore};
 
 use crate::{Call, Config, Manager};
 
+mod promises;
+
 const STEP: Duration = Duration::from_millis(50);
 /// The server whose heartbeats the manager takes for its own, in a world of so many.
 const OWN_VOICE: u32 = 7;
@@ -35,6 +37,9 @@ struct Server {
     pledged: Option<Level>,
     /// How often it has seen each shard change its members.
     changes: BTreeMap<usize, u64>,
+    /// Unless it is a failure domain of its own.
+    domain: Option<&'static str>,
+    waits: Waits,
 }
 
 struct World {
@@ -189,10 +194,13 @@ impl World {
             pledged: server.pledged,
             suspects: Default::default(),
             id: NodeId(id),
-            profile: profile(id),
+            profile: Profile {
+                domain: server.domain.map_or(profile(id).domain, String::from),
+                ..profile(id)
+            },
             seen: server.seen,
             space: server.space,
-            report: Report::Meta(MetaReport { sessions, replicas, waits: Default::default() }),
+            report: Report::Meta(MetaReport { sessions, replicas, waits: server.waits }),
         };
         self.send(Identity::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
         let Answer::Orders(orders) = self.replies.pop().unwrap()? else { panic!("not orders") };

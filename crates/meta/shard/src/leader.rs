@@ -13,13 +13,13 @@ use shoal_proto::level::Level;
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
+use shoal_proto::map::leap_millis;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
     ToShard,
 };
 use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
-use shoal_proto::map::leap_millis;
 use shoal_state_machine::{Context, VOUCH_LEAP};
 
 use crate::alerts::AlertOp;

@@ -9,7 +9,7 @@ use shoal_proto::ReplicaCount;
 use shoal_proto::group::losses_to_survive;
 use shoal_proto::map::Role;
 use shoal_proto::pool::PoolName;
-use shoal_proto::spread::are_enough;
+use shoal_proto::spread::{are_enough, can_seat, fatal_domain};
 
 /// How far above its own port a server's metrics are.
 const METRICS_OFFSET: u16 = 1000;
@@ -72,6 +72,7 @@ impl Description {
             servers.extend(of_role);
         }
         check_pools(&servers)?;
+        self.check_domains(&servers)?;
         let (mut ports, mut disks) = (BTreeSet::new(), BTreeSet::new());
         for Server { name, host, port, metrics_port, disk, .. } in &servers {
             if !ports.insert((host, port)) || !ports.insert((host, metrics_port)) {
@@ -82,6 +83,24 @@ impl Description {
             }
         }
         Ok(servers)
+    }
+
+    /// With metadata servers in three failure domains, the shards and the managers must survive the loss of one.
+    fn check_domains(&self, servers: &[Server]) -> Result<(), String> {
+        let domains = |role| servers.iter().filter(move |it| it.role == role).map(|it| &*it.domain);
+        if !are_enough(domains(Role::Meta)) {
+            return Ok(());
+        }
+        if !can_seat(domains(Role::Meta), self.replicas.get()) {
+            return Err(format!(
+                "{} replicas would not survive the loss of a failure domain; at most two meta \
+                 servers of each `domain` count",
+                self.replicas
+            ));
+        }
+        fatal_domain(domains(Role::Manager)).map_or(Ok(()), |domain| {
+            Err(format!("the managers would stop with failure domain {domain}; spread them out"))
+        })
     }
 
     fn check_count(&self, role: Role, count: usize) -> Result<(), String> {

@@ -92,3 +92,19 @@ fn a_mistake_in_the_cluster_file_is_named() {
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }
+
+#[test]
+fn a_layout_whose_metadata_would_stop_with_one_of_three_domains_is_refused() {
+    let refusal =
+        |text: String| init_with(&TempDir::new().unwrap(), &text).unwrap_err().to_string();
+    let crowded = refusal(EXAMPLE.replace("[[manager]]", "[[manager]]\ndomain = \"rack1\""));
+    assert!(crowded.contains("the managers would stop with failure domain rack1"), "{crowded}");
+
+    let five = EXAMPLE.replace("replicas = 3", "replicas = 5").replace("mds[1-3]", "mds[1-5]");
+    let with_three_in = |hosts: &str| {
+        let more = "[[meta]]\nhosts = \"x[1-3]\"\ndisks = [\"/meta\"]\ndomain = \"rack1\"\n";
+        five.replace("mds[1-4]", hosts) + more
+    };
+    assert!(refusal(with_three_in("mds[1-2]")).contains("5 replicas would not survive"));
+    init_with(&TempDir::new().unwrap(), &with_three_in("mds[1-3]")).unwrap();
+}

@@ -133,7 +133,8 @@ async fn count_fragments(client: &Client, servers: &[Host]) -> usize {
     let (session, mut count) = (client.session(), 0);
     let (peers, map) = (shoal_erasure::Servers::new(session.endpoint()), session.map());
     for host in servers {
-        let inventory = shoal_proto::object::Request::Inventory { after: None, depth: Depth::Index };
+        let inventory =
+            shoal_proto::object::Request::Inventory { after: None, depth: Depth::Index };
         count += peers.at(&map, NodeId(host.0 as u32)).list(&inventory).await.unwrap().0.len();
     }
     count

@@ -34,6 +34,8 @@ pub struct CachedLog {
     cached_bytes: usize,
     /// The index of the last change of membership that was written.
     last_reshaping: u64,
+    /// The last index at the start. The entries up to it have not been looked at.
+    last_recovered: u64,
     written: u64,
     unsynced: VecDeque<Unsynced>,
 }
@@ -74,6 +76,7 @@ impl CachedLog {
             cache: VecDeque::new(),
             cached_bytes: 0,
             last_reshaping: 0,
+            last_recovered: stored.end.saturating_sub(1),
             written: 0,
             unsynced: VecDeque::new(),
         };
@@ -203,6 +206,11 @@ impl CachedLog {
     /// A change of membership that is not applied keeps the replica from taking over.
     pub fn has_reshaping_after(&self, index: u64) -> bool {
         self.last_reshaping > index
+    }
+
+    /// The same, or an entry from before the start that may be one.
+    pub fn may_have_reshaping_after(&self, index: u64) -> bool {
+        self.has_reshaping_after(index) || self.last_recovered > index
     }
 
     /// About how much of it is still to be applied.

@@ -8,9 +8,9 @@ use shoal_state_machine::VOUCH_LEAP;
 use super::rejoin::Verdict;
 use super::snapshot::Incoming;
 use super::{Consensus, follower, raft_id, timing};
-use crate::{Vouch, Wait};
 use crate::disk::{Applied, Membership, Position};
 use crate::message::{Body, Standing};
+use crate::{Vouch, Wait};
 
 impl Consensus {
     /// Stops waiting for members that have not answered, or for entries that no voter has any more.
@@ -88,7 +88,12 @@ impl Consensus {
     /// An answer waits until every change of membership known to be committed has been applied.
     pub(super) fn answer_questions(&mut self) {
         let applied = self.applied.position.index;
-        let askers: Vec<_> = self.questions.extract_if(.., |_, due| *due <= applied).collect();
+        // Other entries do not hold it up, or a member whose disk hangs would never answer.
+        let is_membership_current = self.salvage.is_none()
+            && self.raft.snap().is_none()
+            && !self.raft.store().may_have_reshaping_after(applied);
+        let is_due = |_: &NodeId, due: &mut u64| *due <= applied || is_membership_current;
+        let askers: Vec<_> = self.questions.extract_if(.., is_due).collect();
         for (asker, _) in askers {
             self.outbox.send(asker, Body::Answer(self.standing()));
         }

@@ -244,7 +244,10 @@ impl Cluster {
     /// Tells a node that those which are down are lost.
     pub fn vouch(&mut self, node: usize) {
         let down = Vec::from_iter((0..self.nodes.len()).filter(|&other| !self.is_up(other)));
-        self.vouch_with(node, &Vouch { lost: ids(&down).into_iter().collect(), ..Vouch::default() });
+        self.vouch_with(
+            node,
+            &Vouch { lost: ids(&down).into_iter().collect(), ..Vouch::default() },
+        );
     }
 
     pub fn vouch_with(&mut self, node: usize, vouch: &Vouch) {

@@ -425,3 +425,14 @@ fn a_member_without_its_table_is_no_witness_to_the_moves_in_its_log() {
     cluster.cuts.clear();
     assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
 }
+
+#[test]
+fn a_member_whose_disk_hangs_holds_up_no_restart_of_another() {
+    let mut cluster = three();
+    cluster.nodes[2].is_disk_stalled = true;
+    assert!(cluster.run(5000) > 0);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run(5000);
+    assert_eq!((cluster.run(1000) > 0, &cluster.breach), (true, &None));
+}

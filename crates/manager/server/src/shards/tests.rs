@@ -16,11 +16,15 @@ impl Site {
     }
 
     fn with(replicas: ReplicaCount, servers: u32, domains: u32) -> Self {
-        let (nodes, shards, disks, moves) = Default::default();
-        let mut site = Self { nodes, shards, disks, moves, replicas };
+        let mut site = Self::empty(replicas);
         (0..servers).for_each(|id| site.add(id, id % domains));
         assert_eq!(site.settle(), 0, "a new layout needs no mending");
         site
+    }
+
+    fn empty(replicas: ReplicaCount) -> Self {
+        let (nodes, shards, disks, moves) = Default::default();
+        Self { nodes, shards, disks, moves, replicas }
     }
 
     fn add(&mut self, id: u32, domain: u32) {
@@ -44,6 +48,7 @@ impl Site {
 
     fn plan(&mut self) {
         let mut planner = Planner {
+            has_domains: spread::are_enough(self.nodes.values().map(|node| &*node.domain)),
             nodes: &self.nodes,
             shards: &mut self.shards,
             moves: &self.moves,
@@ -244,4 +249,36 @@ fn a_server_that_returns_while_it_is_being_replaced_keeps_its_replicas() {
     site.set(5, true, false);
     site.plan();
     assert_eq!((groups(&site), site.loads(1)), (before, [2].into()));
+}
+
+#[test]
+fn drains_and_five_replicas_never_give_one_of_three_domains_a_quorum() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut site = Site::new(3, 3);
+        for next in 3..15 {
+            let someone = *random.choice(site.nodes.keys()).unwrap();
+            match random.u8(..6) {
+                0..3 => site.add(next, random.u32(..4).saturating_sub(random.u32(..2))),
+                3 => site.replicas = [ReplicaCount::Three, ReplicaCount::Five][random.usize(..2)],
+                _ => site.nodes.get_mut(&someone).unwrap().draining ^= true,
+            }
+            site.settle();
+            for seats in &site.shards {
+                let domains = seats.members.iter().map(|member| &*site.nodes[member].domain);
+                assert_eq!(spread::fatal_domain(domains), None, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_cluster_whose_domains_cannot_seat_five_replicas_has_three() {
+    let mut site = Site::empty(ReplicaCount::Five);
+    (0..).zip([0, 0, 0, 1, 2]).for_each(|(id, domain)| site.add(id, domain));
+    site.settle();
+    assert_eq!(site.worst_loss(), 1);
+    site.add(5, 1);
+    site.settle();
+    assert!(site.shards.iter().all(|seats| seats.members.len() == 5) && site.worst_loss() == 2);
 }

@@ -125,7 +125,7 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
 fn may_pass(problem: &str, nodes: &[&Node]) -> bool {
     let mut leaving = nodes.iter().filter(|it| it.draining && (it.gone || it.in_maintenance));
     !leaving.any(|node| problem.starts_with(&format!("{} (", node.name)))
-        && !problem.contains("add an object server")
+        && !["add an object server", "add a metadata server"].iter().any(|it| problem.contains(it))
 }
 
 #[test]
