@@ -531,7 +531,6 @@ fn a_fourth_domain_is_not_empty_while_an_object_needs_it() {
     site.cluster.domains.extend(servers.iter().copied().zip("AABCD".chars().map(String::from)));
     servers.iter().for_each(|&host| site.cluster.start(host));
     await_health(&mut site.cluster, 60_000);
-    site.add("BC");
     site.promise_anew();
     site.assert_survival_once_healthy();
 
@@ -539,6 +538,10 @@ fn a_fourth_domain_is_not_empty_while_an_object_needs_it() {
     assert!(
         stock.iter().any(|(it, _)| (it.placement.positions, it.placement.needed) == (0b1111, 3))
     );
+    // With a sixth server that stays, they would be written again before the drain.
+    site.cluster.operate(servers[4], Verb::Drain);
+    assert!((0..100).any(|_| site.status_of(servers[4]).is_some_and(|it| it.node.draining)));
+    site.add("B");
     assert!(site.drain(servers[4]));
     site.assert_survival_once_healthy();
 }

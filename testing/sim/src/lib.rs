@@ -230,6 +230,14 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     Ok(Summary { marks: marks::take().into_keys().map(|mark| (mark, 1)).collect(), ..summary })
 }
 
+/// Has the nodes log what `RUST_LOG` asks for.
+pub fn log_if_asked() {
+    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
+        let log = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false);
+        let _begun_by_another_test = log.try_init();
+    }
+}
+
 /// Runs seeds side by side, until `report` returns false.
 pub fn run_all(
     seeds: Range<u64>,

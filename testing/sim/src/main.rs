@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use parking_lot::Mutex;
 use shoal_sim::Summary;
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,9 +28,7 @@ struct Args {
 
 fn main() -> ExitCode {
     let Args { first_seed, count, threads, fail_fast, marks } = Args::parse();
-    if let Ok(filter) = EnvFilter::try_from_default_env() {
-        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
-    }
+    shoal_sim::log_if_asked();
     let threads =
         threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let tally = Mutex::new((0, 0, Summary::default()));

@@ -19,6 +19,7 @@ type Task = Box<dyn for<'a> FnOnce(&'a Client) -> LocalBoxFuture<'a, ()>>;
 /// Tells `story` of each seed's cluster. A panic in any of its tasks fails the test.
 #[cfg(test)]
 pub fn tell_of(seeds: std::ops::Range<u64>, story: impl Fn(&mut Cluster)) {
+    crate::log_if_asked();
     for seed in seeds {
         assert_eq!(crate::panics::catch(|| story(&mut Cluster::boot(seed))), Ok(()), "seed {seed}");
     }

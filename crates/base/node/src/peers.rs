@@ -207,7 +207,10 @@ impl Peers {
         payload: Bytes,
     ) -> Option<(NodeId, Message)> {
         let Some((from, to, formation)) = parcel.route() else {
-            return Some((sender, parcel.unpack(payload)?));
+            // A server that the map lacks may have a disk from before a restore, with shards and
+            // memberships of the lost future.
+            let is_known = self.peers.read().contains_key(&sender);
+            return Some((sender, parcel.unpack(payload).filter(|_| is_known)?));
         };
         // An empty manager has links to both file systems, if there are two.
         if formation.zip(self.endpoint.pledge().formation()).is_some_and(|(of, ours)| of != ours) {

@@ -189,8 +189,11 @@ pub enum Refusal {
     /// Only to a [`Verb::Vouch`] for a manager.
     #[error("the managers have forgotten whole shards, so only their latest disks will do")]
     ShardsForgotten,
-    /// To an object server. It must take no fragment.
-    #[error("this server lacks its latest disk, and too many others may; see `shoal status`")]
+    /// An object server lacks its latest disk, as too many others may, and must take no fragment. Or a
+    /// metadata server has a disk from before the last restore.
+    #[error(
+        "this server lacks its latest disk, or has one from before a restore; see `shoal status`"
+    )]
     Barred,
     #[error(
         "{0} replicas take as many metadata servers that are neither drained nor gone; from three \

@@ -80,7 +80,9 @@ impl Replica<'_> {
         let (term, index) = (self.saved.term.0 + VOUCH_LEAP, self.backup.began().millis());
         let (position, mut table) = (Position { term, index }, disk.table(self.group));
         self.backup.read(self.saved, |rows| table.stage(rows))?;
-        let membership = Membership::founded_by(&self.saved.members);
+        // It must be later than any membership on a disk that was left over.
+        let membership =
+            Membership { since: position, ..Membership::founded_by(&self.saved.members) };
         table.install(&Applied { position, membership, ..Applied::default() });
         // No group has an election a second for long, so this passes the terms of earlier restores too.
         let term = term + leap_millis(now.millis()) / 1000;

@@ -367,7 +367,7 @@ impl Consensus {
             return;
         }
         if self.salvage.is_some() {
-            return self.answer_questions();
+            return self.answer_questions(now);
         }
         let entries = self.raft.raft_log.unstable_entries().to_vec();
         if let Some(last) = entries.last() {
@@ -396,7 +396,7 @@ impl Consensus {
                 _ => self.outbox.send_after(self.raft.store().written(), to, Body::Raft(raft)),
             }
         }
-        self.answer_questions();
+        self.answer_questions(now);
     }
 
     /// Takes raft-rs's messages: those that must wait, and the rest. A learner gets only what is

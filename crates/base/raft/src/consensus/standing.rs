@@ -86,10 +86,11 @@ impl Consensus {
     }
 
     /// An answer waits until every change of membership known to be committed has been applied.
-    pub(super) fn answer_questions(&mut self) {
+    pub(super) fn answer_questions(&mut self, now: Time) {
         let applied = self.applied.position.index;
-        // Other entries do not hold it up, or a member whose disk hangs would never answer.
-        let is_membership_current = self.salvage.is_none()
+        // A member whose disk hangs applies nothing more, and would otherwise never answer.
+        let is_membership_current = self.stall(now) >= timing::STALL
+            && self.salvage.is_none()
             && self.raft.snap().is_none()
             && !self.raft.store().may_have_reshaping_after(applied);
         let is_due = |_: &NodeId, due: &mut u64| *due <= applied || is_membership_current;

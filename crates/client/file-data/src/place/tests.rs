@@ -344,11 +344,14 @@ fn a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back() {
 #[test]
 fn groups_narrow_for_a_drain_only_once_level_5_is_active() {
     let mut site = Site::new(1, &Vec::from_iter(0..9));
+    let widths =
+        |site: &Site| Vec::from_iter(site.map.groups.list.iter().map(|it| it.owners.len()));
+    let before = widths(&site);
     let leaving = [1, 2, 3].map(NodeId);
     site.map.level = Switch { active: Level::FOUR, target: Level::FIVE };
     leaving.into_iter().for_each(|id| site.node(id).draining = true);
     site.settle();
-    assert!(site.map.groups.list.iter().all(|group| group.owners.len() == 8));
+    assert!(widths(&site).starts_with(&before));
     assert!(problems(&site.map, &site.reports).iter().any(|it| it.contains("level 5")));
 
     site.map.level = Switch::at(Level::FIVE);
