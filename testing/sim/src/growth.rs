@@ -538,10 +538,10 @@ fn a_fourth_domain_is_not_empty_while_an_object_needs_it() {
     assert!(
         stock.iter().any(|(it, _)| (it.placement.positions, it.placement.needed) == (0b1111, 3))
     );
-    // With a sixth server that stays, they would be written again before the drain.
+    // The drain comes first, or the new servers would have them written again before it.
     site.cluster.operate(servers[4], Verb::Drain);
     assert!((0..100).any(|_| site.status_of(servers[4]).is_some_and(|it| it.node.draining)));
-    site.add("B");
+    site.add("BC");
     assert!(site.drain(servers[4]));
     site.assert_survival_once_healthy();
 }

@@ -81,10 +81,17 @@ impl Promise {
 
     /// Whether an object survives less, in a group that is so spread.
     pub fn exposes(self, placement: Placement, spread: &Spread<'_>) -> bool {
-        let parity = usize::from(placement.fragments().saturating_sub(placement.needed));
-        parity < self.least_parity
-            || (self.has_domains && parity < spread.worst_loss(placement.positions))
+        parity(placement) < self.least_parity || self.crowds(placement, spread)
     }
+
+    /// Whether an object would be lost with a failure domain, though it should not.
+    pub fn crowds(self, placement: Placement, spread: &Spread<'_>) -> bool {
+        self.has_domains && parity(placement) < spread.worst_loss(placement.positions)
+    }
+}
+
+fn parity(placement: Placement) -> usize {
+    placement.fragments().saturating_sub(placement.needed).into()
 }
 
 /// Whether there are [`ENOUGH_DOMAINS`] different ones among these.

@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
-use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::Pools;
 use shoal_proto::spread::Spread;
@@ -79,7 +78,7 @@ impl Exposure {
         rest.map(|(&it, &count)| (it, count)).take_while(move |(it, _)| it.group == group)
     }
 
-    /// Whether such an exposed object would be safe with the former owners that are still there.
+    /// Whether such an object survives the loss of a domain only with the former owners that are still there.
     pub fn was_safe(&self, map: &ClusterMap, placement: Placement) -> bool {
         let group = map.groups.get(placement.group).filter(|group| !group.is_narrowing());
         let Some(group) = group else { return false };
@@ -87,15 +86,14 @@ impl Exposure {
         for &(position, former) in group.former.iter().rev().filter(|(_, it)| map.is_up(*it)) {
             before.owners[usize::from(position)] = former;
         }
-        !self.exposes_in(map, &before, placement)
-    }
-
-    fn exposes(&self, map: &ClusterMap, placement: Placement) -> bool {
-        map.groups.get(placement.group).is_some_and(|it| self.exposes_in(map, it, placement))
+        let promise = self.pools.resolve(map.groups.pool_of(group)).promise;
+        let crowds = |it| promise.crowds(placement, &Spread::of(&map.nodes, it).after_exile());
+        crowds(group) && !crowds(&before)
     }
 
     /// An exile is the managers' to report, and a new object would be no safer.
-    fn exposes_in(&self, map: &ClusterMap, group: &Group, placement: Placement) -> bool {
+    fn exposes(&self, map: &ClusterMap, placement: Placement) -> bool {
+        let Some(group) = map.groups.get(placement.group) else { return false };
         let promise = self.pools.resolve(map.groups.pool_of(group)).promise;
         group.retires(placement.positions)
             || promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
