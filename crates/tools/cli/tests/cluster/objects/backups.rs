@@ -226,10 +226,11 @@ fn a_repair_waits_for_the_object_servers_that_replaced_all_those_of_the_backup()
     let backup = cluster.scratch("backup");
     write_files(&cluster, 0..3);
     run(cluster.shoal("backup").arg(&backup));
-    local(&cluster, "up --object 6");
+    // With six servers that stay, the files would be written again.
     for server in cluster.names(Role::Object) {
         run(cluster.shoal("server drain").arg(server));
     }
+    local(&cluster, "up --object 6");
     eventually("all has moved", TIMEOUT, || all_used_bytes(&cluster) < MIB && is_healthy(&cluster));
 
     let repair = "fsck --repair --without object4";
@@ -239,16 +240,16 @@ fn a_repair_waits_for_the_object_servers_that_replaced_all_those_of_the_backup()
 
 #[test]
 fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
-    let cluster = cluster!(object: 3);
+    let cluster = cluster!(object: 6);
     let backup = cluster.scratch("backup");
     let (files, bytes) = (0..30, SIZES[1]);
     let user = User::of(&cluster);
     files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
     drop(user);
     run(cluster.shoal("backup").arg(&backup));
-    // The files cannot all be read from under two thirds of their fragments.
+    // The files cannot all be read from under three fifths of their fragments.
     let too_few = all_used_bytes(&cluster) * 3 / 5;
-    local(&cluster, "up --object 9");
+    local(&cluster, "up --object 14");
     eventually("fragments have moved", TIMEOUT, || all_used_bytes(&cluster) < too_few);
 
     restore_before_the_later_servers(&cluster, &backup, "fsck --repair", "; start object");
