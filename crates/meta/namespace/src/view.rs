@@ -121,6 +121,16 @@ impl View<'_> {
         }
     }
 
+    /// Whether the file has bytes, and all of them are in objects that a repair has written off.
+    pub(crate) fn is_wholly_lost(self, file: FileId) -> bool {
+        let mut lost = 0;
+        OBJECTS.scan(self.0, &file, &(), |_, (_, usage)| {
+            lost += if usage.is_written_off { usage.bytes } else { 0 };
+            until(!usage.is_written_off)
+        });
+        lost > 0 && self.attr(file).is_some_and(|attr| attr.stored <= lost)
+    }
+
     pub(crate) fn is_abandoned(self, inode: &Inode, id: ObjectId) -> bool {
         let below = inode.abandoned.and_then(|(first, below)| match first == id.session {
             true => Some(below),

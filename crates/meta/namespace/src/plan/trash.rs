@@ -59,6 +59,7 @@ impl Planner<'_> {
         let deletion = view.undoable(id)?;
         require(deletion.may_be_undone_by(self.caller), Errno::NotPermitted)?;
         self.may_restore_set_ids(deletion.entry)?;
+        require(!view.is_wholly_lost(deletion.entry.file), Errno::Io)?;
         let stripes = view.attr(dir).map_or(Stripes::ONE, |it| it.stripes);
         let place = self.any_place(dir, &deletion.name, stripes)?;
         require(place.entry.is_none(), Errno::Exists)?;

@@ -129,6 +129,7 @@ fn explain_failure(path: &[u8], errno: Errno) -> String {
         Errno::NotPermitted => {
             format!("not restored: {errno}; ask its owner, whoever deleted it, or root")
         }
+        Errno::Io => format!("not restored: {errno}; `shoal fsck` tells whether its data is lost"),
         Errno::Stale => "not restored: it has expired, or has come back elsewhere".into(),
         _ => format!("not restored: {errno}"),
     }

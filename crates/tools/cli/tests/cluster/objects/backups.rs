@@ -367,9 +367,9 @@ fn a_repair_ends_the_alarm_for_immutable_kept_and_nameless_files_too() {
     assert_eq!(repaired["damaged_files"], json!(["/0"]));
     assert_eq!(cluster.json("fsck")["written_off_inodes"].as_array().unwrap().len(), 3);
     cluster.up();
-    run(cluster.tool("undelete --since 1h").arg(root.join("1")));
-    assert_eq!(fs::read(root.join("1")).unwrap_err().raw_os_error(), Some(libc::EIO));
-    assert_eq!(cluster.json("fsck")["written_off_files"], json!(["/0", "/1"]));
+    assert_refused(cluster.tool("undelete --since 1h").arg(root.join("1")), "its data is lost");
+    assert!(!root.join("1").exists());
+    assert_eq!(cluster.json("fsck")["written_off_files"], json!(["/0"]));
 }
 
 #[test]
