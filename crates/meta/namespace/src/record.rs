@@ -251,6 +251,8 @@ pub struct Discards {
     pub recharged: Vec<(FileId, Charge)>,
     /// The accounts of inodes that have come to count for less.
     pub refunded: BTreeSet<[Account; 3]>,
+    /// The names that have lost their files, while any project keeps deleted files.
+    pub unbound: Vec<(FileId, shoal_proto::Name)>,
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.
     pub reaped: Vec<Object>,

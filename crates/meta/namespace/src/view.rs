@@ -163,6 +163,7 @@ impl View<'_> {
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
             refunded: Default::default(),
+            unbound: Vec::new(),
             undelegated: Vec::new(),
             ended_uses: Vec::new(),
             writers: Vec::new(),

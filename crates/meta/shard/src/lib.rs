@@ -230,6 +230,7 @@ impl Machine for Shard {
         self.bequests.note(cx.now, &records);
         let (applied, discards) = self.namespace.apply(cx.store, wall, records);
         if let Some(mut turn) = self.turn(cx) {
+            turn.leader.trash.ranks.note_unbound(&discards.unbound);
             turn.on_applied(applied, discards);
         }
     }

@@ -100,8 +100,9 @@ impl Turn<'_, '_> {
             };
             self.await_outcome(id, key, op.horizon)?;
         }
-        let facts =
+        let facts: Vec<_> =
             op.probes.iter().map(|probe| (probe.clone(), probe.read(self.view()))).collect();
+        self.leader.trash.ranks.note_told(&facts);
         self.send(op.from, Message::Facts(op.asker, facts));
         Ok(())
     }
@@ -196,9 +197,12 @@ impl Turn<'_, '_> {
         if self.vouch_idle(&part.steps).is_err() {
             return self.vote_against(part);
         }
+        let Some(steps) = self.leader.trash.ranks.vouch(&part.steps) else {
+            return self.vote_against(part);
+        };
         part.stage = Stage::Preparing;
         self.leader.log.push(
-            Record::Prepare { txn: age.txn, session: part.session, steps: part.steps.clone() },
+            Record::Prepare { txn: age.txn, session: part.session, steps },
             id,
             Handling::default(),
         );

@@ -3,6 +3,7 @@
 //! The leader holds none of them in memory. It reads each project's oldest from the store, a page at a time.
 
 mod clock;
+mod ranks;
 mod search;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use shoal_proto::undelete::{FindDeletions, Orphan};
 use shoal_proto::{Errno, FileId, HashMap, ShardId, Time, Timestamp};
 
 use self::clock::RetentionClock;
+use self::ranks::Ranks;
 use self::search::{Need, Search};
 use crate::leader::{Blocked, Turn};
 use crate::peer::Message;
@@ -28,6 +30,7 @@ const SWEEP_TIME: Duration = Duration::from_secs(15);
 const REFUSAL_TIME: Duration = TRASH_PERIOD.saturating_mul(6);
 
 pub struct Trash {
+    pub ranks: Ranks,
     /// Runs from level 5 on, once a project keeps deleted files.
     clock: Option<RetentionClock>,
     next_look: Time,
@@ -53,6 +56,7 @@ impl Trash {
     /// For a new leader, which cannot tell what has just expired under the last.
     pub fn new(now: Time, namespace: &Namespace) -> Self {
         Self {
+            ranks: Ranks::default(),
             clock: namespace.retention_clock().map(|it| RetentionClock::new(it, now)),
             next_look: now,
             logged_at: 0,

@@ -8,6 +8,9 @@ use crate::tables::*;
 
 impl Writer<'_> {
     pub(super) fn bind(&mut self, dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry>) {
+        if from.is_some() && !self.shard.ledger.longest_retention().is_zero() {
+            self.discards.unbound.push((dir, name.clone()));
+        }
         match to {
             Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
             None => NAMES.delete(self.store, &(dir, name)),

@@ -8,7 +8,7 @@ use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
 
 use super::{Place, Planned, Planner, Setting, require};
 use crate::tables::KEPT_DIRECTORIES;
-use crate::{Inode, Keep, Outcome, Step};
+use crate::{Fact, Inode, Keep, Outcome, Probe, Step};
 
 impl Planner<'_> {
     /// Must follow the steps that take the name at `place` from its inode.
@@ -22,6 +22,11 @@ impl Planner<'_> {
         let time = self.setting.view.retention(filing.map_or(project, |it| it.project));
         if may_be_a_way || !time.is_zero() {
             let (dir, name, deleted_by) = (place.dir, place.name.clone(), self.caller.uid);
+            if let Some(version) = place.version {
+                let (probe, fact) =
+                    (Probe::Binding(dir, name.clone()), Fact::Binding(place.entry, version));
+                self.steps.push((place.shard, Step::Expect(probe, fact)));
+            }
             let keep = Keep { dir, name, entry, project, deleted_by, filing };
             self.steps.push((entry.file.shard(), Step::Keep(keep)));
         }

@@ -226,3 +226,25 @@ fn a_wrong_wall_clock_neither_shortens_nor_lengthens_the_time_of_kept_files() {
     }
     assert_eq!(world.view(shard).oldest_deletions(0, None, Timestamp::default() + 9 * YEAR, 9), []);
 }
+
+#[test]
+fn a_delayed_rename_ranks_after_all_that_has_happened_to_its_name_meanwhile() {
+    let misranks = |ticks: &u32| {
+        let mut world = keeping_world(2);
+        let mut dirs = (0..).map(|number| world.mkdir(ROOT, &number.to_string()));
+        let drafts = dirs.find(|dir| dir.shard() != ROOT.shard()).unwrap();
+        world.make(drafts, "draft", Kind::File);
+        let first = world.make(ROOT, "result", Kind::File).attr.file;
+        let delayed = world.begin(rename(drafts, "draft", ROOT, "result"));
+        (0..*ticks).for_each(|_| world.tick());
+        world.deaf = Some(ROOT.shard());
+        world.change(rename(ROOT, "result", ROOT, "aside")).unwrap();
+        discard(&mut world, ROOT, "result");
+        world.change(rename(ROOT, "aside", ROOT, "result")).unwrap();
+        world.deaf = None;
+        world.finish(&delayed).0.unwrap();
+        let deletions = deletions_in(&mut world, ROOT, true);
+        deletions.iter().max_by_key(|it| it.filing.unwrap().rank).unwrap().entry.file != first
+    };
+    assert_eq!((0..3).find(misranks), None);
+}
