@@ -8,12 +8,12 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
-| *script*: testers showed it on release 0.4 with a script | 49 | 0 | 0 | 15 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 12 | 1 | 9 | 117 |
-| *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 11 |
+| *script*: testers showed it on release 0.4 with a script | 61 | 0 | 0 | 3 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 13 | 1 | 11 | 114 |
+| *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 17 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 151 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 144 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -24,10 +24,10 @@ Loses confirmed data, or is a serious security hole.
 | [async-write-truncates](failed-asynchronous-write-truncates.md) | list | **not reached**; a part is fixed | none |
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
 | create-follows-a-removed-symlink | new | **not reached** | none |
+| exit-hides-lost-writes | new | **not reached** | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
 | [five-replicas-trust-clocks](../five-replicas.md) | list | **not reached** | none |
-| growth-in-steps-keeps-one-parity | script | **not reached** | none |
-| half-started-pool-takes-all-data | script | **not reached** | none |
+| gateway-reopen-hides-lost-writes | new | **not reached** | none |
 | [ids-repeat-after-vouches](ids-repeat-after-a-vouch.md) | list | **not reached** | none |
 | [local-trusts-renamed-files](local-trusts-moved-links.md) | list | **not reached** | none |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | **not reached**; fixed except on a full disk | yes |
@@ -35,17 +35,19 @@ Loses confirmed data, or is a serious security hole.
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
-| restore-reuses-inode-numbers | script | **not reached** | none |
 | [two-servers-rolled-back](two-old-disks.md) | list | **not reached** | none |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
+| unmapped-stores-miss-the-unlock | new | **not reached** | none |
 | [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
-| vouch-wipes-the-current-disk | script | **not reached** | none |
+| write-only-rank-misses-a-dead-rank | new | **not reached** | none |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
 | [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
+| [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
+| [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
 | [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; creates and `shoal rm` are left |  |
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
@@ -61,6 +63,7 @@ Loses confirmed data, or is a serious security hole.
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
+| [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
 | [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
 | [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |  |
@@ -71,6 +74,7 @@ Loses confirmed data, or is a serious security hole.
 | [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
 | [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
+| [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
 
 ### Rank 2
@@ -81,6 +85,7 @@ A wrong answer.
 |---|---|---|---|
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
+| closed-lock-waits-for-a-bystander | new | **not reached** | none |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | **not reached** | none |
 | [getcwd-beyond-2048-watches](stale-owner-and-acl.md) | list | **not reached** | none |
@@ -146,23 +151,18 @@ A crash, a hang, or a stall beyond a promise.
 |---|---|---|---|
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
-| [crossing-mappers](mappers-wait-for-each-other.md) | list | **not reached** | none |
-| dead-rack-passes-for-healthy | list | **not reached** | none |
+| [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
 | [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
 | [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
 | [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
-| drain-crowds-shards-into-a-domain | script | **not reached** | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
-| five-replicas-crowd-a-domain | script | **not reached** | none |
-| hung-metadata-disk-is-never-replaced | script | **not reached** | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
-| late-server-stops-restored-managers | script | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
-| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **not reached** | none |
+| lock-waits-for-a-strangers-writer | new | **not reached** | none |
+| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [missed-move-waits-for-ever](../fault-runs.md) | list | **not reached** | none |
 | narrowing-stops-rebuilds | new | **not reached** | none |
-| one-full-heir-stops-a-rebuild | script | **not reached** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
@@ -185,9 +185,15 @@ A crash, a hang, or a stall beyond a promise.
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
-| [endless-drain](../narrowing.md) | list | fixed; from level 5 on |  |
+| [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
+| [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
+| [endless-drain](endless-drain.md) | list | fixed; from level 5 on |  |
+| [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
+| [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | fixed |  |
+| [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
+| [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
@@ -204,8 +210,7 @@ A wrong error, or another broken promise.
 | [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
 | [census-reaps-held-file](census-misses-a-new-session.md) | list | **not reached** | none |
 | copied-cluster-shares-marks | list | **not reached** | none |
-| [create-meets-symlink](create-meets-symlink.md) | list | **not reached** | yes |
-| drain-fills-the-other-disks | script | **not reached** | none |
+| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
 | [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
@@ -239,10 +244,8 @@ A wrong error, or another broken promise.
 | refused-start-fails-a-write | list | **not reached** | none |
 | remount-says-writable | list | **not reached** | none |
 | [restart-forgets-kept-log](../catching-up.md) | list | **not reached** | none |
-| restore-leaves-objects-for-ever | script | **not reached** | none |
 | [rollback-panics-on-old-disk](../upgrades.md) | list | **not reached** | none |
 | rotten-manifest-stays-unhealthy | list | **not reached** | none |
-| second-restore-stops-the-managers | script | **not reached** | none |
 | [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
 | [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
@@ -258,6 +261,7 @@ A wrong error, or another broken promise.
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
+| [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |  |
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
@@ -268,10 +272,34 @@ A wrong error, or another broken promise.
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
 | [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
+| [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
+| [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
 | [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed; `SIGKILL` is left |  |
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
+
+### Weak tests
+
+A reader of the history of release 0.4 (a model) also listed tests that hid a bug, or could fail by chance. They are not counted above. The limits that this reader found in the documents, in place of cures, are among the bugs above.
+
+| test, or the commit that changed it | state |
+|---|---|
+| 637538e3: the judge excused a refused free `flock` | [fixed](silent-delegate-holds-free-locks.md) |
+| dc6ad6d2: the repair's test no longer drained | fixed in c693b071 |
+| 813c1adf: no test of `getcwd` across a change of leader | fixed; it is [an expected failure](getcwd-old-path.md) |
+| 9034213f: a test accepted `ESTALE` from a create | fixed; it is [an expected failure](create-meets-symlink.md) |
+| 2480f821: a test waits up to 60 s for `getcwd` | **not reached** |
+| 0a6ecef9: 13 s in place of 5 s after a power cut | **not reached** |
+| 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
+| 3a4621ed: only the quicker of two walks is timed | **not reached** |
+| 0a27327b: slack in a count of redirects | no bug |
+| Counts of requests that included renewals, in `library`, `like_mount`, `preload` and `posix::users` | [fixed](flaky-request-counts.md); one extra `getattr` was never reproduced |
+| Any mount in the namespace clears the preload library's answers | **not reached**; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
+| Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | **not reached** |
+| Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | **not reached** |
+| Trials that repeat without bound on a slow machine | **not reached** |
+| The check for starvation excuses nearly any trial under load | **not reached** |
 
 ## Bugs from release 0.2 to release 0.4
 
