@@ -8,12 +8,12 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
-| *script*: testers showed it on release 0.4 with a script | 61 | 0 | 0 | 3 |
+| *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 13 | 1 | 11 | 114 |
 | *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 17 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 144 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 143 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -45,14 +45,14 @@ Loses confirmed data, or is a serious security hole.
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
-| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
+| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed; its page names a case that is left |  |
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
 | [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; creates and `shoal rm` are left |  |
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
-| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed |  |
+| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left |  |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
 | [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |  |
@@ -75,7 +75,7 @@ Loses confirmed data, or is a serious security hole.
 | [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
-| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
+| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
 
 ### Rank 2
 
@@ -103,7 +103,6 @@ A wrong answer.
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-create-fails-after-effect.md) | list | **not reached** | none |
 | [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
-| restored-kept-file-is-damaged-unseen | script | **not reached** | none |
 | [scan-misses-renamed-name](../scan.md) | list | **not reached** | none |
 | [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -134,6 +133,7 @@ A wrong answer.
 | [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
 | [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |  |
 | [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
+| [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |  |
 | [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
@@ -266,7 +266,7 @@ A wrong error, or another broken promise.
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
 | [flaky-request-counts](flaky-request-counts.md) | list | fixed; the tests were wrong |  |
-| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
+| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
