@@ -54,6 +54,15 @@ struct Record {
     descriptors: u64,
     last_time: Nanos,
     failure: Option<String>,
+    failed_syncs: Vec<FailedSync>,
+}
+
+/// It has given `EIO` on a client that has kept its session, which only another writer's eviction allows.
+#[derive(Debug)]
+struct FailedSync {
+    file: u64,
+    host: Host,
+    at: Millis,
 }
 
 /// One thread's descriptor, whose calls are recorded.
@@ -139,7 +148,7 @@ impl SharedFiles {
         let has_audited = is_idle && self.audit(cluster);
         let silences = Vec::from_iter(blows.iter().flat_map(|blow| self.silences(cluster, blow)));
 
-        let Record { calls, failure, .. } = &*self.record.borrow();
+        let Record { calls, failure, failed_syncs, .. } = &*self.record.borrow();
         let mut total = Tally::default();
         for (file, calls) in calls {
             let tally =
@@ -150,11 +159,33 @@ impl SharedFiles {
             total.reads_of_unsynced += tally.reads_of_unsynced;
             total.unconfirmed += tally.unconfirmed;
         }
+        if let Some(sync) =
+            failed_syncs.iter().find(|it| !self.is_excused(it, &calls[&it.file], blows))
+        {
+            return Err(Failure::SharedFile(format!("no writer was lost before {sync:?}")));
+        }
         match failure {
             Some(why) => Err(Failure::SharedFile(why.clone())),
             None if has_audited => Ok(total),
             None => Err(Failure::Stalled("a call on a shared file".into())),
         }
+    }
+
+    /// Whether another client has opened the file to write, and has then been killed or met the long outage.
+    fn is_excused(&self, sync: &FailedSync, calls: &[Call], blows: &[Blow]) -> bool {
+        let is_rival =
+            |it: &&Call| it.op == Op::Open { writes: true } && it.client != sync.host.0 as u32;
+        calls.iter().filter(is_rival).any(|open| {
+            let opened = (open.start / MILLISECOND) as Millis;
+            let kills = |it: &Blow| {
+                matches!(it.fault, Fault::Kill | Fault::PowerLoss)
+                    && it.victim.0 as u32 == open.client
+                    && (opened..sync.at).contains(&it.during.start)
+            };
+            let outage = self.workload.long_outage.get();
+            blows.iter().any(kills)
+                || outage.is_some_and(|(from, until)| opened <= until && from < sync.at)
+        })
     }
 
     /// A write that a hiccup holds up until a cut comes does not arrive either, and nor is it read if
@@ -283,9 +314,10 @@ impl Descriptor<'_> {
         match result {
             Ok(answer) => (call.end, call.answer) = (end, Some(answer)),
             Err(Errno::NotFound) if op == (Op::Open { writes: false }) => {}
-            // It has waited for a writer that was then evicted.
-            Err(Errno::Io) if op == Op::Sync && files.workload.meets_long_outage(began) => {}
             Err(errno) if files.workload.excuses(errno, &self.opened_in, began) => {}
+            Err(Errno::Io) if op == Op::Sync => {
+                record.failed_syncs.push(FailedSync { file, host, at: files.workload.now() })
+            }
             Err(errno) => {
                 record.failure.get_or_insert(format!("file {file}: {errno:?} at {end}: {call:?}"));
             }

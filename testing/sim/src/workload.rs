@@ -218,11 +218,6 @@ impl Workload {
         matches!(errno, Errno::Io | Errno::TimedOut) && (session.is_ended() || has_sat_it_out)
     }
 
-    /// Whether a call that `began` then, and ends now, has been under way during the run's one long fault.
-    pub fn meets_long_outage(&self, began: Millis) -> bool {
-        self.long_outage.get().is_some_and(|(from, until)| began <= until && from <= self.now())
-    }
-
     pub fn now(&self) -> Millis {
         (self.stopwatch)().0
     }
