@@ -9,11 +9,11 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 13 | 1 | 11 | 114 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 12 | 1 | 11 | 115 |
 | *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 17 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 143 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 144 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -63,7 +63,7 @@ Loses confirmed data, or is a serious security hole.
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
-| [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed |  |
+| [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
 | [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
 | [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |  |
@@ -157,6 +157,7 @@ A crash, a hang, or a stall beyond a promise.
 | [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
 | lock-waits-for-a-strangers-writer | new | **not reached** | none |
@@ -191,7 +192,6 @@ A crash, a hang, or a stall beyond a promise.
 | [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
-| [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | fixed |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
