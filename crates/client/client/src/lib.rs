@@ -58,7 +58,7 @@ pub use file::{Author, Create, File, Kept, Loan, LongWrite, Manner, OpenFlags, W
 use file::{Losses, OpenFiles, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
-pub use listing::{Attributes, ByCookie, Listing, ListingMemory};
+pub use listing::{Attributes, ByCookie, CookieKey, Listing, ListingMemory};
 use lookup::{Question, StripeAttrs};
 pub use overflow::{Overflow, Spilled};
 pub use path::Paths;

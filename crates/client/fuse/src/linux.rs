@@ -179,6 +179,10 @@ impl Kernel for Linux {
         machine::protects_hardlinks()
     }
 
+    fn protected_regular(&self) -> u8 {
+        machine::protected_regular()
+    }
+
     fn memory_bytes(&self) -> u64 {
         machine::memory_bytes()
     }

@@ -531,7 +531,7 @@ impl Filesystem for Requests {
                 bypass.iter().for_each(|it| it.note_listed(thread, Ino(dir.0), name));
                 page.add(INodeNo(file.0), next, convert::file_type(kind), OsStr::from_bytes(name))
             };
-            match vfs.directories.read(Handle(handle.0), position, add).await {
+            match vfs.directories.read(thread, Handle(handle.0), position, add).await {
                 Ok(()) => page.ok(),
                 Err(error) => page.error(errno(error)),
             }

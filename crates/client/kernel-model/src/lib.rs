@@ -237,7 +237,7 @@ impl ModelMount {
                     names.extend(Name::new(name).ok());
                     false
                 };
-                call.vfs.directories.read(handle, 0, take).await
+                call.vfs.directories.read(call.kernel.thread, handle, 0, take).await
             };
             read.await.and(call.vfs.directories.release(handle)).and(Ok(names))
         })

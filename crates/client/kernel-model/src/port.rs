@@ -122,6 +122,10 @@ impl Kernel for Port {
         true
     }
 
+    fn protected_regular(&self) -> u8 {
+        2
+    }
+
     fn memory_bytes(&self) -> u64 {
         u64::MAX
     }

@@ -22,6 +22,11 @@ pub fn protects_hardlinks() -> bool {
     fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n")
 }
 
+pub fn protected_regular() -> u8 {
+    let setting = fs::read_to_string("/proc/sys/fs/protected_regular").ok();
+    setting.and_then(|it| it.trim().parse().ok()).unwrap_or_default()
+}
+
 /// Where daemons keep what must not outlast a boot. `None` if their user has no such place.
 pub fn runtime_directory() -> io::Result<Option<PathBuf>> {
     let dir = match rustix::process::geteuid().is_root() {

@@ -106,6 +106,7 @@ pub(crate) fn has_path(thread: u32) -> Option<bool> {
 pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
     let Ok(stack) = kernel_stack(thread) else { return Some(false) };
     let functions: &[_] = match activity {
+        Activity::Listing32 => &["_int80_", "_syscall_32", "_compat"],
         Activity::Rename => &["_sys_rename", " io_renameat"],
         Activity::Removal => &[" fuse_unlink", " fuse_rename"],
         Activity::Chown => &["chown"],

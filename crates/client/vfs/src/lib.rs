@@ -36,6 +36,7 @@ mod prefetch;
 mod replies;
 mod request;
 mod request_limits;
+mod sticky;
 mod superblock;
 mod tombstones;
 mod twin;

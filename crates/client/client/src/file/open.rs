@@ -163,9 +163,7 @@ impl Client {
             file.catch_up().await?;
         }
         if flags.truncate {
-            let (empty, called) = (SetAttr { size: Some(0), ..SetAttr::default() }, Instant::now());
-            file.attr = Box::pin(file.set_attr(empty)).await?;
-            Box::pin(self.announce(file.id(), file.attr.version, called)).await?;
+            Box::pin(file.empty()).await?;
         }
         Ok(Opening::File(file))
     }
@@ -199,6 +197,15 @@ impl Client {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;
         }
         Ok(file)
+    }
+}
+
+impl File {
+    /// What `O_TRUNC` does.
+    pub async fn empty(&mut self) -> Result<(), Errno> {
+        let (empty, called) = (SetAttr { size: Some(0), ..SetAttr::default() }, Instant::now());
+        self.attr = Box::pin(self.set_attr(empty)).await?;
+        Box::pin(self.client.announce(self.id(), self.attr.version, called)).await
     }
 }
 

@@ -12,15 +12,28 @@ use super::{Listing, ListingMemory, PAGE_ITEMS, end};
 
 /// The cookies below are for the start, `.` and `..`.
 const FIRST_COOKIE: u64 = 3;
-/// A cookie must be a positive offset, with room above it for names of equal hashes.
-const HASH_BITS: u32 = 62;
 /// Each pass over a snapshot sorts one range of hashes in memory. It takes more only beyond [`MOST_PASSES`].
 const PAGES_PER_PASS: u64 = 128;
 const MOST_PASSES: u64 = 32;
 
+/// How names get their cookies.
+#[derive(Clone, Copy)]
+pub struct CookieKey {
+    pub names: NameKey,
+    /// The width of the reader's offsets.
+    pub offset_bits: u32,
+}
+
+impl CookieKey {
+    /// A cookie must be a positive offset, with room above it for names of equal hashes.
+    fn hash_bits(self) -> u32 {
+        self.offset_bits - 2
+    }
+}
+
 pub struct ByCookie {
     parent: FileId,
-    key: NameKey,
+    key: CookieKey,
     /// Each with the cookie of its last name.
     pages: Vec<(Names, u64)>,
     loaded: Arc<[u8]>,
@@ -28,13 +41,17 @@ pub struct ByCookie {
 
 impl Listing {
     /// Until this returns, `memory` holds the names twice.
-    pub async fn by_cookie(self, key: NameKey, memory: &ListingMemory) -> Result<ByCookie, Errno> {
+    pub async fn by_cookie(
+        self,
+        key: CookieKey,
+        memory: &ListingMemory,
+    ) -> Result<ByCookie, Errno> {
         let count = end(&self.pages).div_ceil(PAGE_ITEMS as u64);
         let passes = count.div_ceil(PAGES_PER_PASS).min(MOST_PASSES);
         let (mut pages, mut kept_bytes, mut last) = (Vec::new(), 0, 0);
         for pass in 0..passes {
             let _room = memory.room_to_sort(count.div_ceil(passes) as usize).await;
-            let (mut names, width) = (Vec::new(), (1u64 << HASH_BITS).div_ceil(passes));
+            let (mut names, width) = (Vec::new(), (1u64 << key.hash_bits()).div_ceil(passes));
             for page in self.pages.iter() {
                 for (name, entry) in decode(&page.names.load()?)? {
                     let hash = hash(key, name);
@@ -80,8 +97,8 @@ impl ByCookie {
 /// A name, what it stands for, and its cookie.
 pub type Cookied<'a> = (&'a [u8], Entry, u64);
 
-fn hash(key: NameKey, name: &[u8]) -> u64 {
-    key.hash_bytes(name).0 >> (u64::BITS - HASH_BITS)
+fn hash(key: CookieKey, name: &[u8]) -> u64 {
+    key.names.hash_bytes(name).0 >> (u64::BITS - key.hash_bits())
 }
 
 /// Invariant: cookies rise within a snapshot even if hashes are equal, so its reader misses no name.

@@ -20,7 +20,7 @@ use shoal_proto::meta::{CutId, Intent, Listed, PAGE_ITEMS, Page, Query};
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, Stripes};
 use tokio::sync::mpsc;
 
-pub use by_cookie::ByCookie;
+pub use by_cookie::{ByCookie, CookieKey};
 pub use memory::ListingMemory;
 use memory::{Names, decode};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_client::{Attributes, ByCookie, Charge, Client, Listing, ListingMemory};
+use shoal_client::{Attributes, ByCookie, Charge, Client, CookieKey, Listing, ListingMemory};
 use shoal_proto::{Access, Caller, Entry, Errno, FileId, Kind, Rights};
 use shoal_scan::Scan;
 use shoal_scan::undelete::Wanted;
@@ -13,7 +13,7 @@ use super::scans::Feed;
 use crate::fence::Fence;
 use crate::handles::Handles;
 use crate::moves::Moves;
-use crate::ports::Capability;
+use crate::ports::{Activity, Capability};
 use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Handle, Ino, Thread, unless_gone};
@@ -66,6 +66,7 @@ impl Directories {
     /// is full. Going to the start, as `rewinddir` does, takes a new snapshot.
     pub async fn read(
         &self,
+        thread: Thread,
         handle: Handle,
         mut cookie: u64,
         mut add: impl FnMut(&[u8], Entry, u64) -> bool,
@@ -77,7 +78,9 @@ impl Directories {
             Some(listing) => listing,
             None => {
                 let listing = directory.list(&self.sb.client).await?;
-                let key = self.sb.client.map().name_key;
+                let is_narrow = self.sb.processes.waits_in(thread.id, Activity::Listing32).await;
+                let offset_bits = if is_narrow { 32 } else { 64 };
+                let key = CookieKey { names: self.sb.client.map().name_key, offset_bits };
                 listing.by_cookie(key, &directory.memory).await?
             }
         });

@@ -22,7 +22,7 @@ use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::{Dentry, Handle, Ino, InodeReply, OpenReply, Thread, WHOLE_FILE, open_flags};
 use crate::watches::Watches;
-use crate::{prefetch, replies};
+use crate::{prefetch, replies, sticky};
 
 /// Beyond so many unsaved files, only the log names them.
 const MOST_NAMED: usize = 100;
@@ -202,11 +202,24 @@ impl Files {
     ) -> Result<File, Errno> {
         let (client, caller, dir) = (&self.sb.client, &request.caller, self.sb.file(*dir));
         prefetch::for_waiters(&self.sb, caller, dir);
+        let setting = || self.sb.kernel.protected_regular();
+        let guarded = match client.directory_access(caller, dir).await {
+            Err(Errno::Stale) => None,
+            access => Some(access?).filter(|it| sticky::is_guarded(setting, it)),
+        };
+        let first = OpenFlags { truncate: how.truncate && guarded.is_none(), ..how };
         loop {
-            let met = match client.open_at(caller, dir, name, how).await {
-                // The kernel takes the file for new, and so would not apply `fs.protected_regular`.
-                Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
-                    return Err(request.retry(Retry::Plain));
+            let met = match client.open_at(caller, dir, name, first).await {
+                Ok(mut file) => {
+                    if let Some(dir) = guarded.filter(|_| !file.is_new()) {
+                        if !sticky::may_open(&dir, file.attr().access.uid, caller.uid) {
+                            return Err(Errno::Denied);
+                        }
+                        if how.truncate {
+                            Box::pin(file.empty()).await?;
+                        }
+                    }
+                    return Ok(file);
                 }
                 // The name is a symlink or a special file by now, unless that has gone again.
                 Err(Errno::Loop | Errno::Unsupported) => {
@@ -218,14 +231,13 @@ impl Files {
                 opened => return opened,
             };
             if let Some(met) = met {
+                // The kernel makes no third try, so only a later call would be shown what this one has met.
+                if request.lookups.is_second_try() {
+                    return Err(Errno::Stale);
+                }
                 return Err(request.retry(Retry::Create(dir, name.clone(), met.into())));
             }
         }
-    }
-
-    async fn is_sticky(&self, caller: &Caller, dir: FileId) -> bool {
-        let access = self.sb.client.directory_access(caller, dir).await;
-        access.is_ok_and(|access| u32::from(access.mode) & libc::S_ISVTX != 0)
     }
 
     /// Brings the kernel's size and pages up to the file that `thread` has opened, and gives it a handle.

@@ -103,6 +103,9 @@ async fn find(
         _ => None,
     };
     let (met, caller) = (request.lookups.retry.take_if(|_| is_met), &request.caller);
+    if met.is_some() {
+        request.lookups.retry = Some(Retry::Plain);
+    }
     match (sb.client.walk(caller, dir, name, rights).await, met) {
         (Err(Errno::NotFound), Some(Retry::Create(.., met)))
             if matches!(purpose, Purpose::Create(_)) =>

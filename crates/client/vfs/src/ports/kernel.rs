@@ -70,6 +70,9 @@ pub trait Kernel: Send + Sync {
     /// `fs.protected_hardlinks`
     fn protects_hardlinks(&self) -> bool;
 
+    /// `fs.protected_regular`
+    fn protected_regular(&self) -> u8;
+
     fn memory_bytes(&self) -> u64;
 }
 

@@ -197,6 +197,8 @@ pub enum Purpose {
 /// What a thread may be seen to do in the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
+    /// A 32-bit program's `getdents`.
+    Listing32,
     /// Any part of a `rename`, from the walk of its paths on.
     Rename,
     /// The part of an `unlink` or a `rename` that asks the daemon, and then counts the file's links down.

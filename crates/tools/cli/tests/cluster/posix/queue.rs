@@ -1,8 +1,9 @@
 //! Threads of one mount that wait their turn to change one directory.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 use std::thread;
 
 use shoal_testkit::cluster;
@@ -11,6 +12,15 @@ use crate::library::Counts;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
+    expect_lookups_ahead("mkdir", fs::create_dir).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
+    expect_lookups_ahead("create", |path| fs::write(path, "")).await;
+}
+
+async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     // A machine too busy to let us count in the middle of a round gets another.
@@ -20,11 +30,11 @@ async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
         let before = Counts::take(&observer).await;
         let count = async |verb| Counts::take(&observer).await.since(&before).0.remove(verb);
         let paths = (0..100).map(|rank| dir.join(rank.to_string()));
-        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| fs::create_dir(path))).collect();
+        let ranks: Vec<_> = paths.map(|path| thread::spawn(move || make(path))).collect();
         let mut lead = 0;
         while !ranks.iter().all(|rank| rank.is_finished()) {
             // Creates are counted later, so the difference is never too large.
-            let (lookups, creates) = (count("lookup").await, count("mkdir").await);
+            let (lookups, creates) = (count("lookup").await, count(verb).await);
             lead = lead.max(lookups.unwrap_or(0).saturating_sub(creates.unwrap_or(0)));
         }
         assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));

@@ -43,3 +43,21 @@ fn a_listing_that_is_opened_again_and_resumed_shows_each_lasting_name_once() {
     let distinct = BTreeSet::from_iter(&seen).len();
     assert_eq!([seen.len(), distinct], [lasting.len(); 2]);
 }
+
+/// Its C library ends a listing at the first cookie that does not fit.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_32_bit_program_gets_cookies_that_fit_its_offsets() {
+    use std::process::Command;
+
+    let cluster = cluster!(mounts: 1);
+    (0..20).for_each(|name| fs::write(cluster.mount(0).join(name.to_string()), "").unwrap());
+    let (program, source) = (cluster.scratch("list32"), crate::posix::fixture("names/list32.c"));
+    let flags = ["-m32", "-static", "-nostdlib", "-fno-pic", "-o"];
+    shoal_testkit::run(Command::new("cc").args(flags).args([&program, &source]));
+    let output = Command::new(program).stdin(File::open(cluster.mount(0)).unwrap()).output();
+    // With such short names an entry takes 24 bytes.
+    let cookie = |entry: &[u8]| u64::from_le_bytes(entry[8..16].try_into().unwrap());
+    let cookies = BTreeSet::from_iter(output.unwrap().stdout.chunks(24).map(cookie));
+    assert_eq!(cookies.range(..1 << 31).count(), 22, "{cookies:?}");
+}

@@ -5,16 +5,18 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Barrier, mpsc};
+use std::sync::{Barrier, RwLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use nix::fcntl::OFlag;
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
 use shoal_testkit::{chmod, cluster, known_bug};
 
 use super::{beside_rivals, exchange};
 use crate::posix::Daemon;
+use crate::posix::users::as_user;
 
 /// Exchanges `name` for a new file or directory, and removes what it took out.
 fn replace_name(root: &Path, new: &str) {
@@ -74,18 +76,43 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
     });
 }
 
+/// The first rival links `name` to `target` for a moment, and the others `target` to `last`.
+fn make_and_remove_chain(root: &Path, turn: &str) {
+    let (name, target) =
+        if turn.starts_with('1') { ("name", "target") } else { ("target", "last") };
+    let _taken = symlink(target, root.join(name));
+    let _gone = fs::remove_file(root.join(name));
+}
+
+#[test]
+fn a_create_follows_no_symlink_that_an_earlier_call_of_its_thread_has_met() {
+    let cluster = cluster!(mounts: 4);
+    let (here, there, truce) = (cluster.mount(0), cluster.mount(1), RwLock::new(()));
+    let meddle = |root: &Path, turn: &str| {
+        let _turn = truce.read();
+        make_and_remove_chain(root, turn);
+    };
+    beside_rivals(&cluster, meddle, || {
+        let is_refused = |_: &u32| {
+            let _turn = truce.read();
+            File::options().append(true).create(true).open(here.join("name")).is_err()
+        };
+        for _ in (0..5000).filter(is_refused).take(4) {
+            let _alone = truce.write();
+            let _gone = fs::remove_file(there.join("target"));
+            fs::write(there.join("last"), "saved").unwrap();
+            File::create(here.join("target")).unwrap();
+            assert_eq!(fs::read_to_string(there.join("last")).unwrap(), "saved");
+        }
+    });
+}
+
 #[test]
 fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks() {
     let cluster = cluster!(mounts: 4);
-    let come_and_go = |root: &Path, turn: &str| {
-        let (name, target) =
-            if turn.starts_with('1') { ("name", "target") } else { ("target", "last") };
-        let _taken = symlink(target, root.join(name));
-        let _gone = fs::remove_file(root.join(name));
-    };
     known_bug::always("create-meets-symlink", || {
         let (name, stale) = (cluster.mount(0).join("name"), AtomicUsize::new(0));
-        beside_rivals(&cluster, come_and_go, || {
+        beside_rivals(&cluster, make_and_remove_chain, || {
             // About one open in a hundred loses both races.
             for _ in (0..50_000).take_while(|&turn| turn < 500 || stale.load(Relaxed) == 0) {
                 if let Err(error) = File::options().append(true).create(true).open(&name) {
@@ -207,4 +234,22 @@ fn stats_of_both_names_return_after_another_node_has_renamed_a_file_whose_mode_w
             assert!(found.contains(&Ok(true)) && found.contains(&Ok(false)), "{found:?}");
         });
     }
+}
+
+#[test]
+fn an_open_that_may_create_is_never_stale_while_other_users_make_its_file_in_a_sticky_directory() {
+    let cluster = cluster!(mounts: 4);
+    chmod(&cluster.mount(0), 0o1777);
+    let create = |root: &Path| {
+        let flags = OFlag::O_CREAT | OFlag::O_RDONLY | OFlag::O_CLOEXEC;
+        nix::fcntl::open(&root.join("lock"), flags, Mode::from_bits_truncate(0o644)).map(drop)
+    };
+    // The rivals own the directory, so `fs.protected_regular` has no say.
+    let come_and_go = |root: &Path, _: &str| {
+        let _taken = create(root);
+        let _gone = fs::remove_file(root.join("lock"));
+    };
+    beside_rivals(&cluster, come_and_go, || {
+        as_user(1000, || (0..1000).try_for_each(|_| create(&cluster.mount(0)))).unwrap();
+    });
 }
