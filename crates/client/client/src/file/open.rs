@@ -205,7 +205,7 @@ impl File {
     pub async fn empty(&mut self) -> Result<(), Errno> {
         let (empty, called) = (SetAttr { size: Some(0), ..SetAttr::default() }, Instant::now());
         self.attr = Box::pin(self.set_attr(empty)).await?;
-        Box::pin(self.client.announce(self.id(), self.attr.version, called)).await
+        Box::pin(self.client.announce(self.id(), self.attr.version, called)).await.map(drop)
     }
 }
 
