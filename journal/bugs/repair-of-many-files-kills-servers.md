@@ -8,6 +8,6 @@ Rank 1. Breaks P75 and P155. Fixed.
 
 **Fix.** A plan has done nothing yet, so a refusal now drops its steps, and the assertion is gone. Damaged files [stay in place](repaired-file-zeros.md) anyway. A later pass repeats an adoption that was refused.
 
-**Test.** `lost_and_found_takes_so_many_files_that_it_splits`, `the_order_to_make_lost_and_found_is_sent_on_by_the_wrong_stripes`, and the seeded `no_request_ends_a_shard_whatever_the_others_have_lost`.
+**Test.** `an_order_that_is_refused_halfway_does_nothing`, `lost_and_found_takes_so_many_files_that_it_splits`, `the_order_to_make_lost_and_found_is_sent_on_by_the_wrong_stripes`, and the seeded `no_request_ends_a_shard_whatever_the_others_have_lost`.
 
 **Cost.** None.

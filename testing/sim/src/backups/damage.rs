@@ -252,3 +252,28 @@ fn a_vouch_calls_for_no_repair_because_a_newcomer_is_empty() {
         operate(cluster, health).unwrap().unwrap();
     });
 }
+
+#[test]
+fn a_write_to_a_name_that_has_come_back_spares_the_renamed_file() {
+    let cluster = &mut Cluster::boot(0);
+    undo_half_of_some_renames(cluster, false);
+    let stage_again = async |client: &Client, _: &Operator| {
+        let root = Caller::root();
+        let paths = client.paths(&root);
+        for place in 0..PLACES {
+            let Ok(file) = paths.open(format!("/{place}/staged"), OpenFlags::WRITE).await else {
+                continue;
+            };
+            file.write(0, b"next").await.unwrap();
+            file.close().await.unwrap();
+            let done = format!("/{}/final", (place + 1) % PLACES);
+            if paths.stat(&done).await.is_ok_and(|it| it.size > 0) {
+                return Err(format!("{done} was overwritten"));
+            }
+        }
+        Ok(())
+    };
+    shoal_testkit::known_bug::always("half-undone-rename-leaves-two-names", || {
+        operate(cluster, stage_again).unwrap()
+    });
+}

@@ -125,6 +125,22 @@ fn a_shard_breaks_no_cycle_that_is_not_there() {
 }
 
 #[test]
+fn an_order_that_is_refused_halfway_does_nothing() {
+    let mut world = World::new(2, 1);
+    let file = far_dir(&mut world);
+    let (lost, changed) =
+        (lost_and_found(&mut world), world.view(file.shard()).attr(file).unwrap().changed);
+    order(&mut world, file.shard(), Order::Adopt { file, changed, lost }).unwrap();
+    let names = world.view(ROOT.shard()).names(ROOT, None, usize::MAX);
+    let kept = (ROOT, names.into_iter().find(|(_, it)| it.file == file).unwrap().0);
+    let link = Link { dir: lost, name: name(&file.to_string()), file };
+    // The rule has planned to remove the name when it finds itself on the wrong shard.
+    let outcome = order(&mut world, ROOT.shard(), Order::DropSecondName { link, kept });
+    assert_eq!(outcome, Err(Errno::Invalid.into()));
+    assert_eq!(world.lookup(lost, &file.to_string()), Some(file));
+}
+
+#[test]
 fn lost_and_found_takes_so_many_files_that_it_splits() {
     let mut world = World::new(4, 1);
     let (lost, dir) = (lost_and_found(&mut world), world.split_dir(ROOT, "dir"));
