@@ -3,9 +3,12 @@
 use std::ops::Range;
 
 use shoal_proto::map::Role;
+use shoal_proto::{Caller, NodeId};
 
 use crate::FIVE_REPLICA_SEEDS;
 use crate::cluster::Cluster;
+use crate::outages::{await_health, status};
+use crate::slips::restart;
 use crate::user::{tell_of, users};
 use crate::world::Host;
 
@@ -39,5 +42,30 @@ fn a_cluster_comes_back_from_a_power_cut_that_has_killed_a_manager_and_a_metadat
         servers.into_iter().filter(|it| !dead.contains(it)).for_each(|host| cluster.start(host));
         let [reader] = users(cluster);
         reader.check(cluster);
+    });
+}
+
+#[test]
+fn new_directories_go_around_shards_that_wait_for_a_lost_server() {
+    tell_of(0..2, |cluster| {
+        cluster.add_server(Role::Meta);
+        cluster.world.run_for(15_000);
+        await_health(cluster, 60_000);
+        let shards = status(cluster).shards;
+        let is_roots = |it: &&NodeId| shards[0].members.contains(it);
+        let pair = shards.iter().find_map(|shard| {
+            let members = || shard.members.iter();
+            Some([members().find(|it| !is_roots(it))?, members().find(is_roots)?])
+        });
+        let [lost, restarted] = pair.unwrap().map(|it| Host(it.0 as usize));
+        let [user] = users(cluster);
+        cluster.kill(lost);
+        restart(cluster, &[restarted]);
+        cluster.world.run_for(20_000);
+        user.run(cluster, async |client| {
+            for nth in 0..40 {
+                client.paths(&Caller::root()).mkdir(&format!("/{nth}"), 0o755).await.unwrap();
+            }
+        });
     });
 }

@@ -130,6 +130,11 @@ impl Relay {
         self.driver.set_map(&map);
     }
 
+    /// Those of the shards for which no leader has lately announced itself.
+    pub fn unled(&self, shards: impl Iterator<Item = ShardId>) -> Vec<ShardId> {
+        self.driver.turn(|router, now| shards.filter(|&it| !router.hears_leader(now, it)).collect())
+    }
+
     /// How many sessions are connected.
     pub fn clients(&self) -> usize {
         self.driver.turn(|router, _| router.wires.clients())

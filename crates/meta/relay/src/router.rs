@@ -489,6 +489,10 @@ impl<W: Wires> Router<W> {
         is_news
     }
 
+    pub fn hears_leader(&self, now: Time, shard: ShardId) -> bool {
+        self.leaders.is_heard(now, shard)
+    }
+
     pub fn take_heard(&mut self) -> Vec<SessionId> {
         self.heard.drain().collect()
     }

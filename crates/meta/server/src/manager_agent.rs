@@ -1,8 +1,9 @@
 //! Tells the managers how this server stands, and carries out their orders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use shoal_config::NodeConfig;
 use shoal_proto::full_disks::FullDisks;
@@ -25,6 +26,8 @@ use crate::witness::Witness;
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
 const CLIENT_BURST_BYTES: usize = 640 << 10;
+/// Longer than a failover or a start takes, so that neither makes a directory narrow.
+const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
 pub struct ManagerAgent<'a, H> {
     host: &'a Host,
@@ -46,6 +49,8 @@ pub struct ManagerAgent<'a, H> {
     heard: BTreeSet<SessionId>,
     /// Whether the last heartbeat was answered.
     is_in_touch: bool,
+    /// The shards whose leaders the relay does not hear, and since when.
+    unled: BTreeMap<ShardId, Time>,
 }
 
 impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
@@ -76,6 +81,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
             is_in_touch: false,
+            unled: BTreeMap::new(),
         };
         // A kept map finds peers and tells of moves, but places no replica: it may be from an old
         // disk, and a leader that went by it would move its group back.
@@ -279,11 +285,22 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         }
     }
 
+    /// A shard can be stopped though most of its servers are up: they may be newcomers, or wait for a lost one.
+    fn stopped_shards(&mut self) -> Vec<ShardId> {
+        let Some(Edition { map, .. }) = &self.kept else { return Vec::new() };
+        let now = self.host.env.now();
+        let since = |shard| (shard, self.unled.get(&shard).copied().unwrap_or(now));
+        self.unled = self.host.relay.unled(map.shard_ids()).into_iter().map(since).collect();
+        let stopped = self.unled.iter().filter(|(_, since)| now - **since >= STOPPED_AFTER);
+        let all = stopped.map(|(&shard, _)| shard).chain(map.shards_without_quorum());
+        BTreeSet::from_iter(all).into_iter().collect()
+    }
+
     /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
-    fn brief_replicas(&self) {
+    fn brief_replicas(&mut self) {
         let level = self.level();
         let epoch = self.kept.as_ref().map_or(0, |kept| kept.map.epoch);
-        let unavailable = self.kept.as_ref().map(|kept| kept.map.shards_without_quorum());
+        let unavailable = self.stopped_shards();
         let full_disks = self.kept.as_ref().map(|kept| FullDisks::of(&kept.map));
         let full_disks = Arc::new(full_disks.unwrap_or_default());
         let may_have_old_clients = self.host.relay.may_have_old_clients();
@@ -291,7 +308,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::TrustLinks(self.is_in_touch && !self.needs_repair));
             brief(Input::OldClients(may_have_old_clients));
-            brief(Input::Unavailable(unavailable.clone().unwrap_or_default()));
+            brief(Input::Unavailable(unavailable.clone()));
             brief(Input::FullDisks(full_disks.clone()));
             brief(Input::Map { epoch, shards: self.shards, level });
             if self.host.told(shard_of(status.group)).fences < self.fences.version {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_raft::Wait;
 use shoal_raft::memory::MemoryDisk;
+use shoal_testkit::known_bug;
 
 use crate::cluster::{Cluster, ids};
 
@@ -435,4 +436,32 @@ fn a_member_whose_disk_hangs_holds_up_no_restart_of_another() {
     cluster.start(1);
     cluster.run(5000);
     assert_eq!((cluster.run(1000) > 0, &cluster.breach), (true, &None));
+}
+
+#[test]
+fn two_of_three_come_back_from_a_power_cut() {
+    let mut cluster = three();
+    assert!(cluster.run(1000) > 0);
+    (0..3).for_each(|node| cluster.crash(node));
+    (0..2).for_each(|node| cluster.start(node));
+    known_bug::always("power-cut-waits-for-one-server", || match cluster.run(60_000) {
+        0 => Err(format!("after a minute it has {:?}", cluster.status(0).unwrap().wait)),
+        _ => Ok(()),
+    });
+}
+
+#[test]
+fn two_members_that_go_back_unseen_lose_nothing_in_silence() {
+    let mut cluster = three();
+    assert!(cluster.run(1000) > 0);
+    cluster.crash(2);
+    let old = [0, 1].map(|node| cluster.copy_disk(node));
+    assert!(cluster.run(2000) > 0);
+    (0..2).for_each(|node| cluster.crash(node));
+    old.into_iter().enumerate().for_each(|(node, disk)| cluster.restart_on(node, disk));
+    cluster.start(2);
+    cluster.run(15_000);
+    known_bug::always("two-servers-rolled-back", || {
+        cluster.breach.as_ref().map_or(Ok(()), |breach| Err(format!("{breach:?}")))
+    });
 }

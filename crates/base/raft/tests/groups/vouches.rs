@@ -76,3 +76,28 @@ fn the_log_of_a_member_that_has_answered_is_given_up_once_that_member_is_called_
     let vouch = Vouch { lost: ids(&[2]).into_iter().collect(), ..Vouch::default() };
     assert!(keep_vouching(&mut cluster, &[0, 1], &vouch, 10_000) > 0);
 }
+
+#[test]
+fn vouches_at_random_moments_lose_nothing_that_a_present_disk_holds() {
+    for seed in 0..40 {
+        let (size, empty) = [(3, 2), (5, 3), (5, 4)][seed as usize % 3];
+        let (mut cluster, all) = (emptied(seed, size, empty), Vec::from_iter(0..size));
+        let vouch = Vouch { running: ids(&all).into_iter().collect(), ..Vouch::default() };
+        (empty..size).for_each(|node| cluster.start(node));
+        for _ in 0..60 {
+            let (node, span) = (cluster.rng.usize(..size), cluster.rng.u64(..1000));
+            match cluster.rng.u8(..12) {
+                0 => {
+                    cluster.crash(node);
+                    cluster.start(node);
+                }
+                1 | 2 => cluster.nodes[node].is_paused ^= true,
+                _ => cluster.vouch_with(node, &vouch),
+            }
+            cluster.run(span);
+        }
+        cluster.nodes.iter_mut().for_each(|node| node.is_paused = false);
+        let acknowledged = keep_vouching(&mut cluster, &all, &vouch, 20_000);
+        assert_eq!((acknowledged > 0, &cluster.breach), (true, &None), "seed {seed}");
+    }
+}

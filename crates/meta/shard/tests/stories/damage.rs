@@ -276,3 +276,17 @@ fn no_request_ends_a_shard_whatever_the_others_have_lost() {
     }
     assert!(damage_reports > 100, "{damage_reports}");
 }
+
+#[test]
+fn every_leap_of_the_term_skips_inode_numbers() {
+    let (mut world, mut used) = (World::new(1, 1), std::collections::BTreeSet::new());
+    world.make(ROOT, "early", Kind::File);
+    let disk = world.copy_disk(ROOT.shard());
+    shoal_testkit::known_bug::always("ids-repeat-after-vouches", || {
+        (1..=100).try_for_each(|leap| {
+            world.go_back(ROOT.shard(), disk.clone());
+            let is_new = used.insert(world.mkdir(ROOT, "late"));
+            is_new.then_some(()).ok_or(format!("a number repeats after leap {leap}"))
+        })
+    });
+}
