@@ -62,9 +62,19 @@ impl<'a> Survey<'a> {
     }
 
     /// Whether the shards take different backups from before this time for their last.
+    ///
+    /// A backup is dated by another host's clock. But a restore also puts that date into the index of a shard's
+    /// membership, which tells the restored backup whatever the clocks say.
     pub fn has_several_backups_before(&self, time: Timestamp) -> bool {
-        let backups = self.shards.values().flatten().filter_map(|(_, replica)| replica.retention);
-        BTreeSet::from_iter(backups.map(|it| it.began).filter(|began| *began < time)).len() > 1
+        let backups = self.shards.values().flatten().filter_map(|(_, replica)| {
+            let began = replica.retention?.began;
+            let is_restored = matches!(
+                &replica.state,
+                ReplicaState::Leading { membership, .. } if membership.since.index == began.millis()
+            );
+            (is_restored || began < time).then_some(began)
+        });
+        BTreeSet::from_iter(backups).len() > 1
     }
 
     /// Whether the shard has no leader, and a replica that may lack what it has acknowledged.
