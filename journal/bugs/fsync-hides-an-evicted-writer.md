@@ -1,6 +1,6 @@
 # `fsync` succeeded after another writer's eviction
 
-Rank 1. Breaks P13, P96. Fixed from level 5 on.
+Rank 1. Breaks P13, P96. Fixed from level 5 on, but for [one case](write-only-rank-misses-a-dead-rank.md).
 
 **How it showed.** An independent tester who tried suspected bugs (a model) found it. Two ranks wrote halves of a file, and one rank's node died. The other's `fsync` succeeded after 30 s, with half the file gone.
 

@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// Has those writers of `file` commit that are not silent. `None` if it has been reaped.
-    pub(crate) async fn ask_live_writers(
+    pub async fn ask_live_writers(
         &self,
         caller: &Caller,
         file: FileId,

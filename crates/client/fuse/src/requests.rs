@@ -443,8 +443,16 @@ impl Filesystem for Requests {
         serve!(self.names, reply, |vfs| vfs.files.sync_all(thread).await);
     }
 
-    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {
-        serve!(self.names, reply, |vfs| vfs.files.flush(Handle(handle.0), by.0).await);
+    fn flush(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        by: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let thread = request.pid();
+        serve!(self.names, reply, |vfs| vfs.files.flush(thread, Handle(handle.0), by.0).await);
     }
 
     fn release(

@@ -112,6 +112,7 @@ pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
         Activity::Chown => &["chown"],
         Activity::Write => &WRITE_FRAMES,
         Activity::RingRead => &[" io_read", " __io_read"],
+        Activity::Close => &["_sys_close+"],
         Activity::SyncOfAll => &[" ksys_sync", " sync_fs_one_sb"],
     };
     (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))

@@ -11,6 +11,12 @@ use crate::Client;
 use crate::connection::unpack;
 
 impl Client {
+    /// As [`File::publish`], for one who has no handle.
+    pub async fn publish_file(&self, file: FileId, called: Instant) -> Result<(), Errno> {
+        let Some(inode) = self.current().files.get(file) else { return Ok(()) };
+        inode.publish(self, called).await
+    }
+
     /// As [`File::publish`], for every file.
     pub async fn publish_all(&self, called: Instant) -> Result<(), Errno> {
         let all = self.current().files.written();

@@ -214,12 +214,12 @@ impl File {
         self.is_writable() && (is_failing || self.losses() > self.state.lock().earlier.total())
     }
 
-    /// Whether the file has lost writes of which only a close has told.
-    pub fn has_loss_told_by_close(&self) -> bool {
-        self.bound().inode.losses.unsynced().is_some_and(|it| it.is_told_by_close)
+    /// Whether the file has lost writes of which no sync has told.
+    pub fn has_unsynced_loss(&self) -> bool {
+        self.bound().inode.losses.unsynced().is_some()
     }
 
-    /// Has the next sync report such a loss too. A gateway closes files where it has nobody to tell.
+    /// Has the next sync report such a loss even if a close has. A gateway closes files where it has nobody to tell.
     pub fn distrust_closes(&mut self) {
         self.distrusts_closes = true;
     }
@@ -300,7 +300,7 @@ impl File {
     }
 
     /// The last step of a close's `outcome`.
-    pub(super) async fn tell_by_close(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
+    pub async fn tell_by_close(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
         if outcome.is_err() {
             let inode = self.latest_inode();
             // Or the loss would be noted only later, and pass for another.

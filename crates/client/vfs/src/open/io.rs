@@ -143,7 +143,9 @@ impl OpenFile {
         let called = Instant::now();
         // Also for a reader, whose `close` may end a lock under which another descriptor's mapping has stored.
         let written_back = self.inode.write_back().await;
-        let flushed = written_back.and(self.file.flush().await).and(self.drop_lost_pages().await);
+        self.file.commit_guarded_files().await;
+        let flushed =
+            written_back.and(self.file.flush_unheard().await).and(self.drop_lost_pages().await);
         let announced = Box::pin(self.file.announce(called)).await;
         self.state.lock().has_told |= flushed.is_err();
         flushed.and(announced)

@@ -34,23 +34,19 @@ impl Paged {
         let called = Instant::now();
         let publish = async |inode: Arc<OpenInode>| {
             inode.write_back().await?;
-            let Some(open) = inode.newest_mappable() else { return Ok(()) };
-            open.file.publish(called).await
+            // Its last handle may be in the midst of its release.
+            inode.client.publish_file(inode.file, called).await
         };
-        let dirty = self.all().into_iter().filter(|it| it.may_be_dirty(&WHOLE_FILE));
-        join_all(dirty.map(publish)).await.into_iter().collect()
+        join_all(self.all().into_iter().map(publish)).await.into_iter().collect()
     }
 
     /// After `thread` has taken a lock on the file `locked`, which refreshes itself. A mapping holder's pages are
     /// never behind.
     pub async fn refresh_others(&self, thread: u32, locked: FileId) -> Result<(), Errno> {
-        let refresh = async |inode: Arc<OpenInode>| match inode
-            .client
-            .stat(&Caller::root(), inode.file)
-            .await
-        {
-            Err(Errno::Stale) => Ok(()),
-            attr => inode.catch_up(thread, attr?).await.map(drop),
+        let refresh = async |inode: Arc<OpenInode>| {
+            let node = inode.client.ask_live_writers(&Caller::root(), inode.file).await?;
+            let Some(node) = node else { return Ok(()) };
+            inode.catch_up(thread, node.attr).await.map(drop)
         };
         let others =
             self.all().into_iter().filter(|it| it.file != locked && !it.hold.initialized());

@@ -64,7 +64,7 @@ impl Files {
             ),
         };
         // One who opens files by their handles is a gateway, whose clients never hear of a `close`.
-        if file.has_loss_told_by_close() && !Box::pin(request.is_by_name(ino)).await {
+        if file.has_unsynced_loss() && !Box::pin(request.is_by_name(ino)).await {
             file.distrust_closes();
         }
         self.install((thread.id, caller.uid), file, flags, charge, run).await
@@ -111,10 +111,22 @@ impl Files {
     }
 
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
-    pub async fn flush(&self, handle: Handle, process: u64) -> Result<(), Errno> {
+    pub async fn flush(&self, thread: u32, handle: Handle, process: u64) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
         let flushed = open.flush().await;
-        flushed.and(locks::end_all_of(&self.sb, &open, process).await)
+        let unlocked = locks::end_all_of(&self.sb, &open, process).await;
+        let has_failed = flushed.is_err() && open.file().is_writable();
+        let guards_stores = open.file().holds_lock() && self.sb.paged.may_be_dirty();
+        // An exit flushes too. Nobody hears its error, and it releases its mappings by itself.
+        if (has_failed || guards_stores)
+            && self.sb.processes.waits_in(thread, Activity::Close).await
+        {
+            open.file().commit_guarded_files().await;
+            if has_failed {
+                return open.file().tell_by_close(flushed).await;
+            }
+        }
+        flushed.and(unlocked)
     }
 
     /// Comes after the last `close`. Nobody waits for it.
@@ -137,8 +149,8 @@ impl Files {
         self.check_saved(&open);
         // The handle keeps the file among those that a `syncfs` waits for, and its locks end only after this.
         let mut published = Box::pin(open.file().publish(Instant::now())).await;
-        // A mapping may have kept them long after the last `close`, which has committed no other file's stores.
-        if open.file().holds_lock() && (open.inode().has_pages() || self.sb.paged.may_be_dirty()) {
+        // A mapping may have kept them long after the last `close`.
+        if open.file().holds_lock() && open.inode().has_pages() {
             published = published.and(Box::pin(self.sb.paged.publish_stores()).await);
             open.file().commit_guarded_files().await;
         }

@@ -211,6 +211,8 @@ pub enum Activity {
     RingRead,
     /// The `sync` of all file systems, which reports no error.
     SyncOfAll,
+    /// A `close`, as opposed to an exit, an `execve` or a `dup2`.
+    Close,
 }
 
 /// How hard [`Processes::working_directories`] looks.

@@ -207,6 +207,59 @@ fn a_gateways_later_descriptor_reports_what_an_eviction_took_even_after_a_close_
 }
 
 #[test]
+fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
+    let cluster = cluster!(mounts: 2);
+    let [replaced, served] = ["replaced", "served"].map(|name| cluster.mount(0).join(name));
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let [output, first] = [&replaced, &served].map(open);
+        [&output, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        assert_eq!(errno(first.write_at(b"more", 0)), EIO);
+        // As at an exit, the kernel drops the error.
+        rustix::io::dup2(File::open("/dev/null").unwrap(), &mut output.into()).unwrap();
+        let second = open_by_handle(&served);
+        drop(first);
+        assert_eq!([open(&replaced), second].map(|it| it.sync_all().is_err()), [true; 2]);
+    });
+}
+
+#[test]
+fn an_unlock_passes_on_the_stores_of_a_mapping_that_has_just_gone() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&here, [0; PAGE]).unwrap();
+    with_own_descriptors(|| {
+        let (lock, loaded) = (open(here.with_extension("lock")), map(&open(&there)));
+        for round in 0..150 {
+            lock.lock().unwrap();
+            let mut mapping = map(&open(&here));
+            mapping[0] = round;
+            drop(mapping);
+            lock.unlock().unwrap();
+            assert_eq!(load(&loaded), round);
+        }
+    });
+}
+
+#[test]
+fn a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_open() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let (first, second) = (open(&here), File::options().write(true).open(&there).unwrap());
+        first.write_all_at(b"lost", 0).unwrap();
+        await_eviction();
+        second.write_all_at(b"kept", 4).unwrap();
+        shoal_testkit::known_bug::always("write-only-rank-misses-a-dead-rank", || {
+            second.sync_all().err().map(drop).ok_or("the sync has succeeded".into())
+        });
+    });
+}
+
+#[test]
 fn a_mapping_reaches_as_far_as_another_node_has_made_the_file() {
     if !can_map_shared() {
         return;

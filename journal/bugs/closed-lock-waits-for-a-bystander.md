@@ -1,0 +1,13 @@
+# A closed file stayed locked while a bystander's stores were saved
+
+Rank 2. Breaks P43. Fixed, and never released.
+
+**How it showed.** An independent tester of this release's fixes (a model) found it. Beside a program that kept storing into 64 MiB, a closed file's `flock` gave `EAGAIN` on another node, 6 of 8 times.
+
+**Cause.** [The fix for lock files](lock-file-misses-stores.md) saved the node's stores again in the background, before the lock ended.
+
+**Fix.** The `close` commits the stores. The release does so again only if the locked file itself has pages, since a mapping may then have kept the lock. In that case the lock can still end late.
+
+**Test.** None of the project's own, since the bug is a matter of 250 ms. The tester's script showed it.
+
+**Cost.** The `close` waits for that commit.
