@@ -26,7 +26,7 @@ Rewritten objects keep two parity fragments, even on the way to three servers, w
 
 - Some bytes move twice: into a narrow object that is partly on a draining server, and then to that server's heir.
 - A site that starts its drains long before it adds the replacements gets narrower files, where it used to wait.
-- A fragment in a retired position is not rebuilt. If its holder is lost, the object is whole again only once it has been rewritten.
+- A retired position gets no heir. Its holder [rebuilds its own fragments](bugs/narrowing-stops-rebuilds.md), but if that server is lost, the object is whole again only once it has been rewritten.
 
 ## What was checked
 

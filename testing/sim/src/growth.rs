@@ -13,7 +13,7 @@ use shoal_proto::data::{Layout, Object, SEGMENT_BYTES};
 use shoal_proto::manager::{self, ServerStatus, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, Row, SetAttr, Table};
-use shoal_proto::object::{Depth, Request};
+use shoal_proto::object::{Depth, Part, Request};
 use shoal_proto::{Caller, FileId, NodeId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -398,7 +398,8 @@ fn what_was_buffered_for_wide_groups_is_saved_once_a_drain_has_narrowed_them() {
         file
     });
     let leaving = site.drain_first(5);
-    assert!((0..1000).any(|_| site.is_narrowing()));
+    let is_narrow = async |client: &Client| client.map().groups.list[0].owners.len() == 3;
+    assert!((0..40).any(|_| as_new_client(&mut site.cluster, is_narrow)));
     assert_eq!(writer.run(&mut site.cluster, async |_| file.close().await), Ok(()));
     site.forget_once_empty(&leaving);
     as_new_client(&mut site.cluster, async move |client| {
@@ -490,6 +491,46 @@ fn narrowing_waits_for_room_and_can_be_called_off_after_a_disk_was_wiped() {
     site.cluster.world.run_for(5000);
     set_room(&site, 1 << 30);
     site.assert_survival_once_healthy();
+}
+
+/// Two of six servers are drained with no room to narrow, and a third gets an empty disk.
+fn replace_a_disk_amid_narrowing(story: impl FnOnce(&mut Site, &[Host])) {
+    let mut site = Site::new(0, "ABCDEF");
+    site.save(12);
+    let leaving = site.drain_first(2);
+    assert!((0..1000).any(|_| site.is_narrowing()));
+    site.cluster.servers.values().for_each(|it| it.drive.set_fragment_room(1 << 20));
+    let staying = Vec::from_iter(site.cluster.domains.keys().copied().skip(leaving.len()));
+    let stock = as_new_client(&mut site.cluster, async move |it| take_stock(it, &staying).await);
+    let mut retired = BTreeMap::<Host, usize>::new();
+    for (object, held) in stock {
+        for (host, index) in held {
+            let position = Part { object: object.stored(), index }.position();
+            *retired.entry(host).or_default() += usize::from(index == 0 && position >= 3);
+        }
+    }
+    let (replaced, first_fragments) = retired.into_iter().max_by_key(|it| it.1).unwrap();
+    assert!(first_fragments > 0);
+    site.cluster.kill(replaced);
+    site.cluster.put_in(replaced, Drive::empty());
+    site.cluster.start(replaced);
+    site.cluster.world.run_for(30_000);
+    assert!(site.is_narrowing());
+    story(&mut site, &leaving);
+}
+
+#[test]
+fn a_replaced_disk_is_rebuilt_while_a_narrowing_waits_for_room() {
+    replace_a_disk_amid_narrowing(|site, _| site.assert_survival());
+}
+
+#[test]
+fn a_narrowing_ends_though_a_disk_was_replaced_in_its_midst() {
+    replace_a_disk_amid_narrowing(|site, leaving| {
+        site.cluster.servers.values().for_each(|it| it.drive.set_fragment_room(1 << 30));
+        site.forget_once_empty(leaving);
+        site.assert_survival_once_healthy();
+    });
 }
 
 #[test]

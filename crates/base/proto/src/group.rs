@@ -120,6 +120,11 @@ impl Group {
         self.owners.get(usize::from(position)).copied()
     }
 
+    /// Who rebuilds the fragments of a position: its owner, or its last one if it is [retired](Self::retired).
+    pub fn rebuilder(&self, position: u8) -> Option<NodeId> {
+        self.owner(position).or_else(|| self.holders(position).last())
+    }
+
     pub fn position_of(&self, server: NodeId) -> Option<u8> {
         self.owners.iter().position(|&owner| owner == server).map(|position| position as u8)
     }

@@ -2,9 +2,11 @@
 
 use shoal_proto::NodeId;
 use shoal_proto::group::Groups;
+use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
+use shoal_proto::spread::MOST_PARITY;
 
 use crate::Reports;
 
@@ -25,7 +27,7 @@ pub fn drain_shortfall(
     pool: PoolName,
     reports: &Reports,
 ) -> u64 {
-    let (mut wanted, mut room) = (0u64, 0u64);
+    let (mut wanted, mut room) = (growth_by_narrowing(map, groups, pool, reports), 0u64);
     for (&id, (space, report)) in reports.iter().filter(|it| groups.pool_of_server(*it.0) == pool) {
         match map.nodes.get(&id) {
             Some(node) if node.stays() => {
@@ -38,6 +40,25 @@ pub fn drain_shortfall(
         }
     }
     wanted.saturating_sub(room)
+}
+
+/// About how much more room a pool's objects will take, if its drains leave too few servers for its groups.
+fn growth_by_narrowing(
+    map: &ClusterMap,
+    groups: &Groups,
+    pool: PoolName,
+    reports: &Reports,
+) -> u64 {
+    let servers = || groups.servers.iter().filter(|(_, it)| it.pool == pool).map(|(id, _)| id);
+    let staying = servers().filter(|id| map.nodes.get(id).is_some_and(|it| it.stays())).count();
+    let wide = groups.in_pool(pool).map(|(_, group)| group.owners.len()).max().unwrap_or(0);
+    if !map.has_level(Level::FIVE) || !(MOST_PARITY + 1..wide).contains(&staying) {
+        return 0;
+    }
+    let narrow = (staying - 1).max(MOST_PARITY + 1);
+    let overhead = |width: usize| width as f64 / (width - MOST_PARITY) as f64;
+    let stored = servers().filter_map(|id| reports.get(id)).map(|(_, it)| it.stored_bytes as f64);
+    (stored.sum::<f64>() * (overhead(narrow) / overhead(wide) - 1.0)) as u64
 }
 
 /// The part of a server's bytes that has no heir yet.

@@ -376,3 +376,18 @@ fn an_heir_whose_disk_fills_is_replaced_and_read_from_meanwhile() {
     cluster.settle();
     assert_eq!((cluster.holds(13), cluster.problems()), (0, vec![]));
 }
+
+#[test]
+fn a_drain_waits_for_the_room_that_narrower_codes_take() {
+    for (percent, fits) in [(50, false), (30, true)] {
+        let mut cluster = Cluster::new(6, 6);
+        for (space, report) in cluster.reports.values_mut() {
+            report.stored_bytes = DISK / 100 * percent;
+            space.free_bytes = DISK - report.stored_bytes;
+        }
+        (0..2).for_each(|id| cluster.node(id).draining = true);
+        cluster.settle();
+        assert_eq!(cluster.map.groups.list[0].owners.len(), if fits { 3 } else { 5 });
+        assert_eq!(cluster.problems().concat().contains("object0 is not being drained"), !fits);
+    }
+}

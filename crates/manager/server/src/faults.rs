@@ -12,8 +12,8 @@ use shoal_proto::manager::{Heartbeat, Report, Resource, Wait, Waits};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_LINK_WAIT, SLOW_WAIT};
 
-/// At most one metadata server in so many is stood down. If it would take more, the trouble is
-/// everyone's, and moving work would only add to it.
+/// At most one metadata server in so many is stood down, or as many as a shard may lose. If it would
+/// take more, the trouble is everyone's, and moving work would only add to it.
 const ONE_IN: usize = 3;
 /// A slow server waits so many times as long as the median one. So load on all alike makes none.
 const SLOW_FACTOR: u32 = 4;
@@ -52,7 +52,9 @@ impl Faults {
         self.bad_links.0.retain(|(a, b)| is_meta(a) && is_meta(b));
         let culprits = self.bad_links.culprits(map).into_iter().map(|(id, _)| id);
         let mut chosen: BTreeSet<_> = self.slow.into_keys().chain(culprits).collect();
-        if chosen.len() * ONE_IN > map.nodes.keys().filter(|id| is_meta(id)).count() {
+        let servers = map.nodes.keys().filter(|id| is_meta(id)).count();
+        let replicas = map.shards.iter().map(|replicas| replicas.len()).min().unwrap_or(0);
+        if chosen.len() > (servers / ONE_IN).max(replicas.saturating_sub(1) / 2) {
             chosen.retain(|id| map.stood_down.contains(id));
         }
         chosen.extend(map.stood_down.iter().filter(|id| is_meta(id) && !map.is_up(**id)));
@@ -182,6 +184,18 @@ mod tests {
     #[test]
     fn a_server_that_suspects_many_is_blamed_itself() {
         assert_eq!(stood_down(&[4], [(1, 4), (1, 2), (1, 3)]), [1]);
+    }
+
+    #[test]
+    fn two_of_five_servers_are_stood_down_if_the_shards_have_five_replicas() {
+        for (replicas, expected) in [(5, &[3, 4][..]), (3, &[])] {
+            let mut map = map(&[]);
+            map.nodes.remove(&NodeId(5));
+            map.shards = vec![(0..replicas).map(NodeId).collect()];
+            let links = (0..3).flat_map(|a| [3, 4].map(|b| (NodeId(a), NodeId(b)))).collect();
+            let faults = Faults { slow: BTreeMap::new(), bad_links: BadLinks(links) };
+            assert_eq!(Vec::from_iter(faults.stood_down(&map).iter().map(|id| id.0)), expected);
+        }
     }
 
     #[test]

@@ -121,7 +121,8 @@ async fn see_to(server: &Server, parts: Vec<Part>) -> bool {
     };
     let mut by_owner = BTreeMap::<NodeId, Vec<Part>>::new();
     for part in parts {
-        match map.groups.owner(part).filter(|&owner| map.is_up(owner)) {
+        let owner = map.groups.get(part.group()).and_then(|it| it.rebuilder(part.position()));
+        match owner.filter(|&owner| map.is_up(owner)) {
             Some(owner) => by_owner.entry(owner).or_default().push(part),
             // The owner's survey will find it, when it returns or is replaced.
             None => note(part, Outcome::Done),

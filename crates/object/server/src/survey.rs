@@ -88,18 +88,18 @@ async fn survey(server: &Server, id: PlacementGroupId, turns: &Semaphore) -> Res
     Ok(())
 }
 
-/// The fragments that their owners did not list, of all objects that anyone did.
+/// The fragments that their [rebuilders](Group::rebuilder) did not list, of all objects that anyone did.
 fn lacking(group: &Group, lists: &[(NodeId, Vec<Part>)]) -> Vec<Part> {
     let mut objects = BTreeMap::<ObjectId, (Object, u16)>::new();
     for (holder, parts) in lists {
         for part in parts {
             let (_, owned) = objects.entry(part.object.id).or_insert((part.object, 0));
-            *owned |= u16::from(group.owner(part.position()) == Some(*holder)) << part.index;
+            *owned |= u16::from(group.rebuilder(part.position()) == Some(*holder)) << part.index;
         }
     }
     let has_listed = |owner| lists.iter().any(|(holder, _)| *holder == owner);
     let absent = objects.into_values().flat_map(|(object, owned)| {
         Part::all(object).filter(move |part| owned & (1 << part.index) == 0)
     });
-    absent.filter(|part| group.owner(part.position()).is_some_and(has_listed)).collect()
+    absent.filter(|part| group.rebuilder(part.position()).is_some_and(has_listed)).collect()
 }

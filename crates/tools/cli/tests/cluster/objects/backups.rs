@@ -436,6 +436,18 @@ fn a_repair_ends_the_alarm_for_a_rotten_pack_with_a_manifest_left() {
 }
 
 #[test]
+fn a_repair_ends_the_alarm_for_a_pack_whose_manifest_has_rotted_everywhere() {
+    let cluster = cluster!(object: 7);
+    write_together(&cluster);
+    cluster.names(Role::Object).iter().for_each(|server| _ = rot_every(&cluster, server, 64));
+    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], 1);
+    shoal_testkit::known_bug::always("rotten-manifest-stays-unhealthy", || {
+        thread::sleep(Duration::from_secs(15));
+        is_healthy(&cluster).then_some(()).ok_or("the cluster stays unhealthy".into())
+    });
+}
+
+#[test]
 fn a_repair_reinstates_the_objects_of_servers_that_have_returned() {
     let (cluster, stopped) = (cluster!(object: 3), ["object0", "object1"]);
     write_files(&cluster, 1..2);
