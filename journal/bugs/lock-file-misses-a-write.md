@@ -6,7 +6,7 @@ Rank 2. Breaks P42, P46. Fixed.
 
 **Cause.** An unlock committed only the locked file, and the next holder's read skipped the silent writer.
 
-**Fix.** A client commits all its files before a lock ends or becomes shared. So the next holder finds the writes even if their node dies. A read or a `stat` of a file on which the client holds a lock also skips no silent writer.
+**Fix.** A client commits all its files before a lock ends or becomes shared. So the next holder finds the writes even if their node dies. A read of a file on which the client holds a lock also skips no silent writer.
 
 **Tried in vain.** A first form had every read wait for silent writers while the mount held any lock. That made bystanders wait 30 s, and still lost the write if its node died.
 A `flock` that ends by `close` ends in the background, where commits could outlast the 250 ms that a rival allows for it. So the `close` itself commits. It cannot tell whether it is the last, and takes only the files that were written since the lock.

@@ -10,4 +10,4 @@ Rank 2. Breaks P33, P101. Fixed.
 
 **Test.** `a_mapping_reaches_as_far_as_another_node_has_made_the_file`.
 
-**Cost,** by counting. Such an open takes a log entry, and other nodes then write the file through.
+**Cost,** by counting. Such an open takes a log entry, and waits for a silent writer's eviction. The other nodes then write the file through.

@@ -4,7 +4,7 @@
 //! a client tells the shards which writers it has met silent. That is only a hint: an answer that rests
 //! on it counts if the shard that found the writer silent says, afterwards, that it still is.
 //!
-//! A sync passes over nobody. Nor does a read or a `stat` of a file on which the client holds a file lock.
+//! A sync passes over nobody. Nor does a read of a file on which the client holds a file lock.
 
 mod writers;
 
@@ -78,7 +78,7 @@ impl Client {
             if node.passed_over.is_empty() {
                 return Ok(answer);
             }
-            if matches!(intent, Intent::Stat | Intent::Read { .. }) && is_locked(node.attr.file) {
+            if matches!(intent, Intent::Read { .. }) && is_locked(node.attr.file) {
                 Box::pin(pause_for_writer(began)).await?;
             } else if Box::pin(self.confirm(node, intent, presumed)).await? {
                 return Ok(answer);

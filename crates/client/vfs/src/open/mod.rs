@@ -49,6 +49,8 @@ pub struct OpenInode {
     has_own_pages: AtomicBool,
     /// Set before the first fetch for a writable mapping. From then on other clients' syncs wait for this mount.
     hold: OnceCell<MappingHold>,
+    /// Its data has caught up with the locks that were taken before it had any page.
+    first_fetch: OnceCell<()>,
     /// With a hold, the version up to which this mount has caught up with others' changes.
     caught_up: AtomicU64,
     /// Set by the first open that can be mapped for writing.
@@ -148,6 +150,7 @@ impl OpenInode {
             dropping,
             has_own_pages,
             hold,
+            first_fetch: OnceCell::new(),
             caught_up,
             has_had_mappable,
             voided_losses,

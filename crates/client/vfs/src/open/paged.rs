@@ -2,6 +2,7 @@
 //! load nor a store asks the daemon. So an unlock passes on all stores, and a lock refreshes all pages.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join_all;
@@ -10,15 +11,29 @@ use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::Instant;
 
 use super::OpenInode;
-use crate::types::WHOLE_FILE;
+use crate::types::{WHOLE_FILE, unless_gone};
 
 #[derive(Default)]
-pub struct Paged(Mutex<BTreeMap<FileId, Weak<OpenInode>>>);
+pub struct Paged {
+    inodes: Mutex<BTreeMap<FileId, Weak<OpenInode>>>,
+    has_had_lock: AtomicBool,
+}
 
 impl Paged {
-    /// Before `inode` is given a page.
-    pub fn insert(&self, inode: &Arc<OpenInode>) {
-        let mut all = self.0.lock();
+    /// Before `inode` is given a page. No lock has refreshed an inode that had none.
+    pub async fn admit(&self, inode: &Arc<OpenInode>) -> Result<(), Errno> {
+        self.insert(inode);
+        let catch_up = async || {
+            if self.has_had_lock.load(SeqCst) {
+                unless_gone(Box::pin(inode.client.committed(&Caller::root(), inode.file)).await)?;
+            }
+            Ok(())
+        };
+        inode.first_fetch.get_or_try_init(catch_up).await.copied()
+    }
+
+    fn insert(&self, inode: &Arc<OpenInode>) {
+        let mut all = self.inodes.lock();
         if all.insert(inode.file, Arc::downgrade(inode)).is_none() && all.len().is_power_of_two() {
             all.retain(|_, it| it.strong_count() > 0);
         }
@@ -43,6 +58,7 @@ impl Paged {
     /// After `thread` has taken a lock on the file `locked`, which refreshes itself. A mapping holder's pages are
     /// never behind.
     pub async fn refresh_others(&self, thread: u32, locked: FileId) -> Result<(), Errno> {
+        self.has_had_lock.store(true, SeqCst);
         let refresh = async |inode: Arc<OpenInode>| {
             let node = inode.client.ask_live_writers(&Caller::root(), inode.file).await?;
             let Some(node) = node else { return Ok(()) };
@@ -54,6 +70,6 @@ impl Paged {
     }
 
     fn all(&self) -> Vec<Arc<OpenInode>> {
-        self.0.lock().values().filter_map(Weak::upgrade).collect()
+        self.inodes.lock().values().filter_map(Weak::upgrade).collect()
     }
 }

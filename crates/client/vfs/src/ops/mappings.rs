@@ -46,7 +46,7 @@ impl Mappings {
     pub async fn fetch(&self, through: TwinFile, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let (open, twin) = self.find(through)?;
         let (inode, file) = (open.inode(), open.file());
-        self.sb.paged.insert(inode);
+        self.sb.paged.admit(inode).await?;
         inode.hold_mapping(file).await?;
         let pages = twin.fetch(file, offset, len).await;
         inode.end_loans_if_mapped();

@@ -68,7 +68,7 @@ impl Reads {
     ) -> Result<Bytes, Errno> {
         let open = self.sb.files.get(handle)?;
         if !self.sb.is_cached() {
-            self.sb.paged.insert(open.inode());
+            self.sb.paged.admit(open.inode()).await?;
         }
         open.fetch_pages(offset, len).await
     }

@@ -94,7 +94,7 @@ fn a_lock_file_guards_a_mapping_that_is_only_read() {
     with_own_descriptors(|| {
         let ([our_lock, their_lock], ours) = (on_both(&cluster, "lock").map(open), open(&here));
         let (mut stored, loaded) = (map(&ours), map_to_read(&there));
-        for round in 0..ROUNDS {
+        for round in 1..=ROUNDS {
             our_lock.lock().unwrap();
             stored[0] = round;
             our_lock.unlock().and_then(|()| their_lock.lock()).unwrap();
