@@ -196,9 +196,20 @@ fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
                 finish(cluster, user.begin(be_refused));
                 // A file that lies with its inode takes no room on an object server.
                 assert_eq!(finish(cluster, user.begin(count)), [inodes - objects, 0]);
+                for is_short in [true, false] {
+                    for host in cluster.hosts_of(Some(Role::Meta)) {
+                        cluster.servers[&host].drive.set_full(is_short);
+                    }
+                    cluster.world.run_for(15_000);
+                }
             }
             let drop_all = user.begin(async move |client: &Client| {
-                client.set_retention(&Caller::root(), 0, Duration::from_secs(60)).await.unwrap();
+                if !is_full {
+                    client
+                        .set_retention(&Caller::root(), 0, Duration::from_secs(60))
+                        .await
+                        .unwrap();
+                }
                 tokio::time::sleep(Duration::from_secs(15)).await;
                 assert_eq!(undelete_all(client).await, 0);
                 count(client).await

@@ -88,6 +88,14 @@ impl FileId {
         ShardId(self.0.wrapping_sub(Self::ROOT.0) as u16 % ShardId::LIMIT)
     }
 
+    /// False also if two shards have named them, since their serials then tell nothing.
+    pub fn is_minted_after(self, other: Self) -> bool {
+        let minter = |id: Self| {
+            (id.0.wrapping_sub(Self::ROOT.0) >> Self::SHARD_BITS) as u16 % ShardId::LIMIT
+        };
+        minter(self) == minter(other) && self.serial() > other.serial()
+    }
+
     pub fn serial(self) -> u64 {
         self.0.wrapping_sub(Self::ROOT.0) >> (2 * Self::SHARD_BITS)
     }

@@ -168,3 +168,46 @@ fn a_tree_with_more_deletions_than_fit_in_memory_comes_back_in_one_run() {
         }
     });
 }
+
+#[test]
+fn the_latest_file_comes_back_though_an_older_directory_has_the_name_again() {
+    tell(async |client, root| {
+        let (run, aside, result) =
+            ("/home/ocean/run", "/home/ocean/aside", "/home/ocean/run/result");
+        make(client, root, run, Kind::Directory).await;
+        discard(client, root, result).await;
+        client.paths(root).rename(run, aside, RenameMode::Replace).await.unwrap();
+        make(client, root, run, Kind::Directory).await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        let latest = discard(client, root, result).await;
+        client.paths(root).rmdir(run).await.unwrap();
+        client.paths(root).rename(aside, run, RenameMode::Replace).await.unwrap();
+        outcomes(client, root, result).await;
+        assert_eq!(file_at(client, result).await, Ok(latest));
+    });
+}
+
+#[test]
+fn the_latest_file_comes_back_though_two_directories_have_swapped_twice() {
+    tell(async |client, root| {
+        let [run, result, old, new] =
+            ["run", "run/result", "old", "new"].map(|it| format!("/home/ocean/{it}"));
+        let rename = async |from, to| {
+            client.paths(root).rename(from, to, RenameMode::Replace).await.unwrap()
+        };
+        make(client, root, &run, Kind::Directory).await;
+        rename(&run, &old).await;
+        make(client, root, &run, Kind::Directory).await;
+        let earlier = discard(client, root, &result).await;
+        rename(&run, &new).await;
+        rename(&old, &run).await;
+        let latest = discard(client, root, &result).await;
+        rename(&new, &run).await;
+        outcomes(client, root, &result).await;
+        let found = file_at(client, &result).await.unwrap();
+        assert!([earlier, latest].contains(&found));
+        shoal_testkit::known_bug::always("undelete-prefers-a-live-directorys-older-file", || {
+            (found == latest).then_some(()).ok_or("the earlier file came back".into())
+        });
+    });
+}

@@ -11,7 +11,7 @@ use shoal_proto::meta::{Answer, Query};
 use shoal_proto::undelete::{Deletion, FindDeletions};
 use shoal_proto::{Errno, FileId, HashMap, Kind, Name, ShardId};
 
-use super::window::{History, Window};
+use super::window::{Age, History, Window};
 use super::{BATCH, Directory, Run};
 
 /// A directory, and the first of its names that is yet to be searched.
@@ -21,7 +21,7 @@ struct Search<'a> {
     run: &'a Run,
     dirs: &'a [Unsearched],
     /// For each id under which deletions may be stored: its place in `dirs`, and its age among that directory's ids.
-    places: HashMap<FileId, (usize, usize)>,
+    places: HashMap<FileId, (usize, Age)>,
     window: Mutex<Window>,
 }
 
@@ -33,10 +33,13 @@ pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
             .ids
             .iter()
             .flat_map(|id| std::iter::once(id).chain(forebears.get(id).into_iter().flatten()));
+        let first_ids =
+            dir.ids.iter().map(|id| *forebears.get(id).and_then(|it| it.last()).unwrap_or(id));
+        let is_in_order = first_ids.is_sorted_by(|later, earlier| later.is_minted_after(*earlier));
         for (age, id) in lines.enumerate() {
             places.entry(*id).or_insert_with(|| {
                 ids.push(*id);
-                (place, age)
+                (place, is_in_order.then_some(age))
             });
         }
     }

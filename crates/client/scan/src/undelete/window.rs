@@ -19,13 +19,17 @@ const MOST_STEPS: usize = 128;
 /// A directory's place among those that are searched, and a name in it.
 pub type Key = (usize, Name);
 
+/// Of a directory's id among all that have had its name, where the latest has 0. `None` if renames may have
+/// changed their order, which no log tells.
+pub type Age = Option<usize>;
+
 /// What is known of one name.
 #[derive(Default)]
 pub struct History {
     /// It is on the wanted path, or a listing has shown a directory.
     pub may_be_directory: bool,
     /// With the age of its directory's id. Of files that are no directories only the latest is here.
-    deletions: Vec<(usize, Deletion)>,
+    deletions: Vec<(Age, Deletion)>,
     /// Whether any of its files has not given way.
     has_kept_file: bool,
 }
@@ -40,10 +44,22 @@ pub struct Window {
     pub charges: Vec<Charge>,
 }
 
-/// The greatest is the latest. Only deletions from before level 5 have nothing but a clock to tell.
-fn order((age, deletion): &(usize, Deletion)) -> impl Ord + use<> {
+/// The greatest is the latest. Only deletions from before level 5, or without an age, have nothing but a clock to tell.
+fn order((age, deletion): &(Age, Deletion)) -> impl Ord + use<> {
     let Deletion { filing, deleted_at, id, .. } = deletion;
-    (Reverse(*age), filing.map(|it| it.rank), *deleted_at, id.serial)
+    (Reverse(*age), age.and(*filing).map(|it| it.rank), *deleted_at, id.serial)
+}
+
+fn is_later(one: &(Age, Deletion), other: &(Age, Deletion)) -> bool {
+    match one
+        .1
+        .filing
+        .zip(other.1.filing)
+        .filter(|_| (one.0, one.1.id.dir) == (other.0, other.1.id.dir))
+    {
+        Some((one, other)) => one.rank > other.rank,
+        None => order(one) > order(other),
+    }
 }
 
 impl History {
@@ -54,12 +70,12 @@ impl History {
         self.deletions.into_iter().map(|(_, deletion)| deletion).collect()
     }
 
-    pub fn add(&mut self, age: usize, deletion: Deletion) {
-        let is_file = |it: &(usize, Deletion)| it.1.entry.kind != Kind::Directory;
+    pub fn add(&mut self, age: Age, deletion: Deletion) {
+        let is_file = |it: &(Age, Deletion)| it.1.entry.kind != Kind::Directory;
         let new = (age, deletion);
         self.has_kept_file |= is_file(&new) && !new.1.has_given_way;
         match is_file(&new).then(|| self.deletions.iter_mut().find(|it| is_file(it))).flatten() {
-            Some(rival) if order(rival) < order(&new) => *rival = new,
+            Some(rival) if is_later(&new, rival) => *rival = new,
             Some(_) => {}
             None => {
                 // Most names have no other.
@@ -135,10 +151,10 @@ fn the_latest_file_of_a_name_is_told_by_its_rank_and_not_by_a_clock() {
         has_given_way: false,
     };
     let mut history = History::default();
-    history.add(0, deletion(1, Some((1, 50)), 30));
-    history.add(0, deletion(2, Some((4, 9)), 10));
-    history.add(0, deletion(3, Some((4, 8)), 20));
-    history.add(0, deletion(4, None, 40));
-    history.add(1, deletion(5, Some((4, 99)), 50));
+    history.add(Some(0), deletion(1, Some((1, 50)), 30));
+    history.add(Some(0), deletion(2, Some((4, 9)), 10));
+    history.add(Some(0), deletion(3, Some((4, 8)), 20));
+    history.add(Some(0), deletion(4, None, 40));
+    history.add(Some(1), deletion(5, Some((4, 99)), 50));
     assert_eq!(history.into_deletions(), [deletion(2, Some((4, 9)), 10)]);
 }

@@ -21,6 +21,8 @@ pub struct Search {
     need: Need,
     began: Time,
     pass_began: Time,
+    /// Whether any deletion has given way in this pass.
+    has_dropped: bool,
     /// The first deletion of each project that this pass has not judged.
     cursors: HashMap<u32, Dated>,
     /// A deletion of a file with more objects than one turn looks at, and the object to go on from.
@@ -53,7 +55,7 @@ impl Search {
             Some(earlier) => Self { need, ..earlier },
             None => {
                 let (cursors, unfinished) = Default::default();
-                Self { need, began: now, pass_began: now, cursors, unfinished }
+                Self { need, began: now, pass_began: now, has_dropped: false, cursors, unfinished }
             }
         }
     }
@@ -87,10 +89,16 @@ impl Search {
                 let Some(takes_room) = self.takes_room(view, id, &mut rows_left) else {
                     return true;
                 };
+                self.has_dropped |= takes_room;
                 due.extend(takes_room.then_some((id, deleted_at)));
                 let next = DeletionId { serial: id.serial + 1, ..id };
                 self.cursors.insert(project, (next, deleted_at));
             }
+        }
+        // An earlier deletion, passed over while its file had a name, may still keep a file that is to go.
+        if self.has_dropped && self.is_over(view, time) {
+            self.has_dropped = false;
+            self.repeat_if_older(now, Duration::ZERO);
         }
         rows_left == 0
     }

@@ -248,3 +248,19 @@ fn a_delayed_rename_ranks_after_all_that_has_happened_to_its_name_meanwhile() {
     };
     assert_eq!((0..3).find(misranks), None);
 }
+
+#[test]
+fn a_file_gives_way_though_it_still_had_a_name_when_its_first_deletion_was_judged() {
+    let mut world = keeping_world(1);
+    let file = discard_in(&mut world, "file", 0, 1);
+    let id = deletions_in(&mut world, ROOT, true)[0].id;
+    world.change(Change::Undelete { id, dir: ROOT }).unwrap();
+    world.change(Change::Link { dir: ROOT, name: name("link"), file }).unwrap();
+    fill(&mut world, 0, false);
+    for (text, seconds) in [("link", 20), ("file", 50)] {
+        assert!(is_there(&world, file));
+        world.change(Change::Unlink { dir: ROOT, name: name(text) }).unwrap();
+        be_refused_for(&mut world, Duration::from_secs(seconds));
+    }
+    assert!(!is_there(&world, file));
+}
