@@ -421,16 +421,22 @@ fn a_shard_whose_lost_table_had_the_last_copy_says_so_and_goes_on_once_that_is_a
 
 #[test]
 fn a_vouch_for_a_lost_server_calls_for_a_repair_if_another_has_lost_its_disk() {
-    tell_of_disks(|cluster, writer, reader| {
-        writer.save(cluster);
-        let metas = cluster.hosts_of(Some(Role::Meta));
-        cluster.kill(metas[0]);
-        swap(cluster, &metas[1..2], vec![Drive::empty()]);
-        cluster.world.run_for(15_000);
-        cluster.operate(metas[0], Verb::Vouch);
-        reader.check(cluster);
-        assert_status_says(cluster, "shoal fsck --repair");
-    });
+    for is_vouch_first in [false, true] {
+        tell_of_disks(|cluster, writer, reader| {
+            writer.save(cluster);
+            let metas = cluster.hosts_of(Some(Role::Meta));
+            metas[..2].iter().for_each(|&host| cluster.kill(host));
+            for vouches in [is_vouch_first, !is_vouch_first] {
+                cluster.world.run_for(10_000);
+                match vouches {
+                    true => cluster.operate(metas[0], Verb::Vouch),
+                    false => drop(swap(cluster, &metas[1..2], vec![Drive::empty()])),
+                }
+            }
+            reader.check(cluster);
+            assert_status_says(cluster, "shoal fsck --repair");
+        });
+    }
 }
 
 #[test]

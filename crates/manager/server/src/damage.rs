@@ -32,10 +32,15 @@ impl Cluster {
         }
     }
 
-    /// An operator has given this server up. It may have had the last copy of what a peer has forgotten.
+    /// An operator has given this server up. With the peers that are silent or have lost their disks, it
+    /// may have been the majority that committed an entry.
     pub fn note_loss(&mut self, server: NodeId, survey: &Survey<'_>) {
         let is_losing = self.numbered().take(self.born()).any(|(shard, seats)| {
-            seats.holders().any(|it| it == server) && survey.may_have_forgotten(shard)
+            let lost =
+                seats.holders().filter(|&it| it == server || survey.may_have_forgotten(shard, it));
+            seats.holders().any(|it| it == server)
+                && survey.shard(shard).leader().is_none()
+                && 2 * lost.count() > seats.members.len()
         });
         if is_losing {
             self.suspect_damage();

@@ -77,9 +77,10 @@ impl<'a> Survey<'a> {
         BTreeSet::from_iter(backups).len() > 1
     }
 
-    /// Whether the shard has no leader, and a replica that may lack what it has acknowledged.
-    pub fn may_have_forgotten(&self, shard: ShardId) -> bool {
-        self.shard(shard).leader().is_none() && self.replicas(shard).any(|(_, it)| it.is_forgetful)
+    /// Whether this server is silent, or its replica may lack what it has acknowledged.
+    pub fn may_have_forgotten(&self, shard: ShardId, server: NodeId) -> bool {
+        !self.servers.contains_key(&server)
+            || self.replicas(shard).any(|(id, it)| id == server && it.is_forgetful)
     }
 
     /// The latest epoch under which a shard has met damage.
