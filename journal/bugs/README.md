@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 12 | 1 | 11 | 115 |
-| *new*: found later, some in fixes that no release had | 17 | 0 | 0 | 17 |
+| *new*: found later, some in fixes that no release had | 31 | 0 | 0 | 9 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 144 open entries, 21 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 136 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -23,29 +23,30 @@ Loses confirmed data, or is a serious security hole.
 |---|---|---|---|
 | [async-write-truncates](failed-asynchronous-write-truncates.md) | list | **not reached**; a part is fixed | none |
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
-| create-follows-a-removed-symlink | new | **not reached** | none |
-| exit-hides-lost-writes | new | **not reached** | none |
+| [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | **not reached**; a part is fixed | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
 | [five-replicas-trust-clocks](../five-replicas.md) | list | **not reached** | none |
-| gateway-reopen-hides-lost-writes | new | **not reached** | none |
-| [ids-repeat-after-vouches](ids-repeat-after-a-vouch.md) | list | **not reached** | none |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **not reached** | yes |
+| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | **not reached** | yes |
 | [local-trusts-renamed-files](local-trusts-moved-links.md) | list | **not reached** | none |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | **not reached**; fixed except on a full disk | yes |
 | [lost-table-beside-old-disk](../second-reading.md) | list | **not reached** | none |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
-| [two-servers-rolled-back](two-old-disks.md) | list | **not reached** | none |
+| [two-servers-rolled-back](two-servers-rolled-back.md) | list | **not reached** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
-| unmapped-stores-miss-the-unlock | new | **not reached** | none |
 | [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
-| write-only-rank-misses-a-dead-rank | new | **not reached** | none |
+| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; one cure failed, and another is left to try | yes |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
-| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
-| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
+| [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
+| [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
+| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
+| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on, and its page names a case that is left |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
 | [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed; its page names a case that is left |  |
+| [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
@@ -73,6 +74,7 @@ Loses confirmed data, or is a serious security hole.
 | [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
 | [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
 | [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
+| [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
@@ -85,7 +87,6 @@ A wrong answer.
 |---|---|---|---|
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
-| closed-lock-waits-for-a-bystander | new | **not reached** | none |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | **not reached** | none |
 | [getcwd-beyond-2048-watches](stale-owner-and-acl.md) | list | **not reached** | none |
@@ -93,8 +94,6 @@ A wrong answer.
 | [getcwd-old-path](getcwd-old-path.md) | list | **not reached** | yes |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
 | [library-writer-does-not-announce](sendfile-misses-writes.md) | list | **not reached** | none |
-| linked-kept-file-holds-the-room | new | **not reached** | none |
-| listing-fails-in-32-bit-programs | new | **not reached** | none |
 | [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
 | [mapped-load-is-torn](../twins.md) | list | **not reached** | none |
 | [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
@@ -113,13 +112,16 @@ A wrong answer.
 | [stale-mode-detached](stale-mode-race.md) | list | **not reached** | none |
 | [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
-| sticky-create-gives-estale | new | **not reached** | none |
 | [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
-| undelete-prefers-a-live-directorys-older-file | new | **not reached** | none |
+| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **not reached**; a part is fixed | yes |
+| [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
 | [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
 | [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |  |
+| [linked-kept-file-holds-the-room](linked-kept-file-holds-the-room.md) | new | fixed |  |
+| [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed; its page names a case that is left |  |
 | [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |  |
+| [lock-file-misses-an-untouched-mapping](lock-file-misses-an-untouched-mapping.md) | new | fixed |  |
 | [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |  |
 | [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |  |
 | [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
@@ -137,7 +139,8 @@ A wrong answer.
 | [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
-| [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed |  |
+| [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
+| [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
 | [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
 | [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
@@ -160,20 +163,17 @@ A crash, a hang, or a stall beyond a promise.
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
-| lock-waits-for-a-strangers-writer | new | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [missed-move-waits-for-ever](../fault-runs.md) | list | **not reached** | none |
-| narrowing-stops-rebuilds | new | **not reached** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
 | [outage-limits-overrun](long-writes-give-up-in-turn.md) | list | **not reached** | none |
-| [power-cut-waits-for-one-server](../results/reliability-0.4.md) | script, list | **not reached** | none |
+| [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [read-starved-by-commits](torn-read-across-segments.md) | list | **not reached** | none |
 | [reads-wait-for-lost-map](../../testing/README.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](../leads.md) | list | **not reached** | none |
-| replaced-disk-wedges-narrowing | new | **not reached** | none |
 | [restarted-object-servers-lack-detour](../leads.md) | list | **not reached** | none |
 | [seat-on-full-server](replacement-fills-the-disks.md) | list | **not reached** | none |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
@@ -181,7 +181,6 @@ A crash, a hang, or a stall beyond a promise.
 | [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
 | [small-third-domain](old-objects-stay-crowded.md) | list | **not reached** | none |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | none |
-| two-gray-servers-stop-five-replicas | new | **not reached** | none |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
@@ -193,11 +192,16 @@ A crash, a hang, or a stall beyond a promise.
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
+| [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
+| [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed; its page names a case that is left |  |
+| [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
+| [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
+| [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
 
 ### Rank 4
 
@@ -234,6 +238,7 @@ A wrong error, or another broken promise.
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
+| open-waits-beside-a-readers-mapping | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
@@ -243,9 +248,10 @@ A wrong error, or another broken promise.
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | refused-start-fails-a-write | list | **not reached** | none |
 | remount-says-writable | list | **not reached** | none |
+| replaced-metadata-server-wakes | new | **not reached** | none |
 | [restart-forgets-kept-log](../catching-up.md) | list | **not reached** | none |
 | [rollback-panics-on-old-disk](../upgrades.md) | list | **not reached** | none |
-| rotten-manifest-stays-unhealthy | list | **not reached** | none |
+| [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | **not reached** | yes |
 | [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
 | [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
