@@ -216,9 +216,16 @@ impl History {
     /// A killed client's session ends an eviction's time after the fault, and twice that if the managers are away.
     fn may_have_awaited_an_evicted_writer(&self, record: &Record) -> bool {
         let span = record.start - 2 * nanos(EVICTION_TIMEOUT)..self.given_up(record);
-        let mut struck =
-            self.disturbances.iter().filter(|it| matches!(it.excuse, Excuse::Client(_)));
-        record.action.syncs() && struck.any(|it| it.meets(&span))
+        let is_struck_sharer = |other: &Record| {
+            other.client != record.client
+                && other.start < span.end
+                && other.action.path() == record.action.path()
+                && self
+                    .disturbances
+                    .iter()
+                    .any(|it| it.excuse == Excuse::Client(other.client) && it.meets(&span))
+        };
+        record.action.syncs() && self.records.iter().any(is_struck_sharer)
     }
 
     pub fn subjects(&self) -> Vec<(Topic, Subject<'_>)> {
