@@ -9,7 +9,7 @@
 
 mod io;
 mod opens;
-mod paged;
+pub mod paged;
 mod pages;
 mod size;
 
@@ -24,7 +24,6 @@ use shoal_proto::{Errno, FileId, HashMap, Rights, SessionId};
 use tokio::sync::OnceCell;
 
 use self::opens::Opens;
-pub use self::paged::Paged;
 use self::size::Resizer;
 use crate::cached::CachedCell;
 use crate::ports::Kernel;

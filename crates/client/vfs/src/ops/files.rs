@@ -27,7 +27,7 @@ use crate::{prefetch, replies, sticky};
 /// Beyond so many unsaved files, only the log names them.
 const MOST_NAMED: usize = 100;
 /// `O_LARGEFILE` as the kernel has it. In the C library of a 64-bit program it is zero.
-const LARGE_FILE: i32 = rustix::fs::OFlags::LARGEFILE.bits() as i32;
+const LARGE_FILE: i32 = if cfg!(target_arch = "aarch64") { 0o400000 } else { 0o100000 };
 
 pub struct Files {
     sb: Arc<Superblock>,
