@@ -164,11 +164,9 @@ impl Collector<'_> {
         let (packs, own): (Vec<_>, Vec<_>) = stuck.into_iter().partition(|it| it.object.is_pack());
         let said = judge(self.session, own.iter().map(|part| part.object.id)).await;
         let own = own.into_iter().map(|part| (part, said.get(&part.object.id).copied()));
-        for (part, verdict) in own.chain(self.packs.judge(packs).await) {
-            if verdict.is_some_and(|verdict| verdict != Verdict::Live) {
-                duties.lock().forget(part.into());
-            }
-        }
+        let judged = own.chain(self.packs.judge(packs).await);
+        let unwanted = judged.filter(|(_, said)| said.is_some_and(|it| it != Verdict::Live));
+        duties.lock().give_up(unwanted.map(|(part, _)| part.into()));
     }
 
     /// While collection is off, only these are judged: they cannot be handed over, and would keep the

@@ -18,6 +18,8 @@ use crate::urgency::{Urgency, lost_positions};
 const MOST_DOUBTS: usize = 1 << 20;
 /// Surveys wait while repair has this many fragments to see to.
 const MOST_BACKLOG: usize = 1 << 17;
+/// Enough rounds of judging for all holders of an object to have given it up.
+const GIVEN_UP_ROUNDS: u8 = 16;
 
 /// How an attempt to see to a fragment ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +49,8 @@ pub struct Duties {
     /// Fragments that may be missing or bad: to be rebuilt, or reported to their owners.
     wanted: BTreeMap<Cursor, Part>,
     stuck: BTreeMap<Cursor, Part>,
+    /// Stuck fragments that no file needs, and for how many more rounds their bad reads are passed over.
+    given_up: BTreeMap<Cursor, u8>,
     /// Fragments held here that are not known to be live. Their shards are asked about `ripe`,
     /// which `fresh` then becomes, so that most are committed by the time they are asked about.
     fresh: BTreeSet<Cursor>,
@@ -70,6 +74,7 @@ impl Duties {
             is_vetting: true,
             wanted: BTreeMap::new(),
             stuck: BTreeMap::new(),
+            given_up: BTreeMap::new(),
             fresh: BTreeSet::new(),
             ripe: BTreeSet::new(),
             doubted_groups: BTreeMap::new(),
@@ -261,6 +266,24 @@ impl Duties {
     pub fn want(&mut self, part: Part) {
         if !self.stuck.contains_key(&Cursor::from(part)) {
             self.wanted.insert(part.into(), part);
+        }
+    }
+
+    /// An attempt to mend one fragment reads the others. Were those wanted again as soon as they are given up,
+    /// the holders of a rotten object would keep each other trying for ever.
+    pub fn note_bad_read(&mut self, part: Part) {
+        if !self.given_up.contains_key(&Cursor::from(part)) {
+            self.want(part);
+        }
+    }
+
+    /// Ends a round of judging, which has found that no file needs these stuck fragments.
+    pub fn give_up(&mut self, fragments: impl Iterator<Item = Cursor>) {
+        self.given_up.values_mut().for_each(|rounds| *rounds -= 1);
+        self.given_up.retain(|_, rounds| *rounds > 0);
+        for fragment in fragments {
+            self.forget(fragment);
+            self.given_up.insert(fragment, GIVEN_UP_ROUNDS);
         }
     }
 
@@ -458,6 +481,19 @@ mod tests {
             [1, 2].map(|it| duties.has_room_for_survey(PlacementGroupId(it))),
             [false, true]
         );
+    }
+
+    #[test]
+    fn a_peers_read_does_not_revive_a_fragment_that_has_just_been_given_up() {
+        let mut duties = Duties::new(ME, Incarnation(1));
+        duties.note_bad_read(PART);
+        duties.note_outcome(PART, Outcome::Stuck);
+        duties.give_up([PART.into()].into_iter());
+        duties.note_bad_read(PART);
+        assert_eq!(duties.wants(), 0);
+        (0..GIVEN_UP_ROUNDS).for_each(|_| duties.give_up(std::iter::empty()));
+        duties.note_bad_read(PART);
+        assert_eq!(duties.wants(), 1);
     }
 
     #[test]

@@ -99,7 +99,7 @@ impl Server {
     pub async fn read(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let read = self.store.get(part, blocks).await;
         if matches!(read, Err(Refusal::Corrupt | Refusal::Unsure)) {
-            self.duties.lock().want(part);
+            self.duties.lock().note_bad_read(part);
         }
         read
     }
