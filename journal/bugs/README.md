@@ -9,11 +9,11 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 12 | 1 | 11 | 115 |
-| *new*: found later, some in fixes that no release had | 31 | 0 | 0 | 9 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 11 | 1 | 11 | 116 |
+| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 10 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 136 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 138 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -161,6 +161,7 @@ A crash, a hang, or a stall beyond a promise.
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
+| known-late-server-stops-restored-managers | new | **not reached** | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
@@ -216,6 +217,7 @@ A wrong error, or another broken promise.
 | copied-cluster-shares-marks | list | **not reached** | none |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
+| [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
 | [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
 | [healthy-misses-a-copy](../corner-cases.md) | list | **not reached** | none |
@@ -271,7 +273,6 @@ A wrong error, or another broken promise.
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
-| [flaky-request-counts](flaky-request-counts.md) | list | fixed; the tests were wrong |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
@@ -279,6 +280,7 @@ A wrong error, or another broken promise.
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
 | [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
 | [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
+| [rotten-holders-keep-each-other-trying](rotten-holders-keep-each-other-trying.md) | new | fixed |  |
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
 | [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
 | [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed; `SIGKILL` is left |  |
@@ -300,7 +302,7 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
 | 3a4621ed: only the quicker of two walks is timed | **not reached** |
 | 0a27327b: slack in a count of redirects | no bug |
-| Counts of requests that included renewals, in `library`, `like_mount`, `preload` and `posix::users` | [fixed](flaky-request-counts.md); one extra `getattr` was never reproduced |
+| Counts of requests that included renewals, in `library`, `like_mount`, `preload` and `posix::users` | [fixed](flaky-request-counts.md), but `the_servers_count_the_same_requests_as_from_a_real_mount` has failed again, which is **not reached** |
 | Any mount in the namespace clears the preload library's answers | **not reached**; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
 | Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | **not reached** |
 | Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | **not reached** |
