@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 11 | 1 | 11 | 116 |
-| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 10 |
+| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 11 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 138 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 139 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -257,6 +257,7 @@ A wrong error, or another broken promise.
 | [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
 | [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
+| sixth-server-spoils-the-backup | new | **not reached** | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [sticky-bit-stale](stale-owner-and-acl.md) | list | **not reached** | none |
