@@ -17,7 +17,7 @@ static LOST_TABLES: LazyLock<Summary> =
 static STRAINED: LazyLock<Summary> =
     LazyLock::new(|| pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30));
 static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS.start + 80));
-static PACKS: LazyLock<Summary> = LazyLock::new(|| pass(PACK_SEEDS.start..PACK_SEEDS.start + 40));
+static PACKS: LazyLock<Summary> = LazyLock::new(|| pass(PACK_SEEDS.start..PACK_SEEDS.start + 80));
 static SHARED_FILES: LazyLock<Summary> =
     LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
 static FULL_DISKS: LazyLock<Summary> =
@@ -100,7 +100,7 @@ fn packs_survive_faults_while_they_are_written_and_emptied() {
     let total = &*PACKS;
     let runs_with =
         |what| total.marks.iter().find(|(mark, _)| mark.0 == what).map(|(_, runs)| *runs);
-    assert!(runs_with("files shared a pack") >= Some(30), "it did too little: {total:?}");
+    assert!(runs_with("files shared a pack") >= Some(60), "it did too little: {total:?}");
     assert!(runs_with("a file was moved out of a sparse pack") >= Some(5), "{total:?}");
 }
 
