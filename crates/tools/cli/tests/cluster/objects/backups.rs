@@ -458,3 +458,20 @@ fn a_repair_reinstates_the_objects_of_servers_that_have_returned() {
     assert_eq!(cluster.json("fsck --repair")["reinstated_objects"], 1);
     check_files(&cluster, 1..2);
 }
+
+#[test]
+fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
+    let cluster = cluster!(object: 5);
+    let user = User::of(&cluster);
+    (0..12).for_each(|it| user.write(it, it, 2 * MIB).unwrap());
+    drop(user);
+    run(cluster.shoal("backup --retain 1M").arg(cluster.scratch("backup")));
+    local(&cluster, "up --object 6");
+    shoal_testkit::known_bug::always("sixth-server-spoils-the-backup", || {
+        let is_whole = |_| {
+            thread::sleep(Duration::from_secs(1));
+            outcome(&cluster, "status").0["backup"]["whole"] != false
+        };
+        (0..120).all(is_whole).then_some(()).ok_or("the backup lacks objects".into())
+    });
+}
