@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 11 | 1 | 11 | 116 |
-| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 11 |
+| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 13 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 139 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 141 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -161,7 +161,7 @@ A crash, a hang, or a stall beyond a promise.
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
-| known-late-server-stops-restored-managers | new | **not reached** | none |
+| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | **not reached** | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
@@ -237,11 +237,13 @@ A wrong error, or another broken promise.
 | [marks-false-alarm](../host-marks.md) | list | **not reached** | none |
 | [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
 | [moved-directory-estale](moved-directory-parent.md) | list | **not reached** | none |
+| [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | **not reached** | none |
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
-| open-waits-beside-a-readers-mapping | new | **not reached** | none |
+| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
+| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
@@ -257,7 +259,7 @@ A wrong error, or another broken promise.
 | [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
 | [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
-| sixth-server-spoils-the-backup | new | **not reached** | none |
+| [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | **not reached** | yes |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [sticky-bit-stale](stale-owner-and-acl.md) | list | **not reached** | none |
