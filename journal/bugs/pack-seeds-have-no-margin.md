@@ -1,6 +1,6 @@
 # The simulator's test of packs failed with no promise broken
 
-Rank 4. Breaks P168. The test was wrong, and is replaced.
+Rank 4. Breaks P168. Fixed: the test was wrong.
 
 **How it showed.** `packs_survive_faults_while_they_are_written_and_emptied` failed for a developer (a model). All 40 seeds kept every promise, but only 4 had emptied a sparse pack, and the test requires 5.
 

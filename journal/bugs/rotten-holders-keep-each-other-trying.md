@@ -2,7 +2,7 @@
 
 Rank 4. Breaks P70. Fixed.
 
-**How it showed.** A developer (a model) saw `a_repair_waits_for_every_server_and_lists_what_an_earlier_one_has_written_off` fail twice on a busy machine. `status` said of each object server in turn that it could not rebuild a fragment.
+**How it showed.** A developer (a model) saw `a_repair_waits_for_every_server_and_lists_what_an_earlier_one_has_written_off` fail twice on a busy machine. `status` said of each object server in turn that it could not rebuild a fragment. Before the fix, `a_repair_ends_the_alarm_for_a_rotten_pack_with_a_manifest_left` once stayed unhealthy too, probably for the same reason.
 
 **Cause.** A server gave its rotten fragment up once the shard called it written off. But a peer's attempt to mend its own then read that fragment, and the bad read made the server want it again, and read the peer's.
 
