@@ -12,15 +12,20 @@ use crate::library::Counts;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
-    expect_lookups_ahead("mkdir", fs::create_dir).await;
+    expect_lookups_ahead("mkdir", None, fs::create_dir).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
-    expect_lookups_ahead("create", |path| fs::write(path, "")).await;
+    expect_lookups_ahead("create", Some(100), |path| fs::write(path, "")).await;
 }
 
-async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
+/// Any beyond `most_lookups` do not count towards the lead.
+async fn expect_lookups_ahead(
+    verb: &str,
+    most_lookups: Option<u64>,
+    make: fn(PathBuf) -> io::Result<()>,
+) {
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     // A machine too busy to let us count in the middle of a round gets another.
@@ -38,7 +43,8 @@ async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
             lead = lead.max(lookups.unwrap_or(0).saturating_sub(creates.unwrap_or(0)));
         }
         assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
-        if lead >= 50 {
+        let all = count("lookup").await.unwrap_or(0);
+        if lead >= 50 + most_lookups.map_or(0, |most| all.saturating_sub(most)) {
             return;
         }
     }

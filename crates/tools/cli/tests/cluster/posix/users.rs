@@ -296,6 +296,17 @@ fn the_library_serves_a_user_from_roots_directory_but_makes_no_file_that_they_co
 }
 
 #[test]
+fn the_daemon_declines_the_unlink_of_an_older_library() {
+    let cluster = cluster!(mounts: 1);
+    fs::write(cluster.mount(0).join("file"), "").unwrap();
+    let library = Intruder::enter(&cluster.mount(0)).unwrap();
+    let request = codec::encode(&Request::Unlink { path: b"file", from: None });
+    net::send(&library.0, &request, SendFlags::NOSIGNAL).unwrap();
+    assert!(matches!(library.receive(), Some(Reply::Declined)));
+    assert!(cluster.mount(0).join("file").exists());
+}
+
+#[test]
 fn the_socket_leads_past_no_mount() {
     let cluster = cluster!(mounts: 1);
     let job = users_directory(cluster.mount(0).join("job"), 0o700);
