@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 11 | 1 | 11 | 116 |
-| *new*: found later, some in fixes that no release had | 33 | 0 | 0 | 12 |
+| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 13 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 140 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 141 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -243,6 +243,7 @@ A wrong error, or another broken promise.
 | [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
+| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
@@ -279,7 +280,6 @@ A wrong error, or another broken promise.
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
-| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
 | [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
 | [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
