@@ -187,7 +187,7 @@ impl File {
             false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
         };
         if self.learn_of_lost_writers(attr.as_ref()) {
-            tracing::warn!(file = %self.id(), "a sync has failed, as another writer was evicted");
+            tracing::warn!(file = %self.id(), "a sync has failed, as another writer was lost");
             return Err(Errno::Io);
         }
         Ok(())
