@@ -96,8 +96,15 @@ async fn fsck(client: &Client) -> Result<shoal_fsck::Findings, Failure> {
     findings.map_err(|error| Failure::Damage(error.to_string()))
 }
 
-/// Fails if the files that are left in some pack are smaller than half of it.
 pub async fn sparse_packs(client: &Client) -> Result<(), String> {
+    match sparse_pack(client).await? {
+        Some((pack, sizes)) => Err(format!("only {sizes:?} bytes are in use of {pack:?}")),
+        None => Ok(()),
+    }
+}
+
+/// A pack and the sizes of the files that are left in it, if those are less than half of it.
+pub async fn sparse_pack(client: &Client) -> Result<Option<(Object, Vec<u64>)>, String> {
     let ask = async |shard, query| {
         let outcome = client.session().query(shard, Caller::root(), Vec::new(), query).await;
         outcome.result.map_err(|refusal| format!("shard {shard}: {refusal:?}"))
@@ -114,7 +121,9 @@ pub async fn sparse_packs(client: &Client) -> Result<(), String> {
                 };
                 for row in rows {
                     match row {
-                        Row::Inode(attr) => _ = sizes.insert(attr.file, attr.size),
+                        Row::Inode(attr) if attr.links > 0 => {
+                            _ = sizes.insert(attr.file, attr.size)
+                        }
                         Row::Object(object) if object.is_pack() => shares.push(object),
                         _ => {}
                     }
@@ -137,10 +146,7 @@ pub async fn sparse_packs(client: &Client) -> Result<(), String> {
             u64::from(pack.fragment_bytes()).div_ceil(4096) * u64::from(pack.placement.fragments());
         2 * bytes < pack.len.into() && (bytes >= 32 << 10 || copies < stored)
     };
-    match in_use.into_iter().find(is_wasteful) {
-        Some((pack, sizes)) => Err(format!("only {sizes:?} bytes are in use of {pack:?}")),
-        None => Ok(()),
-    }
+    Ok(in_use.into_iter().find(is_wasteful))
 }
 
 async fn unfinished_work(client: &Client) -> Result<(), String> {

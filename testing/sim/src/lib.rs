@@ -78,6 +78,7 @@ mod shared_files;
 mod slips;
 #[cfg(test)]
 mod slow;
+mod sparse_pack;
 #[cfg(test)]
 mod starving;
 #[cfg(test)]
@@ -103,6 +104,7 @@ use job::Job;
 use shoal_proto::marks::{self, Mark};
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_shared_file::Tally;
+use user::User;
 use world::Millis;
 
 /// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
@@ -121,7 +123,7 @@ pub const SHARED_FILE_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// From this one of those on, they take and end a lock where they would sync.
 pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
 /// In these the job has many ranks on each client, so that they share packs, and deletes most of what
-/// it wrote. Faults come a second time, while the object servers empty those packs.
+/// it wrote. Every fourth begins with a sparse pack, and has faults a second time, while packs are emptied.
 pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
 /// These begin with a slip of more disks than a group can stand, which is then put right.
 pub const SLIP_SEEDS: Range<u64> = 6_000_000..7_000_000;
@@ -267,6 +269,12 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let routine = BACKUP_SEEDS.contains(&seed).then(|| backups::Routine::start(&mut cluster));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
+    let packer = (is_patient && PACK_SEEDS.contains(&seed)).then(|| {
+        let packer = User::on_new_host(&mut cluster, "packer");
+        assert_eq!(packer.run(&mut cluster, sparse_pack::make), Ok(()));
+        packer
+    });
+    let first_sweep = cluster.world.now() + READER_GRACE.as_millis() as Millis;
     let mut shared = Ok(Tally::default());
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
@@ -287,8 +295,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
             }
         }
         nemesis.run(&mut cluster, STORM);
-        if is_patient && PACK_SEEDS.contains(&seed) {
-            let first_sweep = boot + READER_GRACE.as_millis() as Millis;
+        if packer.is_some() {
             cluster.world.run_for(first_sweep.saturating_sub(cluster.world.now()));
             nemesis.run(&mut cluster, 2 * STORM);
         }
@@ -301,6 +308,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let backup = routine.as_ref().map(|routine| routine.stop(&mut cluster)).transpose()?;
     let aftermath = wind_down(&mut cluster, is_patient)
         .and_then(|()| backup.iter().try_for_each(|it| backups::check_restore(&mut cluster, it)));
+    if packer.is_some() && aftermath.is_ok() {
+        User::on_new_host(&mut cluster, "reader").run(&mut cluster, sparse_pack::assert_survivors);
+    }
 
     let history = cluster.workload.history.borrow();
     linearize::check(&history)?;

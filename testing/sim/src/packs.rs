@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures_util::future::{join_all, try_join_all};
-use shoal_client::{Client, File, OpenFlags};
+use futures_util::future::join_all;
+use shoal_client::{Client, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::marks::{self, Mark};
 use shoal_proto::meta::{RenameMode, SetAttr};
@@ -15,16 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::job::Habit;
-use crate::perform::DIRECT_READ;
+use crate::sparse_pack::{self, Expected, SURVIVORS, assert_holds};
 use crate::user::users;
 use crate::{PACK_SEEDS, panics};
-
-const FILES: u8 = 20;
-const SURVIVORS: u8 = 6;
-const FILE_BYTES: usize = 70_000;
-
-/// A file's path, and what it should hold.
-type Expected = (String, Vec<u8>);
 
 #[test]
 fn an_object_server_s_silent_death_in_mid_checkpoint_holds_no_close_up_for_five_seconds() {
@@ -55,7 +48,7 @@ fn files_are_overwritten_cut_and_renamed_while_their_pack_is_emptied_and_lose_no
         let mut cluster = Cluster::boot(seed);
         cluster.world.run_for(15_000);
         let [writer, meddler, reader] = users(&mut cluster);
-        writer.run(&mut cluster, write_one_pack_and_delete_most).unwrap();
+        writer.run(&mut cluster, sparse_pack::write_and_delete_most).unwrap();
 
         cluster.world.run_for(READER_GRACE.as_millis() as u64);
         let mut meddled = meddler.begin(async move |client| {
@@ -78,24 +71,11 @@ fn files_are_overwritten_cut_and_renamed_while_their_pack_is_emptied_and_lose_no
     }
 }
 
-async fn write_one_pack_and_delete_most(client: &Client) -> Result<(), Errno> {
-    let (root, mut files) = (Caller::root(), Vec::new());
-    let paths = client.paths(&root);
-    for nth in 0..FILES {
-        let file = paths.open(format!("/{nth}"), OpenFlags::WRITE.create_new(0o644)).await?;
-        file.write(0, &[nth; FILE_BYTES]).await?;
-        files.push(file);
-    }
-    client.session().suspect_congestion();
-    try_join_all(files.into_iter().map(File::close)).await?;
-    try_join_all((SURVIVORS..FILES).map(|nth| paths.unlink(format!("/{nth}")))).await.map(drop)
-}
-
 /// Changes a file, and reads it back, for as long as its pack's keeper may take to come by.
 async fn meddle(client: &Client, nth: u8, seed: u64) -> Result<Expected, Errno> {
     let (root, began) = (Caller::root(), Instant::now());
     let (paths, mut rng) = (client.paths(&root), Rng::with_seed(seed << 8 | u64::from(nth)));
-    let mut expected = (format!("/{nth}"), vec![nth; FILE_BYTES]);
+    let mut expected = sparse_pack::file(nth);
     while began.elapsed() < Duration::from_secs(20) {
         let (path, bytes) = &mut expected;
         match rng.u8(..4) {
@@ -121,13 +101,4 @@ async fn meddle(client: &Client, nth: u8, seed: u64) -> Result<Expected, Errno> 
         sleep(Duration::from_millis(rng.u64(..200))).await;
     }
     Ok(expected)
-}
-
-async fn assert_holds(client: &Client, (path, bytes): &Expected) -> Result<(), Errno> {
-    for flags in [DIRECT_READ, OpenFlags::READ] {
-        let file = client.paths(&Caller::root()).open(path, flags).await?;
-        assert!(file.read(0, 2 * FILE_BYTES).await? == bytes, "{path} is wrong");
-        file.close().await?;
-    }
-    Ok(())
 }

@@ -44,6 +44,11 @@ impl User {
         Self::start(cluster, cluster.clients[client])
     }
 
+    pub fn on_new_host(cluster: &mut Cluster, name: &str) -> Self {
+        let host = cluster.world.add_host(name.into());
+        Self::start(cluster, host)
+    }
+
     pub fn start(cluster: &mut Cluster, host: Host) -> Self {
         let ((tasks, mut inbox), is_busy) = (mpsc::channel::<Task>(1), Rc::new(Cell::new(true)));
         let user = Self { host, tasks, is_busy: is_busy.clone() };

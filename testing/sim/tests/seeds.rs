@@ -101,7 +101,8 @@ fn packs_survive_faults_while_they_are_written_and_emptied() {
     let runs_with =
         |what| total.marks.iter().find(|(mark, _)| mark.0 == what).map(|(_, runs)| *runs);
     assert!(runs_with("files shared a pack") >= Some(60), "it did too little: {total:?}");
-    assert!(runs_with("a file was moved out of a sparse pack") >= Some(10), "{total:?}");
+    // Twenty seeds begin with a sparse pack, and fail unless it is emptied. A keeper may die before its mark.
+    assert!(runs_with("a file was moved out of a sparse pack") >= Some(15), "{total:?}");
 }
 
 #[test]
