@@ -9,7 +9,7 @@ that all could write to. This was found by reading, and shown by the test.
 root's into it from another that they may write to, and a hard link has its file's owner.
 
 **Fix.** A directory that others may write to is refused if it holds a symlink, a file with several names, or a file that all may write to. Plain files and directories
-of the caller's are still trusted there, though others could have renamed them.
+of the caller's were trusted there until [a later cure](local-trusts-renamed-files.md).
 
 **Test.** `an_open_folder_with_links_or_open_files_of_our_own_in_it_is_refused`.
 

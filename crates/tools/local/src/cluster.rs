@@ -104,6 +104,7 @@ impl Cluster {
         plan.set_pools(old_objects, pools)?;
         plan.set_replicas(replicas.unwrap_or(plan.replicas));
         plan.save(dir)?;
+        folder::seal(dir);
         Self::open(program, dir)
     }
 
@@ -257,7 +258,9 @@ impl Cluster {
             let refusal = |cause| Error::Listen { node: name.clone(), address: *address, cause };
             TcpListener::bind(address).map_err(refusal)?;
         }
-        down.iter().try_for_each(|node| self.launch(node))
+        let launched = down.iter().try_for_each(|node| self.launch(node));
+        folder::seal(&self.dir);
+        launched
     }
 
     fn launch(&self, node: &Node) -> Result<(), Error> {

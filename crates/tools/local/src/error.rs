@@ -12,7 +12,9 @@ use shoal_proto::pool::PoolName;
 pub enum Error {
     #[error("there is no cluster in {0}; make one with `shoal local up --dir {0}`")]
     NoCluster(PathBuf),
-    #[error("{0} is another user's, or others share it; use a new --dir")]
+    #[error(
+        "{0} is another user's, or others share it; use a new --dir, or `chmod go-w` it if you trust it"
+    )]
     Foreign(PathBuf),
     #[error("there is no node {0}; `shoal local status` lists them")]
     NoNode(String),

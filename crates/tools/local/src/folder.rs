@@ -1,9 +1,11 @@
 //! The cluster's folder. What is in it says which files we write and which processes we kill, so it
 //! must be nobody else's to change.
 
-use std::fs::{self, DirBuilder, DirEntry, Metadata, Permissions};
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, DirEntry, File, Metadata, Permissions};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{self, Path};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use nix::unistd::geteuid;
 
@@ -38,20 +40,44 @@ pub fn claim(dir: &Path) -> Result<(), Error> {
             return Err(Error::Foreign(step.into()));
         }
     }
-    close(dir, &dir.metadata().map_err(missing)?)?;
+    close(dir, &dir.metadata().map_err(missing)?, |name| PARTS.iter().any(|part| name == *part))?;
     for part in PARTS.map(|part| dir.join(part)) {
         if fs::symlink_metadata(&part).is_ok_and(|it| is_strangers(&it)) {
             return Err(Error::Foreign(part));
         }
-        part.metadata().map_or(Ok(()), |found| close(&part, &found))?;
+        part.metadata().map_or(Ok(()), |found| close(&part, &found, |_| true))?;
     }
     Ok(())
 }
 
+/// Notes that nobody else has made or moved a name in the claimed folder, by dating its directories before their
+/// birth. Any such change moves that date, and only the owner can set it back.
+pub fn seal(dir: &Path) {
+    for path in PARTS.map(|part| dir.join(part)).into_iter().chain([dir.into()]) {
+        if let Ok(found) = path.metadata()
+            && found.is_dir()
+            && !is_open(&found)
+        {
+            // Without its seal it is only refused sooner.
+            _ = File::open(path).and_then(|it| it.set_modified(sealed_date(&found)));
+        }
+    }
+}
+
+fn sealed_date(found: &Metadata) -> SystemTime {
+    found.created().map_or(UNIX_EPOCH, |birth| birth - Duration::from_secs(1))
+}
+
 /// A directory of ours that others may write to will do if they have not, and cannot any more.
-fn close(path: &Path, found: &Metadata) -> Result<(), Error> {
+fn close(path: &Path, found: &Metadata, is_trusted: fn(&OsStr) -> bool) -> Result<(), Error> {
     let is_all_ours = || {
-        let is_foreign = |it: DirEntry| it.metadata().is_ok_and(|it| may_be_planted(&it));
+        let date = path.metadata().and_then(|it| it.modified());
+        let is_sealed = date.is_ok_and(|it| it <= sealed_date(found));
+        let is_foreign = |it: DirEntry| {
+            let is_empty = || fs::read_dir(it.path()).is_ok_and(|mut it| it.next().is_none());
+            it.metadata().is_ok_and(|it| may_be_planted(&it))
+                || !is_sealed && is_trusted(&it.file_name()) && !is_empty()
+        };
         fs::read_dir(path).is_ok_and(|entries| !entries.flatten().any(is_foreign))
     };
     let is_everybodys = || {

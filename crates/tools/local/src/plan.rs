@@ -270,7 +270,15 @@ impl Plan {
             } else {
                 let config: NodeConfig = file::read(&node.config)?;
                 let (data_dir, key_file) = (follow(&config.data_dir), follow(&config.key_file));
-                NodeConfig { data_dir, key_file, ..config }.save(&node.config)?;
+                // A copy must not write the original's marks, or each would take the other's disks for later.
+                let is_own = |marks: &PathBuf| {
+                    marks.is_relative()
+                        || marks.starts_with(dir)
+                        || !old.join(FILE).exists()
+                        || old.canonicalize().is_ok_and(|it| it == dir)
+                };
+                let marks_dir = config.marks_dir.as_deref().map(follow).filter(is_own);
+                NodeConfig { data_dir, key_file, marks_dir, ..config }.save(&node.config)?;
             }
         }
         // It is last, so a crash leaves the move to be found again.
@@ -305,5 +313,26 @@ impl Plan {
             id: NodeId((role as usize * MOST_OF_A_ROLE + number + 1) as u32),
             name,
         }
+    }
+}
+
+#[test]
+fn a_copy_keeps_its_marks_apart_and_a_moved_cluster_keeps_those_that_it_had() {
+    for (marks, is_copy, expected) in [
+        ("old/marks", true, "new/marks"),
+        ("host", true, "new/config/marks"),
+        ("host", false, "host"),
+    ] {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = |name| scratch.path().join(name);
+        let plan = Plan::found(&path("old"), Shape::SMALLEST).unwrap();
+        plan.save(&path("old")).unwrap();
+        let (config, marks_dir) = (path("old/config/meta0.toml"), Some(path(marks)));
+        NodeConfig { marks_dir, ..file::read(&config).unwrap() }.save(&config).unwrap();
+        let mut command = std::process::Command::new(if is_copy { "cp" } else { "mv" });
+        command.args(is_copy.then_some("-a")).args(["old", "new"].map(path)).status().unwrap();
+        plan.relocate(&path("new")).unwrap();
+        let config = NodeConfig::load(&path("new/config/meta0.toml")).unwrap();
+        assert_eq!(config.marks_dir(), path(expected));
     }
 }

@@ -174,6 +174,26 @@ fn an_open_folder_with_links_or_open_files_of_our_own_in_it_is_refused() {
 }
 
 #[test]
+fn a_folder_in_which_names_have_moved_while_it_was_open_is_refused() {
+    let (scratch, program) = (tempfile::tempdir().unwrap(), Path::new("shoal"));
+    let create = |name: &str| {
+        let dir = scratch.path().join(name);
+        shoal_local::Cluster::create(program, &dir, shoal_testkit::Shape::SMALLEST).unwrap();
+        dir
+    };
+    let other = create("other");
+    for (number, name) in ["config/meta0.toml", "plan.toml", "config"].into_iter().enumerate() {
+        let dir = create(&number.to_string());
+        let path = dir.join(name);
+        shoal_testkit::chmod(path.parent().unwrap(), 0o777);
+        fs::rename(&path, path.with_extension("old")).unwrap();
+        fs::rename(other.join(name), &path).unwrap();
+        let opened = shoal_local::Cluster::open(program, &dir);
+        assert!(opened.is_err_and(|it| it.to_string().contains("others share it")), "{name}");
+    }
+}
+
+#[test]
 fn an_open_folder_with_nothing_of_a_strangers_in_it_is_closed_and_used() {
     let (scratch, program) = (tempfile::tempdir().unwrap(), Path::new("shoal"));
     let create = |dir: &Path| {
