@@ -46,7 +46,7 @@ Somebody who had not written it read the code beside the new listings and scans,
 | Five new directories while 3 of 20 shards had no quorum, filled through mounts of both releases | They got 11 to 14 stripes, two of them on a ring that ends before their home. All widened to 20 afterwards. |
 | A mount of 0.3 in directories that had widened, or were made split | Right answers. |
 
-**Found.** A count that a user chose widens after all if it took every shard that there was. The manual now says so. And `setdirstripe` gives "not yet split" as its reason also where a failover or a mount of 0.3 has stopped a widening. That is not mended.
+**Found.** A count that a user chose widens after all if it took every shard that there was. The manual now says so. And `setdirstripe` gives "not yet split" as its reason also where a failover or a mount of 0.3 has stopped a widening. That was [mended later](bugs/setdirstripe-wrong-reason.md).
 
 **Not tried:** a mount of 0.3 that connects during a widening, servers of 0.3, network partitions, 100,000 long names, a client that answers no recall, and more than 26 shards. So few changes fall into any one widening that this adds little to the seeds for narrow races.
 

@@ -85,9 +85,10 @@ impl Planner<'_> {
         let Setting { shard: own, shards, unavailable, may_widen, view, heard, .. } = *self.setting;
         let home = view.attr(dir).ok_or(Errno::Stale)?;
         let (old, stripes) = (home.stripes, home.stripes.widened(dir, count, shards));
-        let is_possible = may_widen && home.may_widen() && is_small_enough_to_widen(&home);
+        require(home.may_widen() && stripes.count() > old.count(), Errno::Exists)?;
+        require(is_small_enough_to_widen(&home), Errno::NotEmpty)?;
         let is_available = stripes.shards(dir).all(|shard| !unavailable.contains(&shard));
-        require(is_possible && is_available && stripes.count() > old.count(), Errno::Exists)?;
+        require(may_widen && is_available, Errno::WouldBlock)?;
 
         let probe = Probe::Stripe(dir, old.count());
         self.gather(old.shards(dir).map(|shard| (shard, probe.clone())))?;
@@ -95,13 +96,13 @@ impl Planner<'_> {
         for shard in old.shards(dir) {
             let fact = if shard == own { &own_names } else { &heard[&(shard, probe.clone())] };
             let Fact::Stripe(Some((version, names))) = fact else {
-                return Err(Errno::Exists.into());
+                return Err(Errno::NotEmpty.into());
             };
             self.deal(dir, stripes, (shard, names), &mut arrivals);
             versions.push((shard, *version));
         }
         let fits = |names: &Vec<_>| names.len() as u64 <= MAX_NAMES_TO_SPLIT;
-        require(arrivals.values().all(fits), Errno::Exists)?;
+        require(arrivals.values().all(fits), Errno::NotEmpty)?;
         for (shard, version) in versions {
             let names = arrivals.remove(&shard).unwrap_or_default();
             self.steps.push((shard, Step::Widen { dir, version, stripes, names }));

@@ -195,6 +195,17 @@ fn a_count_that_a_user_chose_stays_and_nothing_widens_beside_mounts_of_release_0
 }
 
 #[test]
+fn a_widening_that_a_silent_shard_stops_is_refused_for_now_and_not_for_good() {
+    let (mut world, dir) = outgrown(1, 10);
+    world.deaf = Some(ShardId(7));
+    assert_eq!(world.change(Change::Split { dir, stripes: 0 }), Err(Errno::WouldBlock.into()));
+    world.deaf = None;
+    world.pass(4 * timeouts::VOTE_TIMEOUT);
+    world.change(Change::Split { dir, stripes: 0 }).unwrap();
+    assert_eq!(stripes(&world, dir).count(), 8);
+}
+
+#[test]
 fn an_old_directory_widens_onto_new_shards_amid_a_crowds_creates() {
     for seed in 0..5 {
         let (mut world, dir) = outgrown(seed, 1500);

@@ -1,6 +1,7 @@
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use shoal_proto::Errno;
 
 use super::getdirstripe::Spread;
@@ -31,13 +32,13 @@ Examples:
 
 pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
     let (path, count) = (&place.path, count.max(0).unsigned_abs());
-    let terms = "it must be your own, small, and not yet split";
-    let refusal = || format!("cannot stripe {}; {terms}", path.display());
+    let explain =
+        |error: io::Error| anyhow!("cannot stripe {}: {}", path.display(), reason(&error));
     match &place.config {
         None => {
             reach::make_if_absent(path, || std::fs::create_dir(path))?;
             xattr::set_deref(path, shoal_vfs::STRIPES_XATTR, count.to_string().as_bytes())
-                .with_context(refusal)?;
+                .map_err(explain)?;
         }
         Some(config) => reach::with_client(config, async |client, caller| {
             match client.paths(caller).mkdir(path.as_os_str().as_bytes(), 0o755).await {
@@ -45,8 +46,23 @@ pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
                 Err(errno) => return Err(errno).context(path.display().to_string()),
             }
             let dir = reach::directory(client, caller, path).await?;
-            client.split(caller, dir, count).await.with_context(refusal)
+            client.split(caller, dir, count).await.map_err(|errno| explain(errno.into()))
         })?,
     }
     if output.json { output.print(&Spread::of(&place)?) } else { Ok(()) }
+}
+
+fn reason(error: &io::Error) -> String {
+    match error.kind() {
+        ErrorKind::AlreadyExists => "it has split already, and cannot take that count".into(),
+        ErrorKind::DirectoryNotEmpty => "it has too many names".into(),
+        ErrorKind::WouldBlock => {
+            "a metadata server is down, or has just started; try again in a minute".into()
+        }
+        ErrorKind::PermissionDenied => format!("{error}; it must be your own"),
+        ErrorKind::Unsupported => {
+            format!("{error}; it must be on Shoal, and to keep its present count takes level 5")
+        }
+        _ => error.to_string(),
+    }
 }
