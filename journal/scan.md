@@ -13,7 +13,7 @@ There was no `du`. [The design](../docs/design/scan.md) tells how things are now
 | A listing for each directory, as before | A request for each small directory, a logged cut for each split one, a cache lock for each name, and each directory whole in memory. |
 | **Cursors, many to a request** | Chosen. The shards keep nothing, so failovers and splits need no code but one retry. |
 
-Only the last was built. The price is that a split directory is no longer read at one instant: a name that is renamed in it meanwhile may be told twice or not at all, as by `find` elsewhere.
+Only the last was built. The price is that a split directory is no longer read at one instant: a name that is renamed in it meanwhile may be told twice or not at all, as by `find` elsewhere. Release 0.5 [went back to listings](bugs/scan-misses-renamed-name.md) for such directories.
 
 A cursor for each stripe would waste no names. But when a directory widens, names move between stripes that are at different places, and each new cursor would need a filter by the old map. One cursor for all stripes throws away the end of each
 page beyond the shortest, and needs nothing else.

@@ -10,4 +10,4 @@ Rank 4. Breaks P53. Fixed.
 
 **Test.** `the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount`. Nobody has seen it fail without the fix.
 
-**Cost.** One more call for each step. The command and the daemon must be of the same release.
+**Cost.** One more call for each step. The commands of 0.4 do not work on a new mount.

@@ -7,7 +7,7 @@ Rank 2. Breaks P59. Fixed.
 **Cause.** Any Shoal mount on the directory counted as done.
 
 **Fix.** A mount that is there counts only if it has the configuration, the subdirectory and the restrictions that are asked for,
-and answers. Options that the kernel's table does not show, such as `kernel_cache`, are not compared.
+and answers. Options that the kernel's table does not show, such as `kernel_cache`, were compared only [later](mount-helper-ignores-options.md).
 
 **Test.** `the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_asked_for`.
 

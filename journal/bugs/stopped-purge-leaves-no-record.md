@@ -1,6 +1,6 @@
 # A purge that was stopped had removed files that its record lacked
 
-Rank 4. Breaks P124. Fixed, but for `SIGKILL`.
+Rank 4. Breaks P124. Fixed, and [later for `SIGKILL`](killed-purge.md) too.
 
 **How it showed.** An independent tester of the operator's tools (a model) sent `SIGTERM` to `shoal purge --record`. Of 8,258 removed files the record lacked 2,314.
 

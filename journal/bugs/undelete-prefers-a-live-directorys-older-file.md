@@ -1,15 +1,18 @@
 # Undelete preferred an older directory's file
 
-Rank 2. Breaks P114. Fixed in part. Found by an independent tester of the fixes to undelete (a model).
+Rank 2. Breaks P114. Fixed for right wall clocks, and given up for wrong ones. Found by an independent tester of the fixes to undelete (a model).
 
 **How it showed.** A user set a directory aside, made and removed another of its name, and put the first back. A file had been deleted in both. The older one came back.
 
-**Cause.** The walk took the directory that has the name now for the latest.
+**Cause.** The walk took the directory that has the name now for the latest. A first fix trusted that order if the ids showed that the directories were made in it. That proves too little: the older directory may come back by a rename, and lose its file last.
 
-**Fix.** The walk trusts that order only if the directories' ids show that they were made in it. Otherwise the servers' wall clocks decide between two directories, and [ranks](undelete-picks-an-older-file.md) within one.
+**Fix.** A directory's deletion has the last id that its shard had given out. The walk trusts the order only if each directory was made after the *removal* of the one before, as after `rm -r` and `mkdir`. Otherwise the servers' wall clocks decide between two directories, and [ranks](undelete-picks-an-older-file.md) within one.
 
-**Test.** `the_latest_file_comes_back_though_an_older_directory_has_the_name_again`.
+**Test.** `the_latest_file_comes_back_though_an_older_directory_has_the_name_again`, and `the_latest_file_comes_back_though_two_directories_have_swapped_twice`. Both leave 30 s between the deletions, since the simulator's wall clocks differ.
 
-**Left.** No log orders the changes of two directories. So after such renames a wrong wall clock can still give the older file, and so can a deletion in an old directory after one in its successor. A second undelete brings the other file. `the_latest_file_comes_back_though_two_directories_have_swapped_twice` is expected to fail.
+**Cost.** One byte in each deletion, and about nine in a directory's. Where a new directory is made first and then renamed into a removed one's place, wall clocks now decide, and did not before.
 
-**Rejected.** Wall clocks between all directories of a name. A plain `rm -r` and `mkdir` would then rest on them too.
+**Given up.** Of two directories that exist at once, each may lose a file by one entry in another shard's log. Neither entry refers to the other, and both logs are the same in either order. So no log can tell the later, unless every unlink in a keeping project passes one shard.
+Wall clocks also decide between subdirectories whose ids two shards gave out. A second undelete brings the other file.
+
+**Rejected.** Ages by the shards' retention clocks. Each failover takes seconds off those, so they would be wrong more often than wall clocks are.

@@ -12,6 +12,6 @@ Rank 1. Breaks P73 and P113. Fixed from level 5 on. Found by an independent test
 
 **Cost.** Once a project has kept deleted files, about ten bytes and one row written for each log entry. An idle shard with deletions logs an entry every 10 s. Time without a leader does not count, so files stay that much longer.
 
-**Left.** The clock starts from the wall clock, by which level 4 dated its deletions. Those still need a right clock at the switch.
+**Later.** The deletions of level 4 needed [a cure of their own](switch-clock.md).
 
 **Rejected.** Having each leader wait out the whole time by itself, as weekly restarts would then keep files for ever. Comparing servers' wall clocks, as one time source can mislead all.

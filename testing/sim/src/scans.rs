@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use shoal_client::{Client, OpenFlags};
+use shoal_client::{Budget, Client, ListingMemory, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, NewNode, Query, RenameMode, SetAttr};
 use shoal_proto::object::Depth;
@@ -29,7 +29,8 @@ async fn scan(client: &Client, caller: &Caller, top: &str, pause: impl AsyncFn()
     let entry = client.paths(caller).resolve(top).await.unwrap();
     let top = Arc::new(Item { parent: None, name: top.into(), entry, facts: None });
     let options = Options { levels: u32::MAX, with_facts: true };
-    let mut listings = pin!(Scan::new(client, caller, entry.file, options).listings(&top));
+    let memory = ListingMemory::new(Budget::unlimited());
+    let mut listings = pin!(Scan::new(client, caller, &memory, entry.file, options).listings(&top));
     let mut found = Found::new();
     while let Some(listing) = listings.next().await {
         let Ok(children) = listing.children else {
@@ -110,6 +111,29 @@ fn every_name_that_stays_comes_once_across_failovers_splits_and_renames() {
         }
         assert!(cluster.world.run_until(120_000, || !found.is_empty() && !changes.is_empty()));
         assert!(found.try_recv().unwrap() == made);
+    });
+}
+
+#[test]
+fn a_file_that_is_renamed_within_a_long_directory_comes_once() {
+    tell_of(1..3, |cluster| {
+        cluster.world.run_for(15_000);
+        let done = User::on(cluster, 0).begin(async |client: &Client| {
+            let root = &Caller::root();
+            client.paths(root).mkdir("/top", 0o755).await.unwrap();
+            let others = (0..1200 * client.map().shards.len()).map(|it| format!("/top/m{it}"));
+            let ends = ["/top/a".into(), "/top/z".into()];
+            let made = make(client, Kind::File, others.chain(ends)).await;
+            let cross = async || {
+                for (old, new) in [("/top/a", "/top/y"), ("/top/z", "/top/b")] {
+                    _ = client.paths(root).rename(old, new, RenameMode::Replace).await;
+                }
+            };
+            let found = scan(client, root, "/top", cross).await;
+            assert_eq!(found.len(), made.len());
+            assert!(BTreeSet::from_iter(found.values()) == BTreeSet::from_iter(made.values()));
+        });
+        assert!(cluster.world.run_until(600_000, || !done.is_empty()));
     });
 }
 

@@ -141,7 +141,11 @@ fn fill_disks(cluster: &Cluster) {
 
 /// Tells the shards for half a minute that a write finds no room.
 async fn be_refused(client: &Client) {
-    for _ in 0..60 {
+    be_refused_for(client, 30).await
+}
+
+async fn be_refused_for(client: &Client, seconds: u32) {
+    for _ in 0..2 * seconds {
         let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused: true });
         join_all(client.map().shard_ids().map(|it| client.query(it, &root, query.clone()))).await;
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -193,14 +197,14 @@ fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
                 cluster.world.run_for(30_000);
                 let kept = finish(cluster, user.begin(count));
                 assert_eq!(kept, [inodes, objects], "no write has needed the room");
-                finish(cluster, user.begin(be_refused));
+                finish(cluster, user.begin(async |it: &Client| be_refused_for(it, 15).await));
                 // A file that lies with its inode takes no room on an object server.
                 assert_eq!(finish(cluster, user.begin(count)), [inodes - objects, 0]);
-                for is_short in [true, false] {
+                for (is_short, span_ms) in [(true, 15_000), (false, 0)] {
                     for host in cluster.hosts_of(Some(Role::Meta)) {
                         cluster.servers[&host].drive.set_full(is_short);
                     }
-                    cluster.world.run_for(15_000);
+                    cluster.world.run_for(span_ms);
                 }
             }
             let drop_all = user.begin(async move |client: &Client| {
@@ -209,8 +213,8 @@ fn kept_files_leave_nothing_behind_when_they_expire_or_give_way() {
                         .set_retention(&Caller::root(), 0, Duration::from_secs(60))
                         .await
                         .unwrap();
+                    tokio::time::sleep(Duration::from_secs(15)).await;
                 }
-                tokio::time::sleep(Duration::from_secs(15)).await;
                 assert_eq!(undelete_all(client).await, 0);
                 count(client).await
             });

@@ -51,6 +51,8 @@ pub struct Filing {
     /// How many stripes the directory had, and the version of the name's stripe. Both only rise, so a later deletion
     /// of a name has a greater rank, whatever the clocks say and whenever its shard hears of it.
     pub rank: (u16, u64),
+    /// Of a directory: the last id that the shard which removed it had given out by then.
+    pub last_id: Option<FileId>,
 }
 
 impl Deletion {

@@ -9,6 +9,7 @@ mod board;
 mod calls;
 mod connection;
 mod listed;
+mod orders;
 mod socket;
 
 use std::io;
@@ -21,8 +22,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, openat, statx};
 use shoal_bypass::message::{
-    Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Reply, Request, VERSION, private_name,
-    user_namespace,
+    Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Removal, Reply, Request, VERSION,
+    private_name, user_namespace,
 };
 use shoal_process::mount_table::Confinement;
 use shoal_process::{Device, Status, Workers, descriptors, has_ended};
@@ -36,6 +37,7 @@ use tokio::time::{sleep, timeout};
 use crate::calls::Call;
 use crate::connection::{Closer, Connection};
 use crate::listed::Listed;
+use crate::orders::{Order, Orders};
 use crate::socket::{Listener, nonce};
 
 /// Beyond this, programs go through the kernel. Each takes two of the daemon's descriptors.
@@ -59,6 +61,7 @@ pub struct Server {
     slots: Arc<Semaphore>,
     waiting: Mutex<HashMap<Nonce, oneshot::Sender<Admission>>>,
     listed: Listed,
+    orders: Orders,
 }
 
 impl Server {
@@ -75,10 +78,10 @@ impl Server {
                 |error| tracing::warn!(%error, "no board: preloaded programs will ask each time"),
             )
             .ok();
-        let (slots, (waiting, listed)) =
+        let (slots, (waiting, listed, orders)) =
             (Arc::new(Semaphore::new(MOST_CONNECTIONS)), Default::default());
         let server =
-            Arc::new(Self { vfs, workers, device, address, board, slots, waiting, listed });
+            Arc::new(Self { vfs, workers, device, address, board, slots, waiting, listed, orders });
         Ok((server.clone(), server.run(listener, closer)))
     }
 
@@ -105,6 +108,18 @@ impl Server {
             .ok_or(Errno::NotPermitted)?;
         let admission = (Peer { nonce, thread, caller }, self.vfs.file(dir), mounts);
         connection.send(admission).map_err(|_| Errno::Invalid)
+    }
+
+    /// Carries out what `thread` has ordered over the connection with this private name, and encodes the reply.
+    pub async fn remove(&self, thread: Thread, connection: &[u8]) -> Result<Bytes, Errno> {
+        let Order { peer, dir, request } =
+            self.orders.take(thread, connection).ok_or(Errno::NoAttribute)?;
+        if self.vfs.bypass.admit(thread).await? != peer.caller {
+            return Err(Errno::NoAttribute);
+        }
+        let call = Call { bypass: &self.vfs.bypass, listed: &self.listed, peer: &peer, dir };
+        let (reply, _) = call.answer(codec::decode(&request).or(Err(Errno::Invalid))?).await;
+        Ok(codec::encode(&reply).into())
     }
 
     /// The kernel is given this name of `dir` for this thread.
@@ -140,6 +155,7 @@ impl Server {
         connection.send_with(&Reply::Done, self.board.as_ref().map(AsFd::as_fd))?;
         let ended = self.converse(connection, &peer, dir).await;
         self.listed.forget(&peer);
+        self.orders.forget(&peer);
         self.vfs.bypass.withdraw(&peer);
         ended
     }
@@ -212,6 +228,14 @@ impl Server {
                     let file = self.reach(peer, descriptor).await;
                     connection.send_with(&Reply::Done, file.as_ref().map(AsFd::as_fd))?;
                     continue;
+                }
+                Request::Remove { how: Removal::Unlink | Removal::Directory, .. } => {
+                    let request = buffer[..length].into();
+                    match mounts.is_covered() {
+                        true => self.orders.forget(peer),
+                        false => self.orders.place(Order { peer: peer.clone(), dir: top, request }),
+                    }
+                    None
                 }
                 _ => Some(top),
             };

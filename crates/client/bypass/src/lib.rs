@@ -86,7 +86,10 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
 /// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.
 pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
     let request = Request::Remove { dir: way, names: &names.join(&b'/'), how };
-    match Place::at(dir).and_then(|place| link::with(&place, |link| link.call(&place, &request))) {
+    let order = |place| {
+        link::with(&place, |link| link.call(&place, &request).or_else(|| link.await_removal(dir)))
+    };
+    match Place::at(dir).and_then(order) {
         Some(Ok(Reply::Removed(outcomes))) => {
             let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());
             outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()

@@ -32,7 +32,8 @@ use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::loans;
 use crate::message::{
-    Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, VERSION, XATTR, user_namespace,
+    Greeting, Known, Nonce, REMOVE_XATTR, REPLY_BYTES, Reply, Request, VERSION, XATTR,
+    private_name, user_namespace,
 };
 use crate::places::{self, Place};
 
@@ -238,10 +239,17 @@ impl Link {
         if let Some(answers) = &mut self.answers {
             answers.keep(place, known);
         }
-        match reply {
-            Reply::Declined => None,
-            Reply::Failed(errno) => Some(Err(Errno::from_raw_os_error(errno.code()))),
-            reply => Some(Ok(reply)),
+        outcome(reply)
+    }
+
+    /// Has the daemon, of the mount that `path` is on, carry out the removal that it was last sent. `None` as for a call.
+    pub fn await_removal(&self, path: &[u8]) -> Option<Outcome<Reply>> {
+        let name = format!("{REMOVE_XATTR}{}", private_name(&self.nonce));
+        let mut value = vec![0; REPLY_BYTES];
+        match rustix::fs::getxattr(path, name, &mut value[..]) {
+            Ok(length) => codec::decode(&value[..length]).map_or(Some(Err(Errno::IO)), outcome),
+            Err(Errno::NODATA | Errno::NOTSUP) => None,
+            Err(errno) => Some(Err(errno)),
         }
     }
 
@@ -261,6 +269,14 @@ impl Link {
         let file = self.socket.receive_descriptor()?;
         self.is_broken = false;
         file
+    }
+}
+
+fn outcome(reply: Reply) -> Option<Outcome<Reply>> {
+    match reply {
+        Reply::Declined => None,
+        Reply::Failed(errno) => Some(Err(Errno::from_raw_os_error(errno.code()))),
+        reply => Some(Ok(reply)),
     }
 }
 

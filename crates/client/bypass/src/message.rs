@@ -18,6 +18,9 @@ use shoal_proto::{Errno, Name, Timestamp};
 /// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
 /// namespace the kernel asks for no right to the directory, which is often a root that few may write.
 pub const XATTR: &str = "system.shoal.bypass";
+/// With a connection's [`private_name`] after it: read, it has the daemon carry out that connection's last
+/// [`Request::Remove`], and is the encoded [`Reply`]. The kernel keeps a killed thread until such a read has ended.
+pub const REMOVE_XATTR: &str = "system.shoal.remove";
 /// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
 pub const SYNC_XATTR: &str = "system.shoal.sync";
 /// A library and a daemon that differ in this leave everything to the kernel.
@@ -69,7 +72,8 @@ pub enum Request<'a> {
     Stat { path: &'a [u8], from: Option<OpenDirectory> },
     /// From the library of release 0.4. Answer: `Declined`, as only the kernel keeps a killed program until its call ends.
     Unlink { path: &'a [u8], from: Option<OpenDirectory> },
-    /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed`.
+    /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed` for a purge,
+    /// which takes no new file. Any other is `Declined`, and awaits the thread's [`REMOVE_XATTR`].
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
     /// Has the daemon look the thread's new file up by its [`private_name`], in the directory that the thread has
     /// open as `descriptor` and may no longer search. Answer: `Done` alone, with an `O_PATH` descriptor if it could.

@@ -25,4 +25,4 @@ mod watchdog;
 pub use affinity::release_new_thread;
 pub use dispatch::Runtimes;
 pub use fuser::MountOption;
-pub use mount::{Mount, Options};
+pub use mount::{BRIEFEST_CACHE, Mount, Options, UNLISTED_XATTR};

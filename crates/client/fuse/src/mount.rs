@@ -27,8 +27,10 @@ use crate::notify::Channel;
 use crate::requests::Requests;
 use crate::{connection, twins, watchdog};
 
-/// The kernel rounds it up to one tick.
-const BRIEFEST_CACHE: Duration = Duration::from_millis(1);
+/// Shows those of a mount's options that the kernel's table omits, as `shoal mount -o` takes them.
+pub const UNLISTED_XATTR: &str = "system.shoal.options";
+/// What `ro` implies without root. The kernel rounds it up to one tick.
+pub const BRIEFEST_CACHE: Duration = Duration::from_millis(1);
 const NO_TWINS: &str = "shared mappings will give ENODEV: they need FUSE passthrough, which takes Linux 6.9, \
     CONFIG_FUSE_PASSTHROUGH and the host's CAP_SYS_ADMIN";
 
@@ -73,7 +75,12 @@ impl Options {
         }
     }
 
-    fn is_cached(&self) -> bool {
+    pub(crate) fn unlisted(&self) -> String {
+        let (seconds, mib) = (self.vfs.kernel_cache.as_secs_f64(), self.vfs.listing_bytes >> 20);
+        format!("kernel_cache={seconds},threads={},listing_memory={mib}", self.threads)
+    }
+
+    pub(crate) fn is_cached(&self) -> bool {
         !self.vfs.kernel_cache.is_zero()
     }
 
@@ -130,7 +137,7 @@ impl Mount {
         let (Runtimes { names, bytes }, config) = (runtimes, options.for_fuser(&source));
         let affinity = Arc::new(Affinity::new(options.threads));
         let on = |runtime| Dispatcher::new(&vfs, runtime, &affinity);
-        let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), options.is_cached());
+        let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), &options);
         let (block, session) = if needs_block_device {
             let (block, channel) = BlockMount::new(&vfs, &names, &source, &mountpoint, &config)?;
             // The kernel sends no `FUSE_DESTROY` before this handshake.

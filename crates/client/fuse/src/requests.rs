@@ -14,7 +14,7 @@ use fuser::{
     ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
     Request, RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_bypass::message::XATTR as BYPASS_XATTR;
+use shoal_bypass::message::{REMOVE_XATTR, XATTR as BYPASS_XATTR};
 use shoal_bypass_server::Server;
 use shoal_client::Sought;
 use shoal_proto::lock::{FileLock, LockFamily};
@@ -28,6 +28,7 @@ use crate::convert::{self, dentry, permissions, thread};
 use crate::dispatch::Dispatcher;
 use crate::interrupts::Interrupts;
 use crate::linux::BARRIER_XATTR;
+use crate::mount::{Options, UNLISTED_XATTR};
 use crate::replies::{Reply, errno};
 
 /// What is used if the kernel has it. Without any one of them the mount still works.
@@ -73,6 +74,7 @@ pub struct Requests {
     bypass: Arc<OnceLock<Arc<Server>>>,
     /// Whether the kernel may keep what it has read.
     is_cached: bool,
+    unlisted_options: Bytes,
     interrupts: Interrupts,
 }
 
@@ -82,10 +84,18 @@ impl Requests {
         names: Dispatcher,
         bytes: Dispatcher,
         bypass: Arc<OnceLock<Arc<Server>>>,
-        is_cached: bool,
+        options: &Options,
     ) -> Self {
         let _made_before_the_mount = shoal_client::Overflow::get();
-        Self { names, bytes, bypass, is_cached, interrupts: Interrupts::default() }
+        let (is_cached, unlisted_options) = (options.is_cached(), options.unlisted().into());
+        Self {
+            names,
+            bytes,
+            bypass,
+            is_cached,
+            unlisted_options,
+            interrupts: Interrupts::default(),
+        }
     }
 
     fn make(
@@ -572,6 +582,16 @@ impl Filesystem for Requests {
         if name == BYPASS_XATTR {
             let address = self.bypass.get().and_then(|it| it.address());
             return reply.send(address.map(|it| (it, buffer)).ok_or(Errno::NoAttribute));
+        }
+        if name == UNLISTED_XATTR {
+            return reply.send(Ok((self.unlisted_options.clone(), buffer)));
+        }
+        if let Some(connection) = name.as_bytes().strip_prefix(REMOVE_XATTR.as_bytes()) {
+            let bypass = self.bypass.get().cloned().ok_or(Errno::NoAttribute);
+            let connection = Vec::from(connection);
+            return serve!(self.names, request, reply, |_vfs, thread| {
+                Ok((bypass?.remove(thread, &connection).await?, buffer))
+            });
         }
         if let Err(unknown) = Xattrs::check_name(name.as_bytes()) {
             return reply.send(Err(unknown));

@@ -1,7 +1,7 @@
 //! Scans a tree on the shards, thousands of directories at a time. `docs/design/scan.md` has the design.
 //!
-//! A scan tells exactly once of every name that stays in its place, whatever fails over or splits. It
-//! is no snapshot: as with `find`, a name that is made, removed or moved meanwhile may be told or not.
+//! A scan reads each directory at one instant, as a listing does, whatever fails over or splits. The tree is no
+//! snapshot: as with `find`, a file that moves to another directory meanwhile may be told twice or not at all.
 //!
 //! It goes depth first, and so remembers only the directories that it has found and not yet read.
 //! `round` asks the shards, `tree` gives the names their paths, and `ioctl` is the way through a mount.
@@ -18,9 +18,9 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
-use round::{Progress, Reader};
+use round::{Progress, Reader, Snapshot};
 use serde::{Deserialize, Serialize};
-use shoal_client::Client;
+use shoal_client::{Client, ListingMemory};
 use shoal_proto::meta::Listed;
 use shoal_proto::scan::Cursor;
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Stripes, Timestamp};
@@ -31,6 +31,8 @@ const DIRECTORIES_PER_SHARD: usize = 128;
 const MOST_DIRECTORIES: usize = 4096;
 /// No round begins while so many requests are under way. Each brings up to a page of names.
 const MOST_REQUESTS: usize = 32;
+/// A long one takes a good part of its user's memory for listings.
+const SNAPSHOTS_AT_ONCE: usize = 2;
 
 /// What a scan is to find out.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ struct Scanned {
 /// A directory that is not yet read to its end.
 struct Unread {
     cursor: Cursor,
+    /// In place of the cursor, for a directory that no one answer holds.
+    snapshot: Option<Box<Snapshot>>,
     number: u64,
     depth: u32,
 }
@@ -82,6 +86,8 @@ type Round = (usize, Vec<(Unread, Progress)>);
 
 pub struct Scan {
     reader: Arc<Reader>,
+    /// For snapshots. Without it the scan goes by cursors, and may miss a name that is renamed.
+    memory: Option<ListingMemory>,
     levels: u32,
     /// A stack.
     unread: Vec<Unread>,
@@ -93,9 +99,15 @@ pub struct Scan {
 
 impl Scan {
     /// Of what `caller` may list below the directory `top`.
-    pub fn new(client: &Client, caller: &Caller, top: FileId, options: Options) -> Self {
+    pub fn new(
+        client: &Client,
+        caller: &Caller,
+        memory: &ListingMemory,
+        top: FileId,
+        options: Options,
+    ) -> Self {
         let reader = Reader::new(client, caller, options.with_facts);
-        Self::with_reader(reader, top, options.levels)
+        Self { memory: Some(memory.clone()), ..Self::with_reader(reader, top, options.levels) }
     }
 
     /// Of all names, without facts, even where root is squashed.
@@ -106,7 +118,7 @@ impl Scan {
     fn with_reader(reader: Reader, top: FileId, levels: u32) -> Self {
         let unread = Vec::from_iter((levels > 0).then(|| Unread::new(top, 0, 0)));
         let (reader, (last_number, rounds, requests, pages)) = (reader.into(), Default::default());
-        Self { reader, levels, unread, last_number, rounds, requests, pages }
+        Self { reader, memory: None, levels, unread, last_number, rounds, requests, pages }
     }
 
     pub async fn next(&mut self) -> Option<Page> {
@@ -136,13 +148,22 @@ impl Scan {
     /// A split directory has a round to itself, or one shard's full page would waste the others' work.
     fn begin_round(&mut self) {
         let shards = self.reader.shards();
-        let whole = self.unread.iter().rev().take_while(|it| !it.cursor.stripes.is_split());
+        let is_whole = |it: &&Unread| !it.cursor.stripes.is_split() && it.snapshot.is_none();
+        let whole = self.unread.iter().rev().take_while(is_whole);
         let count = whole.take(MOST_DIRECTORIES.min(shards * DIRECTORIES_PER_SHARD)).count().max(1);
-        let dirs = Vec::from_iter(self.unread.drain(self.unread.len() - count..).rev());
-        let requests = shards.min(count * usize::from(dirs[0].cursor.stripes.count()));
+        let mut dirs = Vec::from_iter(self.unread.drain(self.unread.len() - count..).rev());
+        let requests = match dirs[0].snapshot {
+            Some(_) => MOST_REQUESTS / SNAPSHOTS_AT_ONCE,
+            None => shards.min(count * usize::from(dirs[0].cursor.stripes.count())),
+        };
         let reader = self.reader.clone();
         let round = async move {
-            let progress = reader.read(&Vec::from_iter(dirs.iter().map(|it| &it.cursor))).await;
+            let progress = match &mut dirs[..] {
+                [Unread { cursor, snapshot: Some(snapshot), .. }] => {
+                    vec![reader.read_snapshot(cursor, snapshot).await]
+                }
+                dirs => reader.read(&Vec::from_iter(dirs.iter().map(|it| &it.cursor))).await,
+            };
             (requests, dirs.into_iter().zip(progress).collect())
         };
         self.rounds.push(round.boxed());
@@ -151,6 +172,15 @@ impl Scan {
 
     fn advance(&mut self, mut dir: Unread, progress: Progress) {
         let (number, depth) = (dir.number, dir.depth + 1);
+        let is_partial = match &progress {
+            Progress::Retry(stripes) => stripes.is_split(),
+            progress => matches!(progress, Progress::Read { after: Some(_), .. }),
+        };
+        if let Some(memory) = self.memory.as_ref().filter(|_| is_partial && dir.snapshot.is_none())
+        {
+            dir.snapshot = Some(Snapshot::new(memory).into());
+            return self.unread.push(dir);
+        }
         let (names, after) = match progress {
             Progress::Retry(stripes) => {
                 dir.cursor.stripes = stripes;
@@ -180,7 +210,12 @@ impl Scan {
 
 impl Unread {
     fn new(dir: FileId, number: u64, depth: u32) -> Self {
-        Self { cursor: Cursor { dir, stripes: Stripes::ONE, after: None }, number, depth }
+        Self {
+            cursor: Cursor { dir, stripes: Stripes::ONE, after: None },
+            snapshot: None,
+            number,
+            depth,
+        }
     }
 }
 

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::{join_all, try_join_all};
-use shoal_client::Client;
-use shoal_proto::level::Level;
+use shoal_client::{Attributes, Client, Listing, ListingMemory};
 use shoal_proto::meta::{Answer, Listed, PAGE_ITEMS, Query};
 use shoal_proto::scan::{Cursor, ScanNames, StripePage};
-use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, Kind, Name, Rights, ShardId, Stripes};
+use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, Name, ShardId, Stripes};
 
-/// At level 3 each directory takes a request, and so many go to a shard at once.
-const GLANCES: usize = 4;
+/// How many names of a snapshot get their attributes at once.
+const SNAPSHOT_NAMES: usize = 16 * PAGE_ITEMS;
 
 /// What a round has done for one directory.
 #[derive(Debug, PartialEq)]
@@ -26,6 +25,19 @@ pub enum Progress {
 }
 
 type Answered = Result<StripePage, Errno>;
+
+/// A directory that is read from a listing. Its pages would each be of another instant, and a rename between two
+/// would hide a file or show it twice.
+pub struct Snapshot {
+    memory: ListingMemory,
+    listing: Option<Listing>,
+}
+
+impl Snapshot {
+    pub fn new(memory: &ListingMemory) -> Self {
+        Self { memory: memory.clone(), listing: None }
+    }
+}
 
 pub struct Reader {
     client: Client,
@@ -72,10 +84,6 @@ impl Reader {
     }
 
     async fn names(&self, shard: ShardId, cursors: Vec<Cursor>) -> Result<Vec<Answered>, Errno> {
-        if !self.client.map().has_level(Level::FOUR) {
-            let glances = cursors.into_iter().take(GLANCES).map(|it| self.glance(shard, it));
-            return Ok(join_all(glances).await);
-        }
         let Self { with_attrs, is_inspection, .. } = *self;
         let query = Query::ScanNames(ScanNames { cursors, with_attrs, is_inspection });
         match self.client.query(shard, &self.caller, query).await? {
@@ -84,12 +92,44 @@ impl Reader {
         }
     }
 
-    /// What level 3 has in place of [`Query::ScanNames`].
-    async fn glance(&self, shard: ShardId, Cursor { dir, after, .. }: Cursor) -> Answered {
-        let answer = self.client.query(shard, &self.caller, Query::Glance { dir, after }).await?;
-        let Answer::Page(page) = answer else { return Err(Errno::Io) };
-        page.dir.access.check(Kind::Directory, &self.caller, Rights::EXECUTE)?;
-        Ok(StripePage { stripes: page.dir.stripes, names: page.names, is_last: page.is_last })
+    /// The next names of a snapshot of the cursor's directory, which the first call takes.
+    pub async fn read_snapshot(&self, cursor: &Cursor, snapshot: &mut Snapshot) -> Progress {
+        let mut round = match self.next_names(cursor.dir, snapshot).await {
+            Ok(names) => {
+                let after = names.get(SNAPSHOT_NAMES - 1).map(|it| it.name.clone());
+                [Progress::Read { names, after }]
+            }
+            Err(errno) => return Progress::Failed(errno),
+        };
+        if self.with_attrs {
+            self.complete(&[cursor], &mut round).await;
+        }
+        let [progress] = round;
+        progress
+    }
+
+    async fn next_names(&self, dir: FileId, snapshot: &mut Snapshot) -> Result<Vec<Listed>, Errno> {
+        let (Self { client, caller, .. }, mut names) = (self, Vec::new());
+        let listing = match &mut snapshot.listing {
+            Some(listing) => listing,
+            none => {
+                match client.list_within(&snapshot.memory, caller, dir, Attributes::Ignored).await {
+                    // It has been removed, and so was empty.
+                    Err(Errno::NotFound | Errno::Stale)
+                        if self.attrs(vec![(dir.shard(), dir)]).await?.is_empty() =>
+                    {
+                        return Ok(names);
+                    }
+                    listing => none.insert(listing?),
+                }
+            }
+        };
+        while names.len() < SNAPSHOT_NAMES
+            && let Some(listed) = listing.next().await?
+        {
+            names.push(listed);
+        }
+        Ok(names)
     }
 
     /// Gives every name its attributes, and leaves out those that have gone since.
@@ -155,12 +195,10 @@ impl Reader {
     async fn attrs(&self, mut wanted: Vec<(ShardId, FileId)>) -> Result<Vec<Attr>, Errno> {
         wanted.sort_unstable();
         wanted.dedup();
-        let is_level_4 = self.client.map().has_level(Level::FOUR);
-        let query = if is_level_4 { Query::ScanInodes } else { Query::Attrs };
         let mut requests = Vec::new();
         for page in wanted.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(PAGE_ITEMS)) {
             let files = page.iter().map(|(_, file)| *file).collect();
-            requests.push(self.client.query(page[0].0, &self.caller, query(files)));
+            requests.push(self.client.query(page[0].0, &self.caller, Query::ScanInodes(files)));
         }
         let mut all = Vec::new();
         for answer in try_join_all(requests).await? {
@@ -197,7 +235,7 @@ fn merge(asked: Stripes, pages: Vec<Option<Answered>>) -> Progress {
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::Entry;
+    use shoal_proto::{Entry, Kind};
 
     use super::*;
 

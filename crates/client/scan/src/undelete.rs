@@ -67,12 +67,29 @@ struct Directory {
     /// The removed directories from there down to this one.
     way: Vec<Arc<Removed>>,
     /// Under which its deletions are stored, the latest first. It takes in the files of removed directories of its name.
-    ids: Vec<FileId>,
+    ids: Vec<Incarnation>,
     /// Empty, or with a slash at its end.
     path: Vec<u8>,
     depth: usize,
     is_unsearchable: AtomicBool,
     _charge: Option<Charge>,
+}
+
+/// One of the directories that have had a name.
+struct Incarnation {
+    id: FileId,
+    /// A directory that is minted after this id was made after this one's removal.
+    last_id: Option<FileId>,
+}
+
+impl Incarnation {
+    fn live(id: FileId) -> Self {
+        Self { id, last_id: None }
+    }
+
+    fn removed(deletion: &Deletion) -> Self {
+        Self { id: deletion.entry.file, last_id: deletion.filing.and_then(|it| it.last_id) }
+    }
 }
 
 /// A removed directory. It comes back if it is wanted itself, or else once something in it is.
@@ -106,8 +123,8 @@ impl Undelete {
         let (client, caller, memory) = (client.clone(), caller.clone(), memory.clone());
         let (began, untold) = (client.session().env().now(), Mutex::default());
         let (way, path, depth, is_unsearchable, _charge) = Default::default();
-        let top =
-            Directory { base: dir, way, ids: vec![dir], path, depth, is_unsearchable, _charge };
+        let ids = vec![Incarnation::live(dir)];
+        let top = Directory { base: dir, way, ids, path, depth, is_unsearchable, _charge };
         Self {
             run: Run { client, caller, memory, wanted, began, untold },
             unsearched: vec![(top.into(), None)],
@@ -194,7 +211,7 @@ impl Run {
             Vec::from_iter(deletions.iter().filter(|it| it.entry.kind == Kind::Directory));
         let mut found = Vec::new();
         if let Some(live) = self.live_directory(candidate, !removed.is_empty()).await? {
-            let mut ids = vec![live];
+            let mut ids = vec![Incarnation::live(live)];
             if !removed.is_empty()
                 && let Some(access) =
                     unless_out_of_reach(self.client.directory_access(&self.caller, live).await)?
@@ -207,7 +224,7 @@ impl Run {
         removed.sort_by_key(|it| Some(*it) != latest);
         while !removed.is_empty() {
             let deletion = removed.remove(0);
-            let mut ids = vec![deletion.entry.file];
+            let mut ids = vec![Incarnation::removed(deletion)];
             ids.extend(take_merged(&mut removed, &deletion.access));
             let last = Arc::new(Removed {
                 deletion: deletion.clone(),
@@ -237,7 +254,7 @@ impl Run {
         parent: &Directory,
         path: &[u8],
         (base, way): (FileId, Vec<Arc<Removed>>),
-        ids: Vec<FileId>,
+        ids: Vec<Incarnation>,
     ) -> Result<Directory, Errno> {
         let bytes = ITEM_BYTES + path.len() + size_of_val(&way[..]) + size_of_val(&ids[..]);
         let _charge = Some(self.memory.charge(bytes)?);
@@ -318,10 +335,10 @@ impl Run {
     }
 }
 
-/// Takes out the removed directories whose files one with this `access` may have, and returns their ids.
-fn take_merged(removed: &mut Vec<&Deletion>, access: &Access) -> Vec<FileId> {
+/// Takes out the removed directories whose files one with this `access` may have.
+fn take_merged(removed: &mut Vec<&Deletion>, access: &Access) -> Vec<Incarnation> {
     let merged = removed.extract_if(.., |it| is_as_private(access, &it.access));
-    merged.map(|it| it.entry.file).collect()
+    merged.map(Incarnation::removed).collect()
 }
 
 /// Whether a `new` directory lets in nobody whom the `old` one kept out. Else anybody could make a directory under

@@ -154,11 +154,12 @@ impl User {
         proofs.truncate(PROOFS);
     }
 
-    /// Each [`Self::note_writable_mount`] lets one call pass.
+    /// Each [`Self::note_writable_mount`] lets one call pass. A command of release 0.4 makes none, and takes
+    /// this error to mean that it needs a mount of its own release.
     pub(crate) fn check_writable_mount(&self, thread: u32, file: FileId) -> Result<(), Errno> {
         let mut proofs = self.proofs.lock();
         let found = proofs.iter().position(|&it| it == (thread, file));
-        found.and_then(|at| proofs.remove(at)).map(drop).ok_or(Errno::NotPermitted)
+        found.and_then(|at| proofs.remove(at)).map(drop).ok_or(Errno::Unsupported)
     }
 
     pub(crate) fn charge_handle(&self) -> Result<Charge, Errno> {

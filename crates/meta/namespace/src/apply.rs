@@ -122,6 +122,10 @@ impl Namespace {
         self.header?.retention_clock
     }
 
+    pub fn retention_began(&self) -> Option<Timestamp> {
+        self.header?.retention_began
+    }
+
     /// Whether a [`Record::FloorLinks`] has applied.
     pub fn floors_links(&self) -> bool {
         self.header.unwrap_or_default().floors_links
@@ -264,7 +268,10 @@ impl Writer<'_> {
             Record::Undelegate(old) => old.into_iter().for_each(|it| self.undelegate(it, &[])),
             Record::ExpireDeletions(ids) => ids.into_iter().for_each(|id| self.expire(id)),
             Record::GiveWay(ids) => ids.into_iter().for_each(|id| self.give_way(id)),
-            Record::RetentionClock(reading) => self.header.retention_clock = Some(reading),
+            Record::RetentionClock(reading) => {
+                self.header.retention_clock = Some(reading);
+                self.header.retention_began.get_or_insert(reading);
+            }
             Record::ReleaseRetained => {
                 self.discards.overwritten.extend(self.shard.backups.release(self.store))
             }
@@ -412,6 +419,7 @@ impl Writer<'_> {
                 if inode.attr.links == 0 { self.make_unnamed(inode) } else { self.make(inode) }
             }
             Step::Link(file) => self.add_link(file, None),
+            Step::Purged { file, since } => self.note_purged(file, since),
             Step::Keep(keep) => self.keep(keep),
             Step::Succeed { old, heir } => self.succeed(old, heir),
             Step::Restore { id, project, .. } => self.restore(id, project),
@@ -480,6 +488,12 @@ impl Writer<'_> {
         if attr.is_some_and(|attr| attr.links == 0) {
             self.begin_grace(file);
         }
+    }
+
+    fn note_purged(&mut self, file: FileId, since: Timestamp) {
+        let Some(inode) = self.view().inode(file).filter(|it| it.attr.links > 0) else { return };
+        PURGED.put(self.store, &file, &(since, inode.attr.clone()));
+        INODES.put(self.store, &file, &Inode { has_extras: true, ..inode });
     }
 
     fn set_parent(&mut self, file: FileId, parent: Option<FileId>) {

@@ -16,6 +16,7 @@ use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, SessionId, Str
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
+use crate::tables::PURGED;
 use crate::{
     BackupStep, Backups, Delegate, Fact, Keep, Probe, Registration, View, Writers, content,
 };
@@ -146,6 +147,11 @@ pub enum Step {
     },
     /// From level 5 on. Sets [`Attr::has_fixed_width`].
     FixWidth(FileId),
+    /// From level 5 on. Follows a purge's unlink, so that the change time which that has moved spares no other name.
+    Purged {
+        file: FileId,
+        since: Timestamp,
+    },
 }
 
 /// What only `fsck --repair` does.
@@ -297,8 +303,10 @@ impl Step {
                 Ok(locks.check_handed_back((*file, *session, *generation), held)?)
             }
             Self::Idle { file, since } => {
-                let Attr { accessed, modified, changed, .. } = existing(file)?;
-                let is_old = accessed.max(modified).max(changed) < *since;
+                let attr = existing(file)?;
+                let is_as_purged = |(idle_since, left)| idle_since <= *since && left == attr;
+                let is_old = attr.accessed.max(attr.modified).max(attr.changed) < *since
+                    || PURGED.get(view.0, file).is_some_and(is_as_purged);
                 is_old.then_some(()).ok_or(Errno::Busy.into())
             }
             Self::Restore { id, file, .. } => {
@@ -312,6 +320,7 @@ impl Step {
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Keep(_)
+            | Self::Purged { .. }
             | Self::Succeed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }

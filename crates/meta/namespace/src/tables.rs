@@ -104,6 +104,10 @@ pub const HEIRS: Table<FileId, FileId> = Table::new(b'I');
 /// The same the other way round.
 pub const FOREBEARS: Table<FileId, FileId> = Table::new(b'F');
 
+/// From level 5 on. Each file that a purge has left other names: a time since which nobody had used it, and its
+/// attributes after that removal.
+pub const PURGED: Table<FileId, (shoal_proto::Timestamp, Attr)> = Table::new(b'G');
+
 /// The last change in each slot of each session, and what came of it.
 pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
 /// Transactions that this shard has voted for, until it knows their outcome.
@@ -129,9 +133,17 @@ pub struct Header {
     pub retention_clock: Option<shoal_proto::Timestamp>,
     #[serde(skip)]
     pub floors_links: bool,
+    /// The first logged reading of the `retention_clock`.
+    #[serde(skip)]
+    pub retention_began: Option<shoal_proto::Timestamp>,
 }
 
-shoal_proto::optional_fields!(Header { last_deletion, retention_clock, floors_links });
+shoal_proto::optional_fields!(Header {
+    last_deletion,
+    retention_clock,
+    floors_links,
+    retention_began
+});
 
 /// What is left to reclaim of a file.
 #[derive(Debug, Serialize, Deserialize)]
@@ -350,6 +362,7 @@ fn it_is_encoded_as_listed() {
     check(KEPT_NAMES);
     check(HEIRS);
     check(FOREBEARS);
+    check(PURGED);
     check(REPLIES);
     check(PREPARED);
     check(DECISIONS);

@@ -121,11 +121,12 @@ impl View<'_> {
         }
     }
 
-    /// One page of deletions, and the first that it has no room for.
+    /// One page of deletions, and the first that it has no room for. `now` is by the retention clock.
     pub fn deletions(
         self,
         find: &FindDeletions,
         now: Timestamp,
+        wall: Timestamp,
     ) -> (Vec<Deletion>, Option<DeletionId>) {
         let (mut page, mut first_serial) = (Vec::<Deletion>::new(), find.first_serial);
         for dir in &find.dirs {
@@ -140,6 +141,7 @@ impl View<'_> {
         let next = page.drain(PAGE_ITEMS.min(page.len())..).next().map(|it| it.id);
         page.retain_mut(|deletion| {
             let (entry, filing, date) = (deletion.entry, deletion.filing, deletion.date());
+            let now = if deletion.kept_from.is_some() { now } else { wall };
             if !find.knows_level_5 {
                 (deletion.filing, deletion.kept_from) = (None, None);
             } else if entry.kind == Kind::Directory {
@@ -168,6 +170,19 @@ impl View<'_> {
         });
         let next = objects.drain(limit.min(objects.len())..).next().map(|it| it.id);
         (objects, next)
+    }
+
+    /// `time`, or a later one if a deletion's date is after that.
+    pub fn after_all_deletions(self, mut time: Timestamp) -> Timestamp {
+        let (id, end) = (DeletionId { dir: FileId::ROOT, serial: u64::MAX }, time + Duration::MAX);
+        for (project, _) in self.expiry_times() {
+            // A table can only be read forwards.
+            let mut stride = Duration::from_secs(1);
+            while let [(_, later)] = self.oldest_deletions(project, Some((id, time)), end, 1)[..] {
+                (time, stride) = (later + stride, stride.saturating_mul(2));
+            }
+        }
+        time
     }
 
     /// Up to `limit` of a project's deletions before `end`, the oldest first, beginning at `first`.

@@ -89,8 +89,8 @@ impl Footprint {
                 self.claims.push((Subject::Node(file), Shared));
                 self.spoil([Inode(file)]);
             }
-            // It comes with the step that takes the name away.
-            Step::Keep(_) => {}
+            // These come with the step that takes the name away.
+            Step::Keep(_) | Step::Purged { .. } => {}
             // It comes with the step that restores the directory.
             Step::Succeed { .. } => {}
             Step::Restore { file, .. } => self.take_whole(file),

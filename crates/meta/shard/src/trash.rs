@@ -6,6 +6,7 @@ mod clock;
 mod ranks;
 mod search;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_namespace::{Dated, Namespace, Record, Step, View};
@@ -33,6 +34,8 @@ pub struct Trash {
     pub ranks: Ranks,
     /// Runs from level 5 on, once a project keeps deleted files.
     clock: Option<RetentionClock>,
+    /// Until then: this leader's wall clock, as it was first read after its last jump.
+    wall_clock: Option<RetentionClock>,
     next_look: Time,
     /// The end of the log after the records of the last look. The next look waits for those.
     logged_at: u64,
@@ -58,6 +61,7 @@ impl Trash {
         Self {
             ranks: Ranks::default(),
             clock: namespace.retention_clock().map(|it| RetentionClock::new(it, now)),
+            wall_clock: None,
             next_look: now,
             logged_at: 0,
             cursors: HashMap::default(),
@@ -81,13 +85,21 @@ impl Trash {
     }
 
     /// Up to a page of the deletions whose retention time is over.
-    fn take_expired(&mut self, view: View<'_>, time: Timestamp) -> Vec<Dated> {
+    fn take_expired(
+        &mut self,
+        view: View<'_>,
+        time: Timestamp,
+        counted: Range<Timestamp>,
+    ) -> Vec<Dated> {
         // Below level 5 the clock may have been set back.
         self.cursors.retain(|_, (_, deleted_at)| *deleted_at <= time);
         let mut due = Vec::new();
         for (project, retention) in view.expiry_times() {
             if due.len() == PAGE_ITEMS {
                 break;
+            }
+            if counted.end < counted.start + retention {
+                continue;
             }
             let (first, room) = (self.cursors.get(&project).copied(), PAGE_ITEMS - due.len());
             let oldest = view.oldest_deletions(project, first, time - retention, room);
@@ -100,7 +112,7 @@ impl Trash {
 
 impl Turn<'_, '_> {
     pub fn expire_deletions(&mut self) {
-        self.start_retention_clock();
+        self.wind_clocks();
         let (now, time) = (self.cx.now, self.retention_time());
         let (trash, log) = (&mut self.leader.trash, &self.leader.log);
         trash.short_since.take_if(|_| !self.cx.is_short_of_space);
@@ -114,8 +126,9 @@ impl Turn<'_, '_> {
         self.hasten_reaping();
         self.save_retention_clock();
 
+        let counted = self.counted_time();
         let (view, trash) = (View(self.cx.store), &mut self.leader.trash);
-        let mut due = trash.take_expired(view, time);
+        let mut due = trash.take_expired(view, time, counted);
         let expired = due.len();
         let has_more = due.len() == PAGE_ITEMS
             || trash.search.as_mut().is_some_and(|it| it.advance(view, (now, time), &mut due));
@@ -266,7 +279,7 @@ impl Turn<'_, '_> {
                 }
             }
         }
-        let (page, next) = self.view().deletions(find, self.retention_time());
+        let (page, next) = self.view().deletions(find, self.retention_time(), self.cx.wall);
         Ok(Answer::Deletions { page, next })
     }
 }

@@ -26,16 +26,17 @@ struct Search<'a> {
 }
 
 pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
-    let forebears = forebears(run, dirs.iter().flat_map(|(dir, _)| &dir.ids)).await?;
+    let heirs = Vec::from_iter(dirs.iter().flat_map(|(dir, _)| &dir.ids).map(|it| it.id));
+    let forebears = forebears(run, heirs.iter()).await?;
     let (mut ids, mut places) = (Vec::new(), HashMap::default());
     for (place, (dir, _)) in dirs.iter().enumerate() {
-        let lines = dir
-            .ids
-            .iter()
-            .flat_map(|id| std::iter::once(id).chain(forebears.get(id).into_iter().flatten()));
-        let first_ids =
-            dir.ids.iter().map(|id| *forebears.get(id).and_then(|it| it.last()).unwrap_or(id));
-        let is_in_order = first_ids.is_sorted_by(|later, earlier| later.is_minted_after(*earlier));
+        let earlier_ids = |id| forebears.get(id).into_iter().flatten();
+        let lines =
+            dir.ids.iter().flat_map(|it| std::iter::once(&it.id).chain(earlier_ids(&it.id)));
+        let is_in_order = dir.ids.is_sorted_by(|later, earlier| {
+            let first_id = earlier_ids(&later.id).next_back().unwrap_or(&later.id);
+            earlier.last_id.is_some_and(|it| first_id.is_minted_after(it))
+        });
         for (age, id) in lines.enumerate() {
             places.entry(*id).or_insert_with(|| {
                 ids.push(*id);

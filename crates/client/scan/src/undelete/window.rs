@@ -19,8 +19,8 @@ const MOST_STEPS: usize = 128;
 /// A directory's place among those that are searched, and a name in it.
 pub type Key = (usize, Name);
 
-/// Of a directory's id among all that have had its name, where the latest has 0. `None` if renames may have
-/// changed their order, which no log tells.
+/// Of a directory's id among all that have had its name, where the latest has 0. `None` if two of them may have
+/// existed at once. No log then orders their deletions.
 pub type Age = Option<usize>;
 
 /// What is known of one name.
@@ -145,7 +145,7 @@ fn the_latest_file_of_a_name_is_told_by_its_rank_and_not_by_a_clock() {
         project: 0,
         deleted_by: 0,
         deleted_at: Timestamp { seconds, nanos: 0 },
-        filing: rank.map(|rank| Filing { project: 0, rank }),
+        filing: rank.map(|rank| Filing { project: 0, rank, last_id: None }),
         is_only_a_way: false,
         kept_from: None,
         has_given_way: false,

@@ -120,7 +120,8 @@ impl Directories {
         if !self.sb.processes.has_nothing_covered(thread, user.is_trusted()).await {
             return Err(Errno::Unsupported);
         }
-        let scan = Scan::new(&self.sb.client, &caller, directory.dir, options);
+        let scan =
+            Scan::new(&self.sb.client, &caller, user.listing_memory(), directory.dir, options);
         *directory.scan.lock().await = Some(Feed::start(scan, user.listing_memory().clone())?);
         Ok(())
     }

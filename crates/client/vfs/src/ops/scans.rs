@@ -1,6 +1,7 @@
 //! Runs scans for `shoal du`, `find`, `rm` and `purge`, with their callers' rights.
 
 use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use shoal_client::ListingMemory;
 use shoal_proto::Errno;
 use shoal_scan::Scan;
@@ -14,12 +15,12 @@ const RUNS_AHEAD: usize = 8;
 
 /// A scan's framed pages. It ends when this is dropped.
 pub struct Feed {
-    runs: mpsc::Receiver<Result<Bytes, Errno>>,
+    runs: BoxStream<'static, Result<Bytes, Errno>>,
     unread: Bytes,
 }
 
 /// Takes the runs of a [`Feed`].
-pub type Reader = mpsc::Sender<Result<Bytes, Errno>>;
+type Reader = mpsc::Sender<Result<Bytes, Errno>>;
 
 async fn feed(mut scan: Scan, memory: &ListingMemory, reader: &Reader) -> Result<(), Errno> {
     loop {
@@ -39,28 +40,24 @@ impl Feed {
     /// A caller who has no memory for a scan can still go through the kernel.
     pub fn start(scan: Scan, memory: ListingMemory) -> Result<Self, Errno> {
         memory.charge(ROUND_BYTES)?;
-        Ok(Self::spawn(|reader| async move { feed(scan, &memory, &reader).await }))
-    }
-
-    /// Runs `work`, whose failure comes after all that it has sent.
-    pub fn spawn<F>(work: impl FnOnce(Reader) -> F) -> Self
-    where
-        F: Future<Output = Result<(), Errno>> + Send + 'static,
-    {
-        let (sender, runs) = mpsc::channel(RUNS_AHEAD);
-        let work = work(sender.clone());
+        let (reader, mut runs) = mpsc::channel(RUNS_AHEAD);
         tokio::spawn(async move {
-            if let Err(errno) = work.await {
-                let _unless_closed = sender.send(Err(errno)).await;
+            if let Err(errno) = feed(scan, &memory, &reader).await {
+                let _unless_closed = reader.send(Err(errno)).await;
             }
         });
-        Self { runs, unread: Bytes::new() }
+        Ok(Self::of(stream::poll_fn(move |cx| runs.poll_recv(cx))))
+    }
+
+    /// None of the `runs` may be empty.
+    pub fn of(runs: impl Stream<Item = Result<Bytes, Errno>> + Send + 'static) -> Self {
+        Self { runs: runs.fuse().boxed(), unread: Bytes::new() }
     }
 
     /// Empty at the end.
     pub async fn read(&mut self) -> Result<Bytes, Errno> {
         if self.unread.is_empty() {
-            self.unread = self.runs.recv().await.transpose()?.unwrap_or_default();
+            self.unread = self.runs.next().await.transpose()?.unwrap_or_default();
         }
         Ok(self.unread.split_to(self.unread.len().min(READ_BYTES)))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_proto::level::Level;
+use futures_util::stream;
 use shoal_proto::{Errno, FileId};
 use shoal_scan::ioctl::frame_into;
 use shoal_scan::undelete::{Undelete, Wanted};
@@ -14,7 +14,7 @@ use crate::request::Request;
 use crate::superblock::Superblock;
 use crate::types::Thread;
 
-/// The work ends when the feed is dropped.
+/// The work goes on only while the feed is read, so nothing comes back after a killed command has ended.
 pub(super) async fn begin(
     sb: &Superblock,
     fence: Arc<Fence>,
@@ -23,9 +23,6 @@ pub(super) async fn begin(
     wanted: Wanted,
 ) -> Result<Feed, Errno> {
     let request = Request::begin(sb, thread).await?;
-    if !sb.client.map().has_level(Level::FOUR) {
-        return Err(Errno::Unsupported);
-    }
     // The kernel checks none of these for an `ioctl`.
     let powers = [Capability::Administer, Capability::OverrideModes, Capability::ActAsOwner];
     if powers.into_iter().any(|it| request.is_confined_root(it)) {
@@ -39,17 +36,15 @@ pub(super) async fn begin(
     {
         return Err(Errno::Denied);
     }
-    let mut run = Undelete::new(&sb.client, &request.caller, user.listing_memory(), dir, wanted);
-    Ok(Feed::spawn(|reader| async move {
-        while !reader.is_closed()
-            && let Some(outcomes) = fence.change(thread.id, run.next()).await?
-        {
-            let mut frames = Vec::new();
+    let run = Undelete::new(&sb.client, &request.caller, user.listing_memory(), dir, wanted);
+    Ok(Feed::of(stream::try_unfold((run, fence), move |(mut run, fence)| async move {
+        let mut frames = Vec::new();
+        while frames.is_empty() {
+            let Some(outcomes) = fence.change(thread.id, run.next()).await? else {
+                return Ok(None);
+            };
             outcomes.iter().for_each(|it| frame_into(it, &mut frames));
-            if !frames.is_empty() {
-                let _unless_closed = reader.send(Ok(frames.into())).await;
-            }
         }
-        Ok(())
-    }))
+        Ok(Some((frames.into(), (run, fence))))
+    })))
 }

@@ -66,6 +66,9 @@ impl Writer<'_> {
         INODES.delete(self.store, &file);
         if inode.has_extras {
             XATTRS.delete(self.store, &file);
+            if PURGED.get(self.store, &file).is_some() {
+                PURGED.delete(self.store, &file);
+            }
             inode.dropped.insert(0..size / SEGMENT_BYTES + 1, version + 1);
             self.dismantle(inode, SessionId(0));
         } else if stored > 0 {

@@ -173,9 +173,12 @@ impl Planner<'_> {
                 (file.shard(), Step::Idle { file, since })
             }
         });
-        if let Expiry::Remove { .. } = expiry {
+        if let Expiry::Remove { since } = expiry {
             self.steps.push((file.shard(), Step::Unlink(file)));
             self.keep(&place)?;
+            if self.setting.level >= Level::FIVE {
+                self.steps.push((file.shard(), Step::Purged { file, since }));
+            }
             self.bind(&place, None);
         }
         Ok(Outcome::Done)

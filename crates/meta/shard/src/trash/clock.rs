@@ -3,7 +3,11 @@
 //! Invariant: it never counts more time than has passed. A wall clock that is ahead, or that is set right after it
 //! was behind, would end the time of kept files at once. So a leader adds only what its monotonic clock has
 //! counted to the last reading in the log, and the time without a leader counts for nothing.
+//!
+//! Level 4 dates deletions by wall clocks, and nothing tells whether those were right. So no deletion expires before
+//! a whole retention time has been [counted](Turn::counted_time).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_namespace::Record;
@@ -16,6 +20,9 @@ use crate::log::Clocks;
 /// An idle shard logs a reading this often, so a failover lengthens the time of its kept files by about that much.
 const LOGGING_PERIOD: Duration = Duration::from_secs(10);
 
+/// A wall clock that is so far off the monotonic one has been set.
+const JUMP: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy)]
 pub struct RetentionClock {
     reading: Timestamp,
@@ -26,6 +33,10 @@ impl RetentionClock {
     pub fn new(reading: Timestamp, now: Time) -> Self {
         Self { reading, read_at: now }
     }
+
+    fn read(self, now: Time) -> Timestamp {
+        self.reading + (now - self.read_at)
+    }
 }
 
 impl Turn<'_, '_> {
@@ -34,7 +45,7 @@ impl Turn<'_, '_> {
     }
 
     fn read_retention_clock(&self) -> Option<Timestamp> {
-        self.leader.trash.clock.map(|it| it.reading + (self.cx.now - it.read_at))
+        self.leader.trash.clock.map(|it| it.read(self.cx.now))
     }
 
     /// The present, as deletions are dated.
@@ -42,13 +53,28 @@ impl Turn<'_, '_> {
         self.read_retention_clock().unwrap_or(self.cx.wall)
     }
 
-    /// The clock starts from the wall clock, by which the deletions of level 4 are dated.
-    pub(super) fn start_retention_clock(&mut self) {
+    /// For how long the clock that dates deletions is known to have run without a jump.
+    pub(super) fn counted_time(&self) -> Range<Timestamp> {
+        let trash = &self.leader.trash;
+        let (clock, began) = (trash.clock.or(trash.wall_clock), self.namespace.retention_began());
+        clock.map_or_else(Range::default, |it| began.unwrap_or(it.reading)..it.read(self.cx.now))
+    }
+
+    /// The retention clock starts after all dates of level 4, so that deletions stay in their order.
+    pub(super) fn wind_clocks(&mut self) {
+        let (now, wall) = (self.cx.now, self.cx.wall);
+        if self.leader.trash.clock.is_some() {
+            return;
+        }
         if self.config.level >= Level::FIVE
             && !self.namespace.ledger().longest_retention().is_zero()
         {
-            self.leader.trash.clock.get_or_insert(RetentionClock::new(self.cx.wall, self.cx.now));
+            let reading = self.view().after_all_deletions(wall);
+            self.leader.trash.clock = Some(RetentionClock::new(reading, now));
         }
+        let watched = &mut self.leader.trash.wall_clock;
+        watched.take_if(|it| !(wall - JUMP..wall + JUMP).contains(&it.read(now)));
+        watched.get_or_insert(RetentionClock::new(wall, now));
     }
 
     /// Any entry carries a reading, so one that does nothing else will do.

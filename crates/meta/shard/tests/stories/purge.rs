@@ -136,3 +136,24 @@ fn a_rehearsal_spares_an_immutable_file_as_the_purge_does() {
         }
     });
 }
+
+#[test]
+fn the_removal_of_one_name_spares_no_other_unless_the_file_has_changed_since() {
+    for is_changed in [false, true] {
+        wherever_the_file_is(|world, file| {
+            world.change(Change::Link { dir: ROOT, name: name("link"), file }).unwrap();
+            let since = world.view(file.shard()).attr(file).unwrap().changed + READER_GRACE / 2;
+            let expiry = Expiry::Remove { since };
+            world.pass(READER_GRACE);
+            world.change(Change::Expire { dir: ROOT, name: name("link"), expiry }).unwrap();
+            assert_spared(world, Expiry::Remove { since: since - READER_GRACE });
+            if is_changed {
+                let set = SetAttr { mode: Some(0o600), ..SetAttr::default() };
+                world.change(Change::SetAttr { file, set, capability: None }).unwrap();
+                assert_spared(world, expiry);
+            } else {
+                world.change(expire(expiry)).unwrap();
+            }
+        });
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::full_disks::FullDisks;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
@@ -225,6 +226,35 @@ fn a_wrong_wall_clock_neither_shortens_nor_lengthens_the_time_of_kept_files() {
         world.pass(retention / 3);
     }
     assert_eq!(world.view(shard).oldest_deletions(0, None, Timestamp::default() + 9 * YEAR, 9), []);
+}
+
+#[test]
+fn files_that_level_4_has_kept_get_their_whole_time_whatever_the_wall_clock_says() {
+    let (shard, retention) = (ShardId(0), Duration::from_secs(120));
+    for years in [[0, 1, 1], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, 1, 0]] {
+        for is_switched in [false, true] {
+            let mut world = World::at_level(Level::FOUR, 1, 1);
+            let hard = SetLimit::hard(Account::Project(0), None, None);
+            let keep = SetLimit { retention: Some(retention), ..hard };
+            world.change(Change::SetLimit(keep)).unwrap();
+            world.wall_lead = years[0] * YEAR;
+            world.pass(retention * 2);
+            let file = discard(&mut world, ROOT, "file");
+            world.wall_lead = years[1] * YEAR;
+            world.pass(2 * TRASH_PERIOD);
+            world.wall_lead = years[2] * YEAR;
+            if is_switched {
+                world.tell_of_shards(shard, 1);
+                world.pass(2 * TRASH_PERIOD);
+            }
+            world.fail_over(shard);
+            world.pass(retention - 10 * TRASH_PERIOD);
+            assert!(is_there(&world, file), "{years:?}, {is_switched}");
+            world.pass(20 * TRASH_PERIOD);
+            let is_dated_ahead = !is_switched && years[0] > years[2];
+            assert_eq!(is_there(&world, file), is_dated_ahead, "{years:?}, {is_switched}");
+        }
+    }
 }
 
 #[test]

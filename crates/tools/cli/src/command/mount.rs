@@ -1,5 +1,6 @@
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
+use std::mem::{discriminant, forget};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -10,7 +11,7 @@ use futures_util::FutureExt;
 use nix::sys::signal::{SigHandler, Signal};
 use shoal_client::Client;
 use shoal_config::ClientConfig;
-use shoal_fuse::{Mount, MountOption, Options, Runtimes};
+use shoal_fuse::{BRIEFEST_CACHE, Mount, MountOption, Options, Runtimes, UNLISTED_XATTR};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -35,6 +36,10 @@ pub struct Args {
     /// In /etc/fstab and to mount(8), say allow_suid and allow_dev: it drops suid and dev.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,
+    /// For mount.shoal: mount nothing, and fail if the mount that is there differs in an option that the
+    /// kernel's table omits.
+    #[arg(long, hide = true)]
+    compare: bool,
 }
 
 const EXAMPLES: &str = "\
@@ -115,6 +120,37 @@ impl Args {
         })
     }
 
+    /// Only `kernel_cache` changes what programs see, so the others count only where they are given.
+    fn compare(&self) -> anyhow::Result<()> {
+        let shown = match xattr::get_deref(&self.mountpoint, UNLISTED_XATTR) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                eprintln!(
+                    "shoal: a mount of release 0.4 does not tell whether it has kernel_cache"
+                );
+                return Ok(());
+            }
+            shown => String::from_utf8(shown?.unwrap_or_default())?,
+        };
+        let cache = self.mount_options().vfs.kernel_cache;
+        let may_imply_cache =
+            cache.is_zero() && self.options.contains(&Setting::Flag(MountOption::RO));
+        for text in shown.split(',') {
+            let is_as_asked = match text.parse() {
+                Ok(Setting::KernelCache(span)) => {
+                    span == cache || may_imply_cache && span == BRIEFEST_CACHE
+                }
+                Ok(found) => {
+                    let asked =
+                        self.options.iter().rfind(|it| discriminant(*it) == discriminant(&found));
+                    asked.is_none_or(|it| *it == found)
+                }
+                Err(_of_a_later_release) => true,
+            };
+            ensure!(is_as_asked, "the mount has {text}; to change that, unmount and mount again");
+        }
+        Ok(())
+    }
+
     fn mount(&self, runtimes: &Runtimes, mountpoint: &Path) -> anyhow::Result<Mount> {
         let mount = Mount::new(runtimes.clone(), mountpoint, self.mount_options());
         let mountpoint = mountpoint.display();
@@ -127,6 +163,9 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.compare {
+        return args.compare();
+    }
     let config = ClientConfig::load(&args.config)?;
     config.metrics.map_or(Ok(()), crate::metrics::serve)?;
     let start = |name, threads| {
@@ -140,9 +179,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (runtime, pool) = (start("names", 1)?, start("bytes", args.mount_options().threads)?);
     let runtimes = Runtimes { names: runtime.handle().clone(), bytes: pool.handle().clone() };
     let result = runtime.block_on(serve(&args, &config, runtimes));
-    // A thread may be reading `/proc` for a process that waits for us to be gone.
-    runtime.shutdown_background();
-    pool.shutdown_background();
+    // They end with the process. The kernel's requests are taken until then, and would panic without a runtime. Nor
+    // can we wait: a thread may be reading `/proc` for a process that waits for us to be gone.
+    forget((runtime, pool));
     result
 }
 

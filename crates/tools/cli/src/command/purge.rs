@@ -1,5 +1,6 @@
+mod record;
+
 use std::fmt;
-use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
@@ -11,13 +12,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
-use shoal_bypass::message::Removal;
 use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Attr, Kind, Timestamp};
+use shoal_proto::{Attr, HashMap, Kind, Timestamp};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
+use self::record::Record;
 use crate::output::{Output, printed, progress_to};
 use crate::reach;
 use crate::tree::{self, Batch, Facts, Held, Item, Options, Outcome, Remover, escaped};
@@ -39,7 +40,8 @@ pub struct Args {
     /// Tell what would go, and remove nothing.
     #[arg(short = 'n', long)]
     dry_run: bool,
-    /// Add the paths to this file, and do not print them.
+    /// Add each path to this file just before its removal, and do not print it. If the file stays after all,
+    /// a later line says `# stays: PATH`.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     /// A directory on a mount.
@@ -77,15 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cutoff = Cutoff::new(SystemTime::now(), args.older_than, args.even_if_read)?;
     let tree = Held::open(&args.path).with_context(|| args.path.display().to_string())?;
     ensure!(tree.top.is_directory(), "{} is no directory", args.path.display());
-    let mut record: BufWriter<Box<dyn Write>> = BufWriter::new(match &args.record {
-        Some(path) => {
-            let file = File::options().append(true).create(true).open(path);
-            Box::new(file.with_context(|| path.display().to_string())?)
-        }
-        None if args.output.json => Box::new(io::sink()),
-        None => Box::new(io::stdout()),
-    });
-    let tally = reach::block_on(args.purge(&tree.canonical(), cutoff, &mut record))?;
+    let open = |path: &PathBuf| Record::open(path).with_context(|| path.display().to_string());
+    let record = args.record.as_ref().map(open).transpose()?;
+    let tally = reach::block_on(args.purge(&tree.canonical(), cutoff, record.as_ref()))?;
     match args.output.json {
         true => args.output.print(&tally)?,
         false => eprintln!("{tally}"),
@@ -100,6 +96,7 @@ struct Cutoff {
     /// What the servers go by. A read after our look finds the access time due, and moves it past this.
     since: Timestamp,
     accessed: Timestamp,
+    began: Timestamp,
 }
 
 impl Cutoff {
@@ -114,11 +111,17 @@ impl Cutoff {
         let lag = if even_if_read { lag } else { lag + READER_GRACE };
         let before =
             |age| now.checked_sub(age).map(Timestamp::from).context("the age is too great");
-        Ok(Self { since: before(age)?, accessed: before(age.saturating_add(lag))? })
+        Ok(Self {
+            since: before(age)?,
+            accessed: before(age.saturating_add(lag))?,
+            began: now.into(),
+        })
     }
 
+    /// The purge itself moves a change time when it removes another name of the file. Only the server can tell that.
     fn is_old(&self, facts: Facts) -> bool {
-        facts.modified.max(facts.changed) < self.since && facts.accessed < self.accessed
+        let is_changed = (self.since..=self.began).contains(&facts.changed);
+        !is_changed && facts.modified < self.since && facts.accessed < self.accessed
     }
 }
 
@@ -127,10 +130,13 @@ impl Args {
         &self,
         tree: &Held,
         cutoff: Cutoff,
-        record: &mut impl Write,
+        record: Option<&Record>,
     ) -> anyhow::Result<Tally> {
         let (since, stop) = (cutoff.since, &stop_signal()?.shared());
-        let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
+        let mut paths: BufWriter<Box<dyn Write>> = match record.is_some() || self.output.json {
+            true => BufWriter::new(Box::new(io::sink())),
+            false => BufWriter::new(Box::new(io::stdout())),
+        };
         let (remover, shown) = (Remover::new(tree), progress_to(tree.known_size(), "names"));
         let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
         let seems_old = |item: &Arc<Item>| {
@@ -147,15 +153,16 @@ impl Args {
             let admitted = old.take_until(stop.clone()).then(async |batch: Batch| {
                 (room.acquire_many((BATCH_WEIGHT + batch.0.len()) as u32).await, batch)
             });
-            let ends = admitted
-                .map(async |(_watched, batch)| expire(remover, batch, last, stop.clone()).await);
+            let ends = admitted.map(async |(_watched, batch)| {
+                self.expire(remover, record, batch, since, stop.clone()).await
+            });
             let mut ends = pin!(ends.buffer_unordered(usize::MAX));
             while let Some(outcomes) = ends.next().await {
-                for (item, outcome) in outcomes {
+                for (item, outcome) in outcomes.context("cannot write the record")? {
                     match outcome.as_ref().map_err(io::Error::kind) {
                         Ok(()) => {
                             tally.removed += 1;
-                            printed(writeln!(record, "{}", escaped(&item)))?;
+                            printed(writeln!(paths, "{}", escaped(&item)))?;
                         }
                         Err(ErrorKind::ResourceBusy) => tally.spared += 1,
                         Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {}
@@ -165,15 +172,67 @@ impl Args {
                         }
                     }
                 }
-                printed(record.flush())?;
+                printed(paths.flush())?;
                 shown.set_message(tally.to_string());
             }
         }
         Ok(Tally { failed: tally.failed + unread, was_stopped: stop.peek().is_some(), ..tally })
     }
+
+    /// Has the servers watch these files, and then judge them, unless the `stop` comes first.
+    async fn expire(
+        &self,
+        remover: &Remover,
+        record: Option<&Record>,
+        mut batch: Batch,
+        since: Timestamp,
+        mut stop: impl Future<Output = ()> + Unpin,
+    ) -> io::Result<Vec<Outcome>> {
+        let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
+        let (mut ended, mut recorded) = (Vec::new(), HashMap::default());
+        for attempt in 1..=ATTEMPTS {
+            let watched = ask(remover, batch, Expiry::Watch).await;
+            let Some(mut due) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
+            if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
+                break;
+            }
+            let mut judged = Vec::new();
+            if let Some(record) = record {
+                // This keeps nearly all files that are in use out of the record.
+                let rehearsed = ask(remover, due, Expiry::Rehearse { since }).await;
+                due = go_on_with(rehearsed, io::Result::is_ok, &mut judged).unwrap_or_default();
+                let new = due
+                    .0
+                    .iter()
+                    .filter(|it| recorded.insert(it.name.clone(), Arc::clone(it)).is_none());
+                record.add(&Vec::from_iter(new.cloned())).await?;
+            }
+            judged.extend(ask(remover, due, last).await);
+            let is_early = |outcome: &io::Result<()>| {
+                attempt < ATTEMPTS
+                    && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+            };
+            let Some(early) = go_on_with(judged, is_early, &mut ended) else { break };
+            batch = early;
+        }
+        if let Some(record) = record {
+            for (item, _) in ended.iter().filter(|(_, outcome)| !is_refusal(outcome)) {
+                recorded.remove(&item.name);
+            }
+            record.take_back(&Vec::from_iter(recorded.into_values())).await?;
+        }
+        Ok(ended)
+    }
 }
 
-/// A purge that is told to stop must first record the removals that it has ordered. An ignored signal stays so.
+/// After any other error, such as the daemon's death, the removal may have happened.
+fn is_refusal(outcome: &io::Result<()>) -> bool {
+    use ErrorKind::{NotFound, PermissionDenied, ResourceBusy, Unsupported, WouldBlock};
+    let kind = outcome.as_ref().map_err(io::Error::kind);
+    matches!(kind, Err(NotFound | PermissionDenied | ResourceBusy | Unsupported | WouldBlock))
+}
+
+/// A purge that is told to stop must first tell of the removals that it has ordered. An ignored signal stays so.
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let ignored = procfs::process::Process::myself()
         .and_then(|it| it.status())
@@ -188,40 +247,15 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     }))
 }
 
-/// Has the servers watch these files, and then take the `last` step, unless the `stop` comes first.
-async fn expire(
-    remover: &Remover,
-    mut batch: Batch,
-    last: Expiry,
-    mut stop: impl Future<Output = ()> + Unpin,
-) -> Vec<Outcome> {
-    let mut ended = Vec::new();
-    for attempt in 1..=ATTEMPTS {
-        let watched = ask(remover, batch, Expiry::Watch).await;
-        let Some(watched) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
-        if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
-            break;
-        }
-        let is_early = |outcome: &io::Result<()>| {
-            attempt < ATTEMPTS
-                && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-        };
-        let judged = ask(remover, watched, last).await;
-        let Some(early) = go_on_with(judged, is_early, &mut ended) else { break };
-        batch = early;
-    }
-    ended
-}
-
 async fn ask(remover: &Remover, batch: Batch, expiry: Expiry) -> Vec<Outcome> {
     let is_declined =
         |it: &io::Result<()>| it.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported);
-    let (mut ended, how) = (Vec::new(), Removal::Expire(expiry));
-    let mut outcomes = remover.remove(batch, how).await;
+    let mut ended = Vec::new();
+    let mut outcomes = remover.expire(batch, expiry).await;
     for _ in 1..ATTEMPTS {
         let Some(declined) = go_on_with(outcomes, is_declined, &mut ended) else { return ended };
         tokio::time::sleep(DECLINED_FOR).await;
-        outcomes = remover.remove(declined, how).await;
+        outcomes = remover.expire(declined, expiry).await;
     }
     ended.extend(outcomes);
     ended
@@ -265,5 +299,14 @@ mod tests {
         assert!(is_old(false, 73, 49) && !is_old(false, 73, 47));
         assert!(Cutoff::new(now, 47 * HOUR, false).is_err());
         assert!(Cutoff::new(now, Duration::ZERO, true).is_ok());
+    }
+
+    #[test]
+    fn a_change_time_that_the_purge_may_have_moved_is_left_to_the_server() {
+        let now = SystemTime::now();
+        let cutoff = Cutoff::new(now, 48 * HOUR, false).unwrap();
+        let is_old =
+            |at: SystemTime| cutoff.is_old(Facts { changed: at.into(), ..Facts::default() });
+        assert!(is_old(now + HOUR) && !is_old(now - HOUR));
     }
 }

@@ -56,6 +56,8 @@ impl Args {
             found => found?,
         };
         if !tree.top.is_directory() {
+            let has_slash = given.as_os_str().as_bytes().ends_with(b"/");
+            ensure!(!has_slash, "it is no directory; to remove it, leave the slash out");
             return Ok(unlinkat(dir.top_file(), name, AtFlags::empty())?);
         }
         ensure!(self.recursive, "it is a directory; use -r");

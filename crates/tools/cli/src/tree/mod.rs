@@ -16,6 +16,7 @@ use anyhow::Context;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 pub use held::{Held, path_of, unless_gone};
 pub use removal::{Batch, Outcome, Remover};
+use shoal_client::{Budget, ListingMemory};
 use shoal_scan::ioctl::Pages;
 pub use shoal_scan::{Facts, Item, Listing, Options};
 use shoal_scan::{Scan, Tree};
@@ -25,6 +26,8 @@ use crate::reach::{self, Place};
 
 /// How many listings the thread that reads from a daemon may be ahead.
 const LISTINGS_AHEAD: usize = 4;
+/// Without a mount, a directory's names beyond so many bytes wait on the local disk.
+const LISTING_BYTES: usize = 64 << 20;
 
 pub type Listings = LocalBoxStream<'static, Listing>;
 
@@ -44,14 +47,16 @@ pub fn search<T>(
         let attr = attr.with_context(shown)?;
         let (entry, facts) = (attr.entry(), Some(Facts::from(&attr)));
         let top = Arc::new(Item { parent: None, name: path.into(), entry, facts });
+        let memory =
+            ListingMemory::overflowing(Budget::unlimited(), LISTING_BYTES, Budget::unlimited());
         // A scan of what is no directory finds nothing.
-        let listings = Scan::new(client, caller, entry.file, options).listings(&top);
+        let listings = Scan::new(client, caller, &memory, entry.file, options).listings(&top);
         work(&top, listings.boxed_local(), None).await
     })
 }
 
 impl Held {
-    /// All that is below the top. The mount's daemon scans it, unless that is of release 0.3 or cannot
+    /// All that is below the top. The mount's daemon scans it, unless it cannot
     /// rule out that other mounts cover a part of the tree.
     pub fn scan(&self, options: Options) -> Listings {
         let dir = self.top.is_directory().then(|| File::open(path_of(self.top_file())));

@@ -5,17 +5,21 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use rustix::fs::{AtFlags, unlinkat};
 use shoal_bypass::message::{MOST_REMOVALS, PATH_BYTES, Removal};
-use tokio::sync::Semaphore;
+use shoal_proto::meta::Expiry;
+use tokio::sync::{Mutex, Semaphore};
 
 use super::{Held, Item, path_of};
 
 /// Each takes a thread, and a connection to the daemon. In a tree of small directories a batch is one name.
 const BATCHES_AT_ONCE: usize = 128;
+/// A prime, since the low bits of an id are its shard's.
+const FILE_LOCKS: u64 = 1021;
 
 /// Items of one directory that fit in one request.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Batch(pub Vec<Arc<Item>>);
 
 pub type Outcome = (Arc<Item>, io::Result<()>);
@@ -49,11 +53,29 @@ impl Batch {
 pub struct Remover {
     tree: Held,
     turns: Semaphore,
+    /// By a file's id, modulo their number.
+    files: Vec<Mutex<()>>,
 }
 
 impl Remover {
     pub fn new(tree: &Held) -> Self {
-        Self { tree: tree.clone(), turns: Semaphore::new(BATCHES_AT_ONCE) }
+        let files = Vec::from_iter((0..FILE_LOCKS).map(|_| Mutex::default()));
+        Self { tree: tree.clone(), turns: Semaphore::new(BATCHES_AT_ONCE), files }
+    }
+
+    /// As [`Self::remove`], but the names of one file go one after another. A shard takes a race for a use.
+    pub async fn expire(&self, Batch(mut items): Batch, expiry: Expiry) -> Vec<Outcome> {
+        let how = Removal::Expire(expiry);
+        let linked = items.extract_if(.., |it| it.facts.is_some_and(|it| it.links > 1));
+        let linked = join_all(linked.map(async |item| {
+            let _alone = self.files[(item.entry.file.0 % FILE_LOCKS) as usize].lock().await;
+            self.remove(Batch(vec![item]), how).await
+        }));
+        let mut outcomes = Vec::from_iter(linked.await.into_iter().flatten());
+        if !items.is_empty() {
+            outcomes.extend(self.remove(Batch(items), how).await);
+        }
+        outcomes
     }
 
     /// What came of each item. One whose directory has left the tree is not found.

@@ -314,6 +314,37 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
 }
 
 #[test]
+fn an_owner_who_undeletes_a_link_after_a_restore_and_a_repair_reads_no_zeros_for_lost_bytes() {
+    use std::os::unix::process::CommandExt;
+    const OWNER: u32 = 1000;
+
+    let cluster = cluster!(mounts: 1);
+    let [backup, program] = ["backup", "shoal"].map(|name| cluster.scratch(name));
+    let [home, data, link] = ["", "0", "link"].map(|name| cluster.mount(0).join(name));
+    run(cluster.tool("project --keep-deleted 7d").arg(&home));
+    write_files(&cluster, 0..1);
+    lose_all_objects(&cluster);
+    let writer = open(&data);
+    writer.write_all_at(b"rest", MIB).and_then(|()| writer.sync_all()).unwrap();
+    drop(writer);
+    [&home, &data].iter().for_each(|it| std::os::unix::fs::chown(it, Some(OWNER), None).unwrap());
+    fs::hard_link(&data, &link).and_then(|()| fs::remove_file(&link)).unwrap();
+    run(cluster.shoal("backup").arg(&backup));
+    cluster.local().down().unwrap();
+    destroy_metadata(&cluster);
+    run(&mut restore(&cluster, &backup));
+    assert_eq!(cluster.json("fsck --repair")["damaged_files"], json!(["/0"]));
+
+    // The build directory may be closed to other users.
+    run(Command::new("install").arg(cluster.local().program()).arg(&program));
+    run(Command::new(program).args(["undelete", "--since", "1h"]).arg(&link).uid(OWNER).gid(OWNER));
+    let (file, mut bytes) = (fs::File::open(link).unwrap(), [0; 4]);
+    assert_eq!(file.read_at(&mut bytes, 0).map_err(|it| it.raw_os_error()), Err(Some(libc::EIO)));
+    file.read_exact_at(&mut bytes, MIB).unwrap();
+    assert_eq!(&bytes, b"rest");
+}
+
+#[test]
 fn a_backup_of_the_release_before_is_restored_and_is_repaired_after_the_upgrade() {
     let previous = crate::previous_release();
     let cluster = TestCluster::start(&previous, Shape { meta: 3, object: 3, mounts: 0 });

@@ -91,6 +91,8 @@ fn the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_ask
     _ = shoal_mounts::detach(&dir);
     // mount(8) says `rw` unless it is told otherwise.
     let cached = ["", "", ",remount"].map(|it| mounts(&ours, &format!("rw,kernel_cache=5{it}")));
+    let unlisted = ["ro", "ro,kernel_cache=1", "kernel_cache=5,listing_memory=7", "rw,remount"];
+    let unlisted = unlisted.map(|it| mounts(&ours, it));
     let is_read_only = flags().starts_with("ro,");
     _ = shoal_mounts::detach(&dir);
     let unlimited = ["rw,single_user", "rw,single_user", "rw"].map(|it| mounts(&ours, it));
@@ -101,6 +103,7 @@ fn the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_ask
     assert_eq!((again, anothers), ([true, false, false, false], false));
     assert!(is_alive || !over_the_dead);
     assert_eq!((cached, is_read_only), ([true; 3], true));
+    assert_eq!(unlisted, [false; 4]);
     assert_eq!(unlimited, [true, true, false]);
 }
 

@@ -125,3 +125,20 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
     run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
     upgraded.down().unwrap();
 }
+
+#[test]
+fn the_new_commands_remove_undelete_and_migrate_through_a_mount_of_the_release_before() {
+    let cluster =
+        TestCluster::start(&crate::previous_release(), Shape { mounts: 1, ..Shape::SMALLEST });
+    let tool = |arguments: &str, path: &Path| {
+        run(Command::new(env!("CARGO_BIN_EXE_shoal")).args(arguments.split(' ')).arg(path))
+    };
+    let dir = cluster.mount(0).join("run");
+    tool("project --keep-deleted 1h", &cluster.mount(0));
+    fs::create_dir(&dir).and(fs::write(dir.join("result"), "text")).unwrap();
+    tool("rm -r", &dir);
+    assert!(!dir.exists());
+    tool("undelete --since 1h", &dir);
+    tool("migrate -p default", &dir);
+    assert_eq!(fs::read(dir.join("result")).unwrap(), b"text");
+}

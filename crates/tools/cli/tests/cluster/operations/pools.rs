@@ -123,7 +123,7 @@ fn the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount() {
             xattr::get(bound.join("file"), name).map(drop),
             Frames::undelete(fs::File::open(&bound).unwrap(), &wanted).map(drop),
         ];
-        let refused = Err(io::ErrorKind::PermissionDenied);
+        let refused = Err(io::ErrorKind::Unsupported);
         assert_eq!(outcomes.map(|it| it.map_err(|error| error.kind())), [refused; 2]);
     };
     thread::scope(|scope| scope.spawn(in_own_namespace).join().unwrap());

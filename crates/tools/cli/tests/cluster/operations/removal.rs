@@ -1,12 +1,12 @@
 //! `shoal rm -r` and `shoal purge`.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
 use nix::sys::signal::Signal;
-use shoal_testkit::{chmod, cluster, eventually, known_bug, run, signal};
+use shoal_testkit::{chmod, cluster, eventually, run, signal};
 
 use super::verbs::as_nobody;
 use super::*;
@@ -34,6 +34,9 @@ fn rm_takes_a_whole_tree_and_nothing_beyond_it_or_beyond_the_callers_rights() {
     assert!(complaint(&mut as_nobody(&cluster, "rm mine")).contains("use -r"));
     assert!(complaint(&mut as_nobody(&cluster, "rm -r mine/a/..")).contains("directory itself"));
     assert!(complaint(&mut as_nobody(&cluster, "rm -r /etc/hostname")).contains("Shoal mount"));
+    for arguments in ["rm kept/file/", "rm -rf mine/link/"] {
+        assert!(complaint(&mut as_nobody(&cluster, arguments)).contains("no directory"));
+    }
     assert!(complaint(&mut as_nobody(&cluster, "rm -r mine")).contains("mine"));
     let left = ["kept/file", "mine/closed/roots", "mine/sticky/roots"];
     assert_eq!(files_below(&cluster.mount(1)), left.map(String::from).into());
@@ -147,10 +150,36 @@ fn a_purge_removes_every_name_of_an_old_file() {
     let cluster = cluster!(mounts: 1);
     let top = cluster.mount(0);
     fs::write(top.join("one"), "").unwrap();
-    fs::hard_link(top.join("one"), top.join("two")).unwrap();
-    run(cluster.tool("purge --even-if-read --older-than 0s").arg(cluster.mount(0)));
-    known_bug::always("purge-spares-hard-links", || match files_below(&top) {
-        left if left.is_empty() => Ok(()),
-        left => Err(format!("it has left {left:?}")),
-    });
+    for number in 0..60 {
+        let dir = top.join((number % 20).to_string());
+        fs::create_dir_all(&dir).unwrap();
+        fs::hard_link(top.join("one"), dir.join(number.to_string())).unwrap();
+    }
+    let said = run(cluster.tool("purge --even-if-read --older-than 0s").arg(&top));
+    assert_eq!((said.lines().count(), files_below(&top)), (61, [].into()));
+}
+
+/// The record is a pipe that nobody reads, and that has room for a few of the paths.
+#[test]
+fn a_purge_that_is_killed_has_recorded_every_file_that_it_removed() {
+    let cluster = cluster!(mounts: 1);
+    let (top, record) = (cluster.mount(0), cluster.scratch("record"));
+    (0..200).for_each(|number| drop(File::create(top.join(format!("{number:0200}"))).unwrap()));
+    let before = files_below(&top);
+    run(Command::new("mkfifo").arg(&record));
+    let pipe =
+        File::options().read(true).custom_flags(nix::libc::O_NONBLOCK).open(&record).unwrap();
+    nix::fcntl::fcntl(&pipe, nix::fcntl::F_SETPIPE_SZ(4096)).unwrap();
+    let mut purge = cluster.tool("purge --even-if-read --older-than 0s --record");
+    let mut purge = purge.args([&record, &top]).spawn().unwrap();
+    while rustix::io::ioctl_fionread(&pipe) == Ok(0) && purge.try_wait().unwrap().is_none() {
+        thread::sleep(Duration::from_millis(100));
+    }
+    thread::sleep(Duration::from_secs(1));
+    purge.kill().and(purge.wait()).unwrap();
+
+    let recorded = io::read_to_string(pipe).unwrap();
+    assert!(!recorded.is_empty());
+    let removed = &before - &files_below(&top);
+    assert_eq!(removed.iter().filter(|name| !recorded.contains(*name)).count(), 0);
 }

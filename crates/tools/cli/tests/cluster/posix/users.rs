@@ -23,7 +23,10 @@ use rustix::net::{
 };
 use rustix::thread::{CapabilitySet, CapabilitySets, Gid, Uid};
 use serde::de::DeserializeOwned;
-use shoal_bypass::message::{Greeting, Known, OpenDirectory, Removal, Reply, Request, XATTR};
+use shoal_bypass::message::{
+    Greeting, Known, Nonce, OpenDirectory, REMOVE_XATTR, Removal, Reply, Request, XATTR,
+    private_name,
+};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
@@ -83,7 +86,7 @@ fn filled_directory(cluster: &TestCluster, names: usize) -> PathBuf {
 }
 
 /// A connection to the daemon's socket, without the library's good manners.
-struct Intruder(OwnedFd);
+struct Intruder(OwnedFd, PathBuf, Nonce);
 
 impl Intruder {
     fn receive_descriptor(&self) -> Option<File> {
@@ -101,12 +104,13 @@ impl Intruder {
         let address = xattr::get(dir, XATTR).unwrap().unwrap();
         let socket = net::socket(AddressFamily::UNIX, SocketType::SEQPACKET, None).unwrap();
         net::connect(&socket, &SocketAddrUnix::new(address).unwrap()).unwrap();
-        Self(socket)
+        Self(socket, dir.into(), Nonce::default())
     }
 
     fn enter(dir: &Path) -> io::Result<Self> {
-        let intruder = Self::connect(dir);
-        xattr::set(dir, XATTR, &intruder.receive::<Greeting>().unwrap().nonce)?;
+        let mut intruder = Self::connect(dir);
+        intruder.2 = intruder.receive::<Greeting>().unwrap().nonce;
+        xattr::set(dir, XATTR, &intruder.2)?;
         intruder.receive::<Reply>().unwrap();
         Ok(intruder)
     }
@@ -121,8 +125,16 @@ impl Intruder {
         let (dir, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (dir, names) = (dir.as_bytes(), name.as_bytes());
         let request = codec::encode(&Request::Remove { dir, names, how: Removal::Unlink });
+        let carry_out = || {
+            let name = format!("{REMOVE_XATTR}{}", private_name(&self.2));
+            codec::decode(&xattr::get_deref(&self.1, name).ok()??).ok()
+        };
         net::send(&self.0, &request, SendFlags::NOSIGNAL).is_ok()
-            && matches!(self.receive(), Some(Reply::Removed(it)) if it == [Some(Ok(()))])
+            && self
+                .receive::<Reply>()
+                .inspect(|it| assert!(matches!(it, Reply::Declined)))
+                .is_some()
+            && matches!(carry_out(), Some(Reply::Removed(it)) if it == [Some(Ok(()))])
     }
 }
 
@@ -913,4 +925,21 @@ fn setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descripto
     give(&tool, 0, 0, 0o6755);
     roots.write_all_at(b"z", 0).and(roots.sync_all()).unwrap();
     assert_eq!(mode(), 0o6755);
+}
+
+/// A wait on the socket ends with `SIGKILL`, and one in the kernel only with the daemon's answer.
+#[test]
+fn a_removal_is_carried_out_only_while_its_program_waits_in_the_kernel() {
+    let cluster = cluster!(mounts: 1);
+    let top = cluster.mount(0);
+    ["killed", "waits"].iter().for_each(|name| drop(File::create(top.join(name)).unwrap()));
+    let killed = Intruder::enter(&top).unwrap();
+    let order = Request::Remove { dir: b"", names: b"killed", how: Removal::Unlink };
+    net::send(&killed.0, &codec::encode(&order), SendFlags::NOSIGNAL).unwrap();
+    killed.receive::<Reply>().unwrap();
+    drop(killed);
+    let outcomes =
+        shoal_bypass::remove(top.as_os_str().as_encoded_bytes(), b"", &[b"waits"], Removal::Unlink);
+    assert!(top.join("killed").exists());
+    assert_eq!(outcomes == [Some(Ok(()))], !top.join("waits").exists());
 }
