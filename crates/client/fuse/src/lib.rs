@@ -25,4 +25,5 @@ mod watchdog;
 pub use affinity::release_new_thread;
 pub use dispatch::Runtimes;
 pub use fuser::MountOption;
-pub use mount::{BRIEFEST_CACHE, Mount, Options, UNLISTED_XATTR};
+pub use mount::{BRIEFEST_CACHE, Mount, Options};
+pub use requests::UNLISTED_XATTR;

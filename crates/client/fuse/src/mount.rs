@@ -27,8 +27,6 @@ use crate::notify::Channel;
 use crate::requests::Requests;
 use crate::{connection, twins, watchdog};
 
-/// Shows those of a mount's options that the kernel's table omits, as `shoal mount -o` takes them.
-pub const UNLISTED_XATTR: &str = "system.shoal.options";
 /// What `ro` implies without root. The kernel rounds it up to one tick.
 pub const BRIEFEST_CACHE: Duration = Duration::from_millis(1);
 const NO_TWINS: &str = "shared mappings will give ENODEV: they need FUSE passthrough, which takes Linux 6.9, \
@@ -75,12 +73,12 @@ impl Options {
         }
     }
 
-    pub(crate) fn unlisted(&self) -> String {
+    fn unlisted(&self) -> String {
         let (seconds, mib) = (self.vfs.kernel_cache.as_secs_f64(), self.vfs.listing_bytes >> 20);
         format!("kernel_cache={seconds},threads={},listing_memory={mib}", self.threads)
     }
 
-    pub(crate) fn is_cached(&self) -> bool {
+    fn is_cached(&self) -> bool {
         !self.vfs.kernel_cache.is_zero()
     }
 
@@ -137,7 +135,13 @@ impl Mount {
         let (Runtimes { names, bytes }, config) = (runtimes, options.for_fuser(&source));
         let affinity = Arc::new(Affinity::new(options.threads));
         let on = |runtime| Dispatcher::new(&vfs, runtime, &affinity);
-        let requests = Requests::new(on(&names), on(&bytes), bypass.clone(), &options);
+        let requests = Requests::new(
+            on(&names),
+            on(&bytes),
+            bypass.clone(),
+            options.is_cached(),
+            options.unlisted().into(),
+        );
         let (block, session) = if needs_block_device {
             let (block, channel) = BlockMount::new(&vfs, &names, &source, &mountpoint, &config)?;
             // The kernel sends no `FUSE_DESTROY` before this handshake.

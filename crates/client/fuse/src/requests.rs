@@ -28,8 +28,10 @@ use crate::convert::{self, dentry, permissions, thread};
 use crate::dispatch::Dispatcher;
 use crate::interrupts::Interrupts;
 use crate::linux::BARRIER_XATTR;
-use crate::mount::{Options, UNLISTED_XATTR};
 use crate::replies::{Reply, errno};
+
+/// Shows those of a mount's options that the kernel's table omits, as `shoal mount -o` takes them.
+pub const UNLISTED_XATTR: &str = "system.shoal.options";
 
 /// What is used if the kernel has it. Without any one of them the mount still works.
 ///
@@ -84,10 +86,10 @@ impl Requests {
         names: Dispatcher,
         bytes: Dispatcher,
         bypass: Arc<OnceLock<Arc<Server>>>,
-        options: &Options,
+        is_cached: bool,
+        unlisted_options: Bytes,
     ) -> Self {
         let _made_before_the_mount = shoal_client::Overflow::get();
-        let (is_cached, unlisted_options) = (options.is_cached(), options.unlisted().into());
         Self {
             names,
             bytes,

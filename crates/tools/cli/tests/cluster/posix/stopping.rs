@@ -342,3 +342,36 @@ fn a_daemon_that_is_killed_with_its_watchdogs_in_its_own_sync_can_be_started_aga
         cluster.local().start("mount0").unwrap();
     });
 }
+
+#[test]
+fn a_call_that_comes_as_the_daemon_exits_panics_no_thread() {
+    let cluster = cluster!();
+    let [dir, library] = ["mount", "linger.so"].map(|name| cluster.scratch(name));
+    fs::create_dir(&dir).unwrap();
+    run(Command::new("cc")
+        .args(["-shared", "-fPIC", "-o"])
+        .arg(&library)
+        .arg(super::fixture("linger.c")));
+    let mut daemon = cluster.shoal("mount --log error");
+    daemon.arg(&dir).env("LD_PRELOAD", library);
+    let mut daemon =
+        daemon.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("it is mounted", Duration::from_secs(60), || {
+        shoal_mounts::mounts().unwrap().iter().any(|it| it.mountpoint == dir)
+    });
+    let mut job = Command::new("/usr/bin/python3");
+    let script =
+        "import os; it = open('file', 'w'); print(flush=True); input(); os.fstatvfs(it.fileno())";
+    job.args(["-c", script]).current_dir(&dir).stderr(Stdio::null());
+    let mut job = job.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+    signal(&daemon, Signal::SIGINT);
+    daemon.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    writeln!(job.stdin.as_mut().unwrap()).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let log = daemon.wait_with_output().unwrap().stderr;
+    job.wait().unwrap();
+    let log = String::from_utf8_lossy(&log);
+    assert!(!log.contains("panicked"), "{log}");
+}
