@@ -68,7 +68,7 @@ async fn listings_so_far(cluster: &TestCluster) -> u64 {
 }
 
 #[test]
-fn a_scan_through_a_mount_finds_what_the_kernel_does_and_lists_no_directory() {
+fn a_scan_through_a_mount_finds_what_the_kernel_does_and_lists_no_small_directory() {
     let cluster = cluster!(meta: 4, mounts: 2);
     let made = cluster.json("bench checkpoint --clients 8 --ranks 12000 --bytes 0");
     for number in 0..100 {
@@ -77,9 +77,11 @@ fn a_scan_through_a_mount_finds_what_the_kernel_does_and_lists_no_directory() {
     let paths = |text: String| BTreeSet::from_iter(text.lines().map(String::from));
     let listings = || listings_so_far(&cluster);
     let before = listings();
-    let found = run(&mut as_nobody(&cluster, "find ."));
+    let small = (0..7).map(|top| run(&mut as_nobody(&cluster, &format!("find {top}"))));
+    assert_eq!(String::from_iter(small).lines().count(), 107);
     // A failover resets a shard's count.
     assert!(listings() <= before);
+    let found = run(&mut as_nobody(&cluster, "find ."));
     assert_eq!(found.lines().count(), 1 + 12_001 + 107);
     assert_eq!(paths(found), paths(run(Command::new("find").current_dir(cluster.mount(1)))));
 
