@@ -46,7 +46,7 @@ fn copy_files(cluster: &mut Cluster, hosts: &[Host]) -> Vec<Drive> {
 }
 
 #[track_caller]
-fn assert_status_says(cluster: &mut Cluster, words: &str) {
+pub fn assert_status_says(cluster: &mut Cluster, words: &str) {
     let (managers, (sender, mut status)) = (cluster.managers(), oneshot::channel());
     let host = cluster.world.add_host("status".into());
     cluster.start_guest(host, async move |endpoint| {
@@ -609,4 +609,39 @@ fn managers_with_two_empty_disks_stop_until_an_operator_accepts_the_loss() {
 #[test]
 fn managers_with_two_old_disks_stop_until_an_operator_accepts_the_loss() {
     lose_the_managers_majority(copy);
+}
+
+#[test]
+fn a_vouch_for_the_managers_waits_for_one_that_has_not_answered_unless_it_names_that_one() {
+    crate::log_if_asked();
+    for is_named in [false, true] {
+        let cluster = &mut Cluster::boot(crate::FIVE_REPLICA_SEEDS.start);
+        cluster.keeps_marks = true;
+        cluster.world.run_for(15_000);
+        let mut victims = cluster.hosts_of(Some(Role::Manager));
+        let current = victims.pop().unwrap();
+        let old = copy(cluster, &victims);
+        let user = User::on(cluster, 0);
+        cluster.world.run_for(3000);
+        cluster.kill(current);
+        swap(cluster, &victims, old);
+        cluster.world.run_for(20_000);
+
+        // Once for the group, and once for what the servers have seen.
+        for _ in 0..2 {
+            cluster.operate(if is_named { current } else { victims[0] }, Verb::Vouch);
+            cluster.world.run_for(10_000);
+        }
+        assert_eq!(new_session(cluster).is_some(), is_named);
+        if !is_named {
+            assert_status_says(cluster, "shoal server vouch manager4");
+            cluster.start(current);
+            cluster.world.run_for(10_000);
+            cluster.operate(victims[0], Verb::Vouch);
+            cluster.world.run_for(10_000);
+            assert!(new_session(cluster).is_some());
+            // Only the current disk knows of its session.
+            user.save(cluster);
+        }
+    }
 }

@@ -214,6 +214,12 @@ impl Mark {
         Self { store, contents: contents.into(), has_caught_up: false.into() }
     }
 
+    /// Whether the host knows this disk, and of no sync that it lacks. It changes nothing.
+    pub fn is_reached_by(store: &dyn MarkStore, found: Progress) -> bool {
+        let mut known = Contents::load(store).disks.into_iter().map(|disk| disk.progress);
+        known.any(|it| it.lineage == found.lineage && (1..=found.syncs).contains(&it.syncs))
+    }
+
     pub fn verdict(&self) -> Verdict {
         if self.has_caught_up.load(Relaxed) {
             return Verdict::Trusted;

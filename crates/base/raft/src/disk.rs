@@ -50,6 +50,9 @@ pub trait Disk: Send + Sync {
     /// Runs work that may wait for the disk, and so must not be on a group's thread.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Keeps a copy of a group's log, which ends at `last`, and of its table. Says whether it could.
+    fn keep_copy(&self, group: GroupId, last: Position) -> bool;
+
     /// Its log or its table has been emptied because it was damaged.
     fn has_replaced_damage(&self) -> bool {
         false

@@ -36,6 +36,11 @@ pub trait Owner: Send + Sync + 'static {
         Witness::Absent
     }
 
+    /// Whether peers' messages for this group are taken.
+    fn heeds(&self, _group: GroupId) -> bool {
+        true
+    }
+
     /// Sends if it can. The other end passes the message to [`Replicas::deliver`].
     fn send(&self, to: NodeId, message: Message);
 
@@ -158,6 +163,9 @@ impl<M: Machine> Replicas<M> {
     /// the disk was emptied, and the others cannot rejoin until it answers.
     pub fn deliver(&self, from: NodeId, message: Message) {
         let group = message.group;
+        if !self.owner.heeds(group) {
+            return;
+        }
         self.run(group);
         self.post(group, |mailbox| {
             if mailbox.message_bytes < QUEUED_MESSAGE_BYTES {

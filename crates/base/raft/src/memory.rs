@@ -35,6 +35,7 @@ struct Contents {
     progress: Progress,
     mark: Option<Mark>,
     needs: BTreeMap<GroupId, Need>,
+    kept_copies: BTreeMap<(GroupId, Position), Group>,
 }
 
 impl Contents {
@@ -156,6 +157,13 @@ impl MemoryDisk {
         })))
     }
 
+    /// A disk with the latest of each group's [kept copies](Disk::keep_copy).
+    pub fn kept_copies(&self) -> Self {
+        let copies = self.0.lock().kept_copies.clone().into_iter();
+        let groups = copies.map(|((group, _), copy)| (group, copy)).collect();
+        Self(Arc::new(Mutex::new(Contents { groups, ..Contents::default() })))
+    }
+
     /// Empties every table and keeps the logs, as a server does when its table is damaged.
     pub fn lose_tables(&self) {
         for group in self.0.lock().groups.values_mut() {
@@ -246,6 +254,15 @@ impl Disk for MemoryDisk {
             waiters,
             served,
         })
+    }
+
+    fn keep_copy(&self, group: GroupId, last: Position) -> bool {
+        let copy = self.group(group).clone();
+        let has_room = !self.is_full();
+        if has_room {
+            self.0.lock().kept_copies.entry((group, last)).or_insert(copy);
+        }
+        has_room
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {

@@ -32,6 +32,8 @@ pub struct Status {
     /// and is not recovering, has any. A leader's is for how long none of its followers has got an entry.
     pub lag: Duration,
     pub wait: Option<Wait>,
+    /// While it rejoins, those of its placement that have not answered.
+    pub unheard: Vec<NodeId>,
     /// It is a member that has started on an empty or old disk, or lost its table, and has not caught up.
     pub is_forgetful: bool,
 }

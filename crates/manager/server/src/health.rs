@@ -146,8 +146,12 @@ fn lost_changes(member: &str) -> String {
 }
 
 /// All that a manager can say while its own group has stopped so.
-pub fn status_of_lost(member: &str) -> Status {
-    let problems = vec![format!("managers: {member} {}", lost_changes(member))];
+pub fn status_of_lost(member: &str, unheard: Option<&str>) -> Status {
+    let mut problems =
+        vec![format!("managers: {member} {}", lost_changes(unheard.unwrap_or(member)))];
+    problems.extend(unheard.map(|name| {
+        format!("managers: {name} has not answered; start it first, or the vouch gives up its disk")
+    }));
     let (epoch, sessions, servers, shards, next_level, clients) = Default::default();
     let level = Switch::at(Levels::OURS.oldest);
     Status { epoch, sessions, servers, shards, problems, level, next_level, clients }

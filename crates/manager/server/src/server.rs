@@ -1,6 +1,6 @@
 //! A manager's process: one replica of the [`Manager`], and the calls that come for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::vec::Drain;
 
@@ -82,20 +82,25 @@ async fn serve_until_displaced(
     tracing::info!(address = config.address(), "serving");
 
     let (called, name) = (replicas.clone(), config.name.clone());
-    let names: Vec<_> = managers.clone().map(|manager| manager.name.clone()).collect();
+    let names = BTreeMap::from_iter(managers.clone().map(|it| (it.id, it.name.clone())));
     let [prompt, held] =
         ["manager", "status"].map(|kind| histogram!("shoal_request_seconds", "kind" => kind));
     let calls = listener.open(Lane::Manager).serve(move |asker, request, _| {
         let latency = if request == Request::Status { held.clone() } else { prompt.clone() };
-        let is_lost = || called.statuses().iter().any(|it| it.wait == Some(Wait::Forgotten));
+        let lost = || called.statuses().pop().filter(|it| it.wait == Some(Wait::Forgotten));
         // A group that has stopped has no leader to say so, or to take a vouch. The caller of
         // that goes on to the others, and is answered by the leader that they then elect.
         let own_status = match (&request, asker) {
-            (Request::Status, _) if is_lost() => Some(health::status_of_lost(&name)),
+            (Request::Status, _) => lost().map(|status| {
+                let unheard = status.unheard.iter().find_map(|id| names.get(id));
+                health::status_of_lost(&name, unheard.map(String::as_str))
+            }),
             (Request::Operate { server, verb: Verb::Vouch }, Identity::Server(_))
-                if names.contains(server) && is_lost() =>
+                if names.values().any(|name| name == server) && lost().is_some() =>
             {
-                called.vouch(GROUP, Vouch::default());
+                // No map says who runs, so every manager is waited for but the one that is named.
+                let running = names.keys().copied().filter(|id| names[id] != *server).collect();
+                called.vouch(GROUP, Vouch { running, ..Vouch::default() });
                 None
             }
             _ => None,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::Time;
 
-use super::log::weight;
+use super::log::{CachedLog, weight};
 use super::snapshot::Source;
 use super::{Consensus, timing};
 use crate::disk::Entry;
@@ -23,6 +23,8 @@ pub struct Horizon {
     bytes_per_mark: usize,
     bytes_since_mark: usize,
     marks: VecDeque<u64>,
+    /// The entries up to this one were applied before the start, and have not been weighed.
+    unweighed: u64,
 }
 
 impl Horizon {
@@ -32,9 +34,9 @@ impl Horizon {
     /// However small they are. Each takes about 50 bytes of memory, in the log's index.
     const MOST_ENTRIES: u64 = 1 << 20;
 
-    pub fn new(least_bytes: usize) -> Self {
+    pub fn new(least_bytes: usize, applied: u64) -> Self {
         let bytes_per_mark = (least_bytes / Self::LEAST_MARKS).max(1);
-        Self { bytes_per_mark, bytes_since_mark: 0, marks: VecDeque::new() }
+        Self { bytes_per_mark, bytes_since_mark: 0, marks: VecDeque::new(), unweighed: applied }
     }
 
     pub fn pass(&mut self, entry: &Entry) {
@@ -43,6 +45,18 @@ impl Horizon {
             self.bytes_since_mark = 0;
             self.marks.push_back(entry.index);
             self.marks.drain(..self.marks.len().saturating_sub(Self::MOST_MARKS));
+        }
+    }
+
+    /// Weighs one more mark's worth of the entries from before the start, until the least that is kept is known.
+    pub fn look_back(&mut self, log: &CachedLog) {
+        let mut bytes = 0;
+        while self.marks.len() < Self::LEAST_MARKS && self.unweighed > log.base().index {
+            bytes += weight(&log.read(self.unweighed..self.unweighed + 1, 0)[0]);
+            self.unweighed -= 1;
+            if bytes >= self.bytes_per_mark {
+                return self.marks.push_front(self.unweighed);
+            }
         }
     }
 
@@ -94,7 +108,7 @@ impl Consensus {
 
 #[test]
 fn a_large_disk_keeps_no_more_than_about_a_million_small_entries() {
-    let (mut horizon, last) = (Horizon::new(64 << 20), 5_000_000);
+    let (mut horizon, last) = (Horizon::new(64 << 20, 0), 5_000_000);
     let data = Bytes::from_static(&[0; 200]);
     (1..=last)
         .for_each(|index| horizon.pass(&Entry { index, data: data.clone(), ..Entry::default() }));

@@ -8,12 +8,18 @@
 //!
 //! Invariant: in a large group, no entry is committed on a word that is older than [`timing::EXPIRY`]. A
 //! replica that cannot hear all members uses only answers that were given later than that after its start.
+//!
+//! A leader's clock may stop, though. So unless the leader has answered by then, the replica also has its witnesses
+//! leave the term, and uses only what they say afterwards. They then give that leader no later word.
 
+use std::time::Duration;
+
+use raft::eraftpb::{self, MessageType};
 use shoal_proto::{Membership, NodeId, Time};
 
-use super::{Consensus, raft_id, timing};
+use super::{Consensus, message, raft_id, timing};
 use crate::Wait;
-use crate::message::Incarnation;
+use crate::message::{Body, Incarnation, Raft};
 
 /// With so many voters, a quorum is three.
 const LARGE: usize = 4;
@@ -42,6 +48,32 @@ impl Consensus {
             }
         }
         !expired.contains(&from)
+    }
+
+    /// Whether it must ask once more, since a silent member may lead in `term`.
+    pub(super) fn must_end_term(&mut self, now: Time, term: u64) -> bool {
+        let own = self.standing();
+        let must_end = self.inquiry.as_mut().is_some_and(|inquiry| inquiry.end_term(&own, term));
+        if must_end {
+            self.next_question = now;
+        }
+        must_end
+    }
+
+    /// A refusal from a later term makes any member enter that term, and voids none of its promises.
+    pub(super) fn tell_of_ended_term(&mut self, node: NodeId) {
+        let Some(ended) = self.inquiry.as_ref().and_then(|it| it.ended_term) else { return };
+        let refusal = message(MessageType::MsgRequestPreVoteResponse, ended + 1);
+        let refusal =
+            Raft::pack(eraftpb::Message { reject: true, ..refusal }, Duration::ZERO, None);
+        self.outbox.send(node, Body::Raft(refusal.expect("it is one of Raft's own")));
+    }
+
+    /// For a replica in doubt, which neither leads nor stands.
+    pub(super) fn enter_term(&mut self, term: u64) {
+        if term > self.raft.term {
+            self.raft.become_follower(term, raft::INVALID_ID);
+        }
     }
 
     /// Asks everybody again once its earlier words have expired. Under a new incarnation it takes no

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType, Snapshot};
 use shoal_proto::{NodeId, Time, mark};
+use shoal_state_machine::VOUCH_LEAP;
 
 use super::snapshot::Incoming;
 use super::{Consensus, conf_state, message, timing};
@@ -60,6 +61,8 @@ impl Consensus {
         let is_beyond = append.position.index > self.last().index;
         if self.hear_leader(now, from, append.term, 0)
             && self.agrees_with(now, append.positions())
+            && (append.positions().filter(|it| it.index <= self.last().index).last())
+                .is_none_or(|overlap| self.may_give_way_to(overlap.term))
             && !self.raft.store().is_backlogged()
             && (is_beyond || self.has_room_for_entries(now))
         {
@@ -82,7 +85,7 @@ impl Consensus {
         let offer = snapshot(&piece.snapshot);
         let log = &self.raft.raft_log;
         if position.index > log.committed && !log.match_term(position.index, position.term) {
-            if !self.make_room_for(now, &piece.snapshot) {
+            if !self.may_give_way_to(position.term) || !self.make_room_for(now, &piece.snapshot) {
                 // Lest the leader keep rows for a snapshot that has been given up.
                 if self.incoming.is_none() && !piece.from.is_empty() {
                     self.ask_for_piece(from, position, Bytes::new());
@@ -141,11 +144,24 @@ impl Consensus {
             (theirs.index > index || theirs.term <= term)
                 && (theirs.index < index || theirs.term >= term)
         });
-        if !agrees {
+        if !agrees && self.keep_copy() {
             tracing::error!(group = %self.group, "the group has gone on without entries of ours");
             self.retire(now, Default::default());
         }
         agrees
+    }
+
+    /// Whether what is of `term` may replace entries here. With a vouch in between, those may have been
+    /// acknowledged, and be nowhere else.
+    fn may_give_way_to(&self, term: u64) -> bool {
+        term / VOUCH_LEAP <= self.last().term / VOUCH_LEAP
+            || self.raft.store().is_incomplete
+            || self.keep_copy()
+    }
+
+    pub(super) fn keep_copy(&self) -> bool {
+        let last = self.last_held();
+        last == Position::default() || self.disk.keep_copy(self.group, last)
     }
 }
 

@@ -163,6 +163,7 @@ impl Consensus {
             skip_bcast_commit: true,
             ..raft::Config::default()
         };
+        let horizon = Horizon::new(setup.limits.spare_log_bytes, applied.position.index);
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut rng = fastrand::Rng::with_seed(seed);
         Self {
@@ -197,7 +198,7 @@ impl Consensus {
             tally: Tally::default(),
             failed_elections: 0,
             everyone_has: 0,
-            horizon: Horizon::new(setup.limits.spare_log_bytes),
+            horizon,
             next_housekeeping: now,
             backlogged_since: None,
             intake: Intake::default(),
@@ -258,6 +259,11 @@ impl Consensus {
             // committed. Once it does, it needs no vote from here.
             Body::Raft(Raft { kind: Kind::PreVote, .. }) if self.is_in_doubt() => {
                 self.handle_question(from)
+            }
+            Body::Raft(raft @ Raft { kind: Kind::PreVoteReply, refusal: Some(_), .. })
+                if self.is_in_doubt() && raft.is_well_formed() =>
+            {
+                self.enter_term(raft.term)
             }
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
@@ -331,6 +337,9 @@ impl Consensus {
         // A full disk keeps no log for others: its table may have no other room to grow in.
         let may_keep = self.witness == Witness::Silent && !self.disk.is_short_of_space();
         let everyone_has = if may_keep { 0 } else { self.everyone_has };
+        if self.disk.is_short_of_space() {
+            self.horizon.look_back(self.raft.store());
+        }
         let horizon = self.horizon.index(self.disk.spare_log_bytes());
         let unneeded = if self.disk.is_full() { durable } else { everyone_has.max(horizon) };
         let index = durable.min(unneeded).min(self.pinned(now).unwrap_or(u64::MAX));
@@ -576,6 +585,9 @@ impl Consensus {
             sync_delay: self.raft.store().delay(now),
             lag: self.lag(now),
             wait: self.salvage_wait(now).or(wait),
+            unheard: (self.inquiry.as_ref().zip(self.placement.as_ref()))
+                .map(|(inquiry, placement)| inquiry.silent(placement.members.iter().copied()))
+                .unwrap_or_default(),
             is_forgetful: !is_outsider && self.standing().is_forgetful(),
         })
     }

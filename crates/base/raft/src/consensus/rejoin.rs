@@ -21,6 +21,8 @@ pub struct Inquiry {
     answers: BTreeMap<NodeId, Standing>,
     /// When its earlier words [expire](super::expiry). `None` once all answers are from after that.
     words_expire: Option<Time>,
+    /// The last term in which a silent leader may hold its words. Only answers from later terms then count.
+    pub ended_term: Option<u64>,
     /// From the first verdict on: the lowest [`Verdict::floor`] so far. The replica goes on asking
     /// until it has reached it, since the witness that set it may lose those entries in its turn.
     pub floor: Option<Position>,
@@ -47,6 +49,7 @@ impl Inquiry {
             me,
             answers: BTreeMap::new(),
             words_expire: Some(now + timing::EXPIRED),
+            ended_term: None,
             floor: None,
             vouched: None,
         }
@@ -84,7 +87,22 @@ impl Inquiry {
         {
             self.floor = self.floor.max(Some(answer.last));
         }
-        self.answers.insert(from, answer);
+        if Some(answer.term) > self.ended_term {
+            self.answers.insert(from, answer);
+        }
+    }
+
+    /// Does without all answers from up to `term`, if a silent member may lead in that. Says whether it does.
+    pub fn end_term(&mut self, own: &Standing, term: u64) -> bool {
+        let must_end = self.words_expire.is_none()
+            && self.ended_term.is_none()
+            && self.fears_old_words(own)
+            && !self.answers.values().any(|answer| answer.is_leader && answer.term == term);
+        if must_end {
+            self.answers.clear();
+            self.ended_term = Some(term);
+        }
+        must_end
     }
 
     pub fn note_vouch(&mut self, term: u64, voters: BTreeSet<NodeId>) {
@@ -95,6 +113,12 @@ impl Inquiry {
     pub fn best_log(&self, nodes: BTreeSet<NodeId>) -> Position {
         let logs = nodes.iter().filter_map(|node| Some(self.answers.get(node)?.last));
         logs.max().unwrap_or_default()
+    }
+
+    /// Whether each other member is `lost`, or has said that it holds nothing.
+    pub fn are_empty(&self, membership: &Membership, lost: &BTreeSet<NodeId>) -> bool {
+        let mut others = membership.members().filter(|it| *it != self.me && !lost.contains(it));
+        others.all(|node| self.answers.get(&node).is_some_and(|it| it.last == Position::default()))
     }
 
     /// Every node that an answer has named.

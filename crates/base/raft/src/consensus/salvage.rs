@@ -152,7 +152,9 @@ impl Consensus {
 
     /// Gives the log up, unless somebody has lent a piece lately.
     pub(super) fn abandon_salvage(&mut self, now: Time) {
-        if self.salvage.as_ref().is_some_and(|salvage| now >= salvage.patient_until) {
+        if self.salvage.as_ref().is_some_and(|salvage| now >= salvage.patient_until)
+            && self.keep_copy()
+        {
             tracing::warn!(group = %self.group, "giving up the log on an operator's word");
             self.retire(now, Default::default());
         }

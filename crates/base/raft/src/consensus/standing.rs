@@ -6,6 +6,7 @@ use shoal_proto::{NodeId, Time};
 use shoal_state_machine::VOUCH_LEAP;
 
 use super::rejoin::Verdict;
+use super::reshape::Change;
 use super::snapshot::Incoming;
 use super::{Consensus, follower, raft_id, timing};
 use crate::disk::{Applied, Membership, Position};
@@ -30,6 +31,14 @@ impl Consensus {
         if !inquiry.silent(voters & &vouch.running).is_empty() {
             return;
         }
+        let is_stranded = verdict.membership.since > self.applied.membership.since
+            && *voters != self.applied.membership.voters
+            && voters.contains(&self.me)
+            && !self.applied.is_empty()
+            && inquiry.are_empty(&verdict.membership, &vouch.lost);
+        if is_stranded {
+            return self.skip_missed_moves(now, voters);
+        }
         if let Some(floor) = inquiry.floor {
             verdict.floor = inquiry.best_log(voters - &vouch.lost);
             let is_stuck = now >= self.promised_until + timing::STALL;
@@ -42,6 +51,26 @@ impl Consensus {
         let term = verdict.term + VOUCH_LEAP;
         self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_vouch(term, voters - &vouch.lost));
         self.rejoin(now, Verdict { term, ..verdict });
+    }
+
+    /// The last copy of a group would ask for the votes of members that have left. So it applies all its log, and
+    /// then takes the present `voters` with no entry. As leader it logs a change that outdates
+    /// the moves. Each step takes a repeat of the vouch.
+    fn skip_missed_moves(&mut self, now: Time, voters: &BTreeSet<NodeId>) {
+        self.note_committed(self.last());
+        if self.applied.position != self.last() {
+            return;
+        }
+        tracing::warn!(group = %self.group, "skipping missed moves on an operator's word");
+        let leavers =
+            Vec::from_iter(self.applied.membership.members().filter(|it| !voters.contains(it)));
+        let changes = voters
+            .iter()
+            .copied()
+            .map(Change::Promote)
+            .chain(leavers.into_iter().map(Change::Remove));
+        changes.for_each(|change| self.change_membership(now, change));
+        self.finish_applying();
     }
 
     /// Takes in a membership that the managers know the group to have had.
@@ -118,6 +147,7 @@ impl Consensus {
     pub(super) fn tick_standing(&mut self, now: Time) {
         self.ask_afresh_if_due(now);
         match self.verdict() {
+            Some(Ok(verdict)) if self.is_in_doubt() && self.must_end_term(now, verdict.term) => {}
             Some(Ok(verdict)) if self.is_in_doubt() => self.rejoin(now, verdict),
             Some(Ok(verdict)) => self.lower_floor(verdict.floor),
             _ => {}
@@ -132,6 +162,7 @@ impl Consensus {
         self.next_question = now + timing::QUESTION;
         if self.inquiry.is_some() || self.may_be_removed(now) {
             for node in self.acquaintances() {
+                self.tell_of_ended_term(node);
                 self.outbox.send(node, Body::Question);
             }
         }

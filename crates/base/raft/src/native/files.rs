@@ -55,14 +55,19 @@ pub fn files_of(dir: &Path, queue: &str) -> io::Result<BTreeMap<u64, PathBuf>> {
 }
 
 /// What a start may cut off the newest file, where the engine finds a batch that is not whole.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub enum Cut {
     /// The space that was made ready for the next.
     Zeros,
     /// What a crash can have torn: each batch is synced before the next is written.
     LastBatch,
     Anything,
+    /// No file is changed. The cuts are only noted.
+    Rehearsal(Cuts),
 }
+
+/// Files, and the lengths to cut them to.
+pub type Cuts = Arc<Mutex<Vec<(PathBuf, u64)>>>;
 
 pub struct LogFiles {
     cut: Cut,
@@ -111,7 +116,7 @@ impl FileSystem for LogFiles {
             file,
             path,
             permission,
-            cut: self.cut,
+            cut: self.cut.clone(),
             folder: self.folder.clone(),
             spares: Mutex::new(spares),
         })
@@ -121,7 +126,14 @@ impl FileSystem for LogFiles {
         let is_writable = permission == Permission::ReadWrite;
         let file = File::options().read(true).write(is_writable).open(&path)?;
         let (path, spares) = (path.as_ref().into(), Mutex::default());
-        Ok(LogFile { file, path, permission, cut: self.cut, folder: self.folder.clone(), spares })
+        Ok(LogFile {
+            file,
+            path,
+            permission,
+            cut: self.cut.clone(),
+            folder: self.folder.clone(),
+            spares,
+        })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -168,7 +180,7 @@ impl LogFile {
         match self.cut {
             Cut::Zeros => header_at(offset) == 0,
             Cut::LastBatch => number(&self.path, APPENDED).is_none() || !is_followed(),
-            Cut::Anything => true,
+            Cut::Anything | Cut::Rehearsal(_) => true,
         }
     }
 }
@@ -184,7 +196,11 @@ impl Handle for LogFile {
             open_uncached(&self.path)?;
             return Err(ErrorKind::Interrupted.into());
         }
-        let may_lose_entries = self.cut != Cut::Zeros && len < self.file_size()?;
+        if let Cut::Rehearsal(cuts) = &self.cut {
+            cuts.lock().extend((len < self.file_size()?).then(|| (self.path.clone(), len as u64)));
+            return Ok(());
+        }
+        let may_lose_entries = !matches!(self.cut, Cut::Zeros) && len < self.file_size()?;
         // The engine must then open the copy.
         if may_lose_entries && cut_a_copy(&self.folder, &self.path, len as u64)? {
             return Err(ErrorKind::Interrupted.into());
@@ -205,6 +221,10 @@ impl Handle for LogFile {
 }
 
 impl Cursor {
+    fn is_rehearsing(&self) -> bool {
+        matches!(self.file.cut, Cut::Rehearsal(_))
+    }
+
     /// Zeroes the page in which a write will `end`, and outside a surge well beyond: syncing into a
     /// block that was only allocated makes the file system sync its own records too, which doubles
     /// the time of a small write.
@@ -261,6 +281,9 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.is_rehearsing() {
+            return Ok(bytes.len());
+        }
         self.clear_way(self.position + bytes.len() as u64)?;
         let count = self.write_piece(bytes)?;
         self.position += count as u64;
@@ -286,14 +309,16 @@ impl Seek for Cursor {
 
 impl WriteExt for Cursor {
     fn truncate(&mut self, len: usize) -> io::Result<()> {
-        self.file.file.set_len(len as u64)?;
+        if !self.is_rehearsing() {
+            self.file.file.set_len(len as u64)?;
+        }
         (self.position, self.zeroed_until) = (len as u64, len as u64);
         Ok(())
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         // What a full disk has left may be needed to drop a table.
-        if self.folder.room.is_full() {
+        if self.folder.room.is_full() || self.is_rehearsing() {
             return Ok(());
         }
         match fallocate(&self.file.file, FallocateFlags::empty(), offset as i64, size as i64) {

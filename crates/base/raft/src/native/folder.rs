@@ -52,7 +52,7 @@ pub enum Part {
 impl Part {
     pub const ALL: [Self; 2] = [Self::Log, Self::Table];
 
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Log => "log",
             Self::Table => "table",

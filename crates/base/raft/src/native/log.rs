@@ -17,7 +17,7 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
 use shoal_proto::codec;
 
-use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, files_of};
+use super::files::{APPENDED, Cut, Cuts, LAST_READ, LogFiles, MOVED, files_of};
 use super::folder::{Folder, OpenError, Part, files_in, is_unreadable, restart};
 use super::surge::Surge;
 
@@ -81,7 +81,7 @@ impl SharedLog {
         let dir = folder.path(Part::Log);
         let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
-        let engine = open_engine(&folder, &surge, &dir)?;
+        let engine = open_engine(&folder, &surge, &dir, Some(&*mark))?;
         let mark = Mark::open(mark, progress(&engine), |_| true);
         super::uncut::settle(&folder, &mark)?;
         let files = Arc::new(Files {
@@ -119,6 +119,25 @@ impl SharedLog {
         }
         engine.write(&mut batch, true)?;
         mark.note(next);
+        Ok(())
+    }
+
+    /// Nothing is written meanwhile. Only the newest files ever are again, so the others are linked.
+    pub fn copy_to(&self, dir: &Path) -> io::Result<()> {
+        let (_purging, _writing) = (self.files.purging.lock(), self.files.engine.write());
+        for queue in [APPENDED, MOVED] {
+            let mut is_newest = true;
+            for file in files_of(&self.files.folder.path(Part::Log), queue)?.values().rev() {
+                let copy = dir.join(file.file_name().unwrap_or_default());
+                if is_newest {
+                    // See [`drop_unborn_files`].
+                    is_newest = fs::copy(file, &copy)? == 0;
+                    fs::File::open(copy)?.sync_all()?;
+                } else {
+                    fs::hard_link(file, copy)?;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -162,6 +181,7 @@ fn open_engine(
     folder: &Arc<Folder>,
     surge: &Arc<Surge>,
     dir: &Path,
+    mark: Option<&dyn MarkStore>,
 ) -> Result<Engine<LogFiles>, OpenError> {
     let file_bytes = ReadableSize(log_bytes(folder) / 8);
     let config = Config {
@@ -183,13 +203,29 @@ fn open_engine(
     };
     // A cut may take an operator to undo, so the end is read again first: for a while, if no crash explains it.
     let (mut opened, deadline) = (open(Cut::Zeros), Instant::now() + MISREAD_TIMEOUT);
-    while matches!(&opened, Err(Error::Io(error)) if error.kind() == ErrorKind::Interrupted) {
+    while has_failed(&opened, ErrorKind::Interrupted) {
         std::thread::sleep(Duration::from_millis(250));
         opened = open(if Instant::now() < deadline { Cut::LastBatch } else { Cut::Anything });
+        // A full disk has no room for a copy, and frees none before its log is open. So it cuts in place
+        // what the mark shows was never synced, and otherwise waits for room.
+        if let Some(mark) = mark.filter(|_| has_failed(&opened, ErrorKind::StorageFull)) {
+            let cuts = Cuts::default();
+            let rehearsed = open(Cut::Rehearsal(cuts.clone()))?;
+            check_for_holes(&rehearsed, &strays_in(dir)?)?;
+            let is_whole = progress(&rehearsed).is_some_and(|it| Mark::is_reached_by(mark, it));
+            for (file, len) in cuts.lock().iter().filter(|_| is_whole) {
+                fs::File::options().write(true).open(file)?.set_len(*len)?;
+                opened = Err(Error::Io(ErrorKind::Interrupted.into()));
+            }
+        }
     }
     let engine = opened?;
     check_for_holes(&engine, &strays_in(dir)?)?;
     Ok(engine)
+}
+
+fn has_failed<T>(outcome: &Result<T, Error>, kind: ErrorKind) -> bool {
+    matches!(outcome, Err(Error::Io(error)) if error.kind() == kind)
 }
 
 impl From<Error> for OpenError {
@@ -267,7 +303,8 @@ pub fn merge(
     from: &Path,
     into: &Path,
 ) -> Result<(), OpenError> {
-    let (from, into) = (open_engine(folder, surge, from)?, open_engine(folder, surge, into)?);
+    let (from, into) =
+        (open_engine(folder, surge, from, None)?, open_engine(folder, surge, into, None)?);
     // All is read first, so that nothing is given up for what turns out to be damaged.
     let ends = |engine: &Engine<LogFiles>| {
         let end = |group| Ok((group, walk(engine, group, |_| Ok(()))?));
@@ -401,7 +438,8 @@ impl Files {
             engine.write(&mut batch, true)?;
             drop(slot.take());
             let reopened = dead.iter().try_for_each(fs::remove_file).map_err(OpenError::from);
-            let reopened = reopened.and_then(|()| open_engine(&self.folder, &self.surge, &dir));
+            let reopened =
+                reopened.and_then(|()| open_engine(&self.folder, &self.surge, &dir, None));
             *slot = Some(reopened.unwrap_or_else(|error| restart(error)));
         }
         self.is_cut.store(false, Relaxed);

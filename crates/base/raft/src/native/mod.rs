@@ -4,6 +4,7 @@
 //! reclaims its space.
 
 mod admission;
+mod discarded;
 mod files;
 mod folder;
 mod headroom;
@@ -41,7 +42,7 @@ use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::surge::{Logged, Surge};
 use self::table::SharedTable;
-use crate::disk::{Disk, Log, Need, Table};
+use crate::disk::{Disk, Log, Need, Position, Table};
 use crate::{GroupId, Platform, Work};
 
 /// Hundreds of times what RocksDB needs, having no log of its own to replay.
@@ -179,15 +180,14 @@ fn open_or_replace<T>(
 /// A server that left for want of room would not be back when there is some.
 fn await_room<T>(dir: &Path, attempt: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
     loop {
-        match attempt() {
-            Err(error) if is_out_of_space(&error.to_string()) => {
-                tracing::error!(%error, "the disk is full; waiting for room");
-            }
+        let error = match attempt() {
+            Err(error) if is_out_of_space(&error.to_string()) => error,
             outcome => return outcome,
-        }
+        };
         // Each attempt leaves empty files.
         let free_bytes = || shoal_datadir::space(dir).unwrap_or_default().free_bytes;
         let before = free_bytes();
+        tracing::error!(%error, "the disk is full; waiting for room");
         (0..30).inspect(|_| thread::sleep(Duration::from_secs(1))).find(|_| free_bytes() > before);
     }
 }
@@ -242,6 +242,11 @@ impl Disk for NativeDisk {
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         spawn("background".into(), work);
+    }
+
+    fn keep_copy(&self, group: GroupId, last: Position) -> bool {
+        let wait = |error| self.folder.room.wait(format!("no copy of group {group}: {error}"));
+        discarded::keep_copy(self, group, last).map_err(wait).is_ok()
     }
 
     fn has_replaced_damage(&self) -> bool {

@@ -115,6 +115,10 @@ impl SharedTable {
         }
     }
 
+    pub fn copy_to(&self, dir: &Path) -> Result<(), rocksdb::Error> {
+        rocksdb::checkpoint::Checkpoint::new(&self.db)?.create_checkpoint(dir)
+    }
+
     pub fn start_flush(&self) {
         let mut options = FlushOptions::default();
         options.set_wait(false);

@@ -19,7 +19,7 @@ fn path(folder: &Folder) -> PathBuf {
 }
 
 /// Puts the first `len` bytes of the log's `newest` file in its place, and says whether it did. It does
-/// not on a full disk, whose log must open before anything can be freed.
+/// not in a log that is aside already.
 pub fn cut_a_copy(folder: &Folder, newest: &Path, len: u64) -> io::Result<bool> {
     // The engine reads its two queues side by side.
     static TURN: Mutex<()> = Mutex::new(());
@@ -35,7 +35,7 @@ pub fn cut_a_copy(folder: &Folder, newest: &Path, len: u64) -> io::Result<bool> 
         copies.push((file, if file == newest { len } else { file.metadata()?.len() }));
     }
     if !folder.room.can_flush(copies.iter().map(|(_, len)| len).sum(), 2) {
-        return Ok(false);
+        return Err(nix::errno::Errno::ENOSPC.into());
     }
     fs::create_dir_all(&uncut)?;
     for file in queues.iter().flat_map(|queue| queue.values()) {

@@ -71,3 +71,18 @@ fn the_log_is_kept_for_a_member_that_is_away_as_far_as_the_disk_has_room() {
         assert!(cluster.logged(0).0 > end + 500, "the log is freed once it has caught up");
     }
 }
+
+#[test]
+fn a_member_that_is_short_of_space_frees_the_log_that_it_kept_before_a_restart() {
+    let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
+    cluster.nodes[1].disk.set_spare_log_bytes(1 << 20);
+    cluster.crash(2);
+    cluster.run(30_000);
+    cluster.crash(1);
+    cluster.nodes[1].disk.set_short_of_space(true);
+    let kept = |cluster: &Cluster| cluster.logged(1).1 - cluster.logged(1).0;
+    assert!(kept(&cluster) > 800);
+    cluster.start(1);
+    cluster.run(30_000);
+    assert!((50..200).contains(&kept(&cluster)), "{} entries are kept", kept(&cluster));
+}

@@ -53,6 +53,8 @@ pub struct Node {
     /// What it applies is not checked against the others.
     pub is_faulty: bool,
     clock_rate: f64,
+    /// For how long its clock has stood still.
+    pub lost_time: Duration,
     /// What its kept map says. It goes with the disk.
     hearsay: Membership,
 }
@@ -168,7 +170,7 @@ impl Cluster {
     }
 
     fn clock(&self, node: usize) -> Time {
-        Time(self.now.mul_f64(self.nodes[node].clock_rate))
+        Time((self.now - self.nodes[node].lost_time).mul_f64(self.nodes[node].clock_rate))
     }
 
     /// Tells only the `informed`, until they restart or all are placed again.
@@ -384,7 +386,9 @@ impl Cluster {
         }
         let text = self.rng.u64(..).to_le_bytes().to_vec();
         let append = (self.rng.u8(..6) == 0 && !node.is_idle).then_some(Input::Append(text));
-        let inputs = [append, Some(Input::Length), node.planted.take()];
+        // Leases do rest on the clocks.
+        let read = node.lost_time.is_zero().then_some(Input::Length);
+        let inputs = [append, read, node.planted.take()];
         replica.turn(now, Timestamp::default(), inputs.into_iter().flatten());
 
         for (to, message) in replica.drain_messages() {

@@ -28,7 +28,7 @@ fn idle(seed: u64, nodes: usize, members: &[usize]) -> Cluster {
     cluster
 }
 
-/// Has [`FORGETFUL`] vote for [`CANDIDATE`], and with a new disk for [`RIVAL`], in the same term.
+/// Has [`FORGETFUL`] vote for [`CANDIDATE`], and with a new disk for [`RIVAL`].
 /// The `others` are on the rival's side.
 fn vote_twice(cluster: &mut Cluster, others: &[usize]) {
     let term = |cluster: &Cluster, node| cluster.status(node).unwrap().term;
@@ -52,12 +52,15 @@ fn vote_twice(cluster: &mut Cluster, others: &[usize]) {
     side.extend(others.iter().map(|&other| (RIVAL, other)));
     link(cluster, &side);
     cluster.jams.clear();
-    cluster.run_until(|it| it.terms.contains_key(&contested));
-    assert_eq!([LATE, RIVAL].map(|node| term(cluster, node)), [contested; 2]);
+    cluster.run_until(|it| it.terms.range(contested..).next().is_some());
+    assert_eq!(term(cluster, LATE), contested);
+    let logged = cluster.logged(CANDIDATE).1;
+    cluster.nodes[CANDIDATE].is_paused = false;
+    cluster.run(500);
+    assert_eq!(cluster.logged(CANDIDATE).1, logged, "it has won by the forgotten vote");
 
     side.push((CANDIDATE, FORGETFUL));
     link(cluster, &side);
-    cluster.nodes[CANDIDATE].is_paused = false;
     cluster.run(500);
     cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
     cluster.run(2000);

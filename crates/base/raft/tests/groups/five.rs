@@ -1,5 +1,7 @@
 //! Groups of five, and groups that go from three members to five and back.
 
+use std::time::Duration;
+
 use shoal_raft::Wait;
 use shoal_raft::disk::Disk;
 use shoal_raft::memory::MemoryDisk;
@@ -72,6 +74,30 @@ fn a_leader_that_is_cut_off_from_an_emptied_member_does_not_count_its_old_acknow
     cluster.run(15_000);
     heal(&mut cluster);
     cluster.settle();
+}
+
+#[test]
+fn nor_does_a_leader_whose_clock_has_stood_still_meanwhile() {
+    let mut cluster = five(1);
+    cluster.part(&[0, 1]);
+    cluster.run(200);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+    cluster.nodes[0].is_paused = true;
+    // The witnesses reach only the emptied member, so they elect nobody.
+    FIVE.into_iter().for_each(|node| cluster.isolate(node));
+    cluster.cuts.retain(|&(from, to)| from.min(to) != 1);
+    cluster.restart_on(1, MemoryDisk::default());
+    cluster.run(10_000);
+    assert_eq!(cluster.status(1).unwrap().wait, Some(Wait::CatchingUp));
+
+    cluster.part(&[0, 2]);
+    [1, 3, 4].into_iter().for_each(|node| cluster.isolate(node));
+    (cluster.nodes[0].is_paused, cluster.nodes[0].lost_time) = (false, Duration::from_secs(10));
+    cluster.run(300);
+    cluster.crash(0);
+    cluster.part(&[1, 3, 4]);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
+    assert_eq!((cluster.run(15_000) > 0, &cluster.breach), (true, &None));
 }
 
 #[test]

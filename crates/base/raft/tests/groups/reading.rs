@@ -211,26 +211,70 @@ fn a_server_without_its_mark_keeps_the_uncut_log() {
     assert!(keeps_the_uncut_log(|root| fs::remove_dir_all(root.join("data/marks")).unwrap()));
 }
 
-#[test]
-fn a_server_on_a_full_disk_keeps_the_uncut_log() {
-    let leave_little_room = |root: &Path| {
-        fs::remove_file(root.join("data/reserve")).unwrap();
-        let free_bytes = shoal_datadir::space(root).unwrap().free_bytes as usize;
-        fs::write(root.join("ballast"), vec![0; free_bytes - 500_000]).unwrap();
-    };
-    shoal_testkit::known_bug::always("long-misread-cuts-log", || {
-        keeps_the_uncut_log(leave_little_room).then_some(()).ok_or("it was cut in place".into())
-    });
+/// Too little for a copy of the newest file.
+fn leave_little_room(root: &Path) {
+    fs::remove_file(root.join("data/reserve")).unwrap();
+    let free_bytes = shoal_datadir::space(root).unwrap().free_bytes as usize;
+    fs::write(root.join("ballast"), vec![0; free_bytes - 500_000]).unwrap();
 }
 
 #[test]
-fn a_torn_end_that_was_never_synced_leaves_nothing_aside() {
+fn a_server_on_a_full_disk_keeps_the_uncut_log() {
+    /// Makes room once the server logs that it waits for some.
+    struct Operator(PathBuf);
+
+    impl std::io::Write for Operator {
+        fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+            if String::from_utf8_lossy(line).contains("waiting for room") {
+                fs::remove_file(&self.0)?;
+            }
+            Ok(line.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut listening = None;
+    assert!(keeps_the_uncut_log(|root| {
+        leave_little_room(root);
+        let operator = std::sync::Mutex::new(Operator(root.join("ballast")));
+        let log = tracing_subscriber::fmt().with_writer(operator).finish();
+        listening = Some(tracing::subscriber::set_default(log));
+    }));
+}
+
+#[test]
+fn a_torn_end_that_was_never_synced_leaves_nothing_aside_and_takes_no_room() {
+    for prepare in [|_: &Path| {}, leave_little_room] {
+        let small = SmallDisk::mount();
+        save(small.path());
+        let newest = files(small.path(), "log", "raftlog").pop().unwrap();
+        fs::write(&newest, [fs::read(&newest).unwrap(), vec![9; 5000]].concat()).unwrap();
+        prepare(small.path());
+        assert_whole(&*disk(small.path()));
+        assert!(!small.path().join("data/log.uncut").exists());
+    }
+}
+
+#[test]
+fn a_kept_copy_outlasts_the_replica_and_a_server_starts_on_it() {
     let small = SmallDisk::mount();
+    let data = small.path().join("data");
     save(small.path());
-    let newest = files(small.path(), "log", "raftlog").pop().unwrap();
-    fs::write(&newest, [fs::read(&newest).unwrap(), vec![9; 5000]].concat()).unwrap();
+    {
+        let disk = disk(small.path());
+        assert!(disk.keep_copy(GROUP, Position { term: 1, index: 40 }));
+        disk.table(GROUP).install(&Applied::default());
+        append(&mut *log(&*disk, GROUP), 41, 10, 1);
+    }
+    wait_until_closed(&data);
+    for part in ["log", "table"] {
+        fs::remove_dir_all(data.join(part)).unwrap();
+        fs::rename(data.join("discarded/1-1-40").join(part), data.join(part)).unwrap();
+    }
     assert_whole(&*disk(small.path()));
-    assert!(!small.path().join("data/log.uncut").exists());
 }
 
 #[test]

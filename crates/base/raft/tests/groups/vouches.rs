@@ -1,9 +1,11 @@
 //! A vouch gives up only what the missing disks held. The cluster reports any other line that is lost.
 
-use shoal_raft::Vouch;
 use shoal_raft::memory::MemoryDisk;
+use shoal_raft::{Vouch, Wait};
+use shoal_testkit::known_bug;
 
-use crate::cluster::{Cluster, ids};
+use crate::cluster::{Cluster, GROUP, ids};
+use crate::ledger::lines;
 
 /// A group of `size` after a power cut. The first `empty` members have started on empty disks.
 fn emptied(seed: u64, size: usize, empty: usize) -> Cluster {
@@ -100,4 +102,75 @@ fn vouches_at_random_moments_lose_nothing_that_a_present_disk_holds() {
         let acknowledged = keep_vouching(&mut cluster, &all, &vouch, 20_000);
         assert_eq!((acknowledged > 0, &cluster.breach), (true, &None), "seed {seed}");
     }
+}
+
+/// By then the group's log is shorter than its own, or so much longer that it is sent a snapshot.
+#[test]
+fn a_member_that_was_written_off_keeps_a_copy_before_it_follows_and_waits_for_room_for_that() {
+    for millis in [100, 20_000] {
+        let mut cluster = emptied(1, 3, 2);
+        cluster.start(2);
+        cluster.run(5000);
+        cluster.crash(2);
+        cluster.write_off();
+        let vouch = Vouch { lost: ids(&[2]).into_iter().collect(), ..Vouch::default() };
+        assert!((0..80).any(|_| keep_vouching(&mut cluster, &[0, 1], &vouch, 250) > 0));
+        cluster.run(millis);
+        cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+
+        let held = |disk: &MemoryDisk| (disk.logged(GROUP).1, lines(&disk.saved(GROUP).1));
+        let before = held(&cluster.nodes[2].disk);
+        assert!(!before.1.is_empty());
+        cluster.nodes[2].disk.set_full(true);
+        cluster.start(2);
+        cluster.run(5000);
+        assert!(held(&cluster.nodes[2].disk) == before);
+        cluster.nodes[2].disk.set_full(false);
+        cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
+        cluster.settle();
+        assert!(held(&cluster.nodes[2].disk.kept_copies()) == before);
+    }
+}
+
+#[test]
+fn a_group_goes_on_from_a_last_copy_that_has_missed_the_move_of_both_other_members() {
+    let mut cluster = Cluster::found(1, 5, &[0, 1, 2]);
+    cluster.run(3000);
+    cluster.isolate(2);
+    for members in [[0, 3, 2], [4, 3, 2]] {
+        cluster.place(&members);
+        cluster.run_until(|it| it.has_seated(&members));
+    }
+    cluster.run(3000);
+    [3, 4].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    cluster.cuts.clear();
+    cluster.write_off();
+    cluster.crash(2);
+    let saved = cluster.saved_lines(2);
+    cluster.start(2);
+    cluster.run_until(|it| it.status(2).unwrap().wait == Some(Wait::Forgotten));
+    let acknowledged = keep_vouching(&mut cluster, &[2, 3, 4], &Vouch::default(), 20_000);
+    let statuses = [0, 1, 2, 3, 4].map(|node| cluster.status(node));
+    assert_eq!((acknowledged > 0, &cluster.breach), (true, &None), "{statuses:?}");
+    cluster.settle();
+    assert!(saved > 0 && cluster.nodes[2].disk.kept_copies().logged(GROUP) == (0, 0));
+    (0..5).for_each(|node| cluster.crash(node));
+    (0..5).for_each(|node| cluster.start(node));
+    cluster.settle();
+}
+
+#[test]
+fn a_lost_table_beside_an_old_disk_takes_no_vouch_however_far_the_third_member_is_behind() {
+    let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
+    let old = cluster.copy_disk(1);
+    cluster.crash(2);
+    cluster.run(20_000);
+    cluster.lose_table(0);
+    cluster.restart_on(1, old);
+    cluster.start(2);
+    let acknowledged = cluster.run(60_000);
+    assert_eq!(cluster.breach, None);
+    known_bug::always("lost-table-beside-old-disk", || {
+        (acknowledged > 0).then_some(()).ok_or("no disk has all entries".into())
+    });
 }
