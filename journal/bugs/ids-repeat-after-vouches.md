@@ -1,13 +1,16 @@
-# Inode numbers can repeat after very many vouches
+# Inode numbers repeated after very many vouches
 
-Rank 1. Breaks P13, P21. Open.
+Rank 1. Breaks P13, P21. Fixed for vouches; a bound on two restores is left.
 
-**How it showed.** A model listed it from the cost of [an earlier cure](ids-repeat-after-a-vouch.md). It has not been seen in a cluster.
+**How it showed.** A model listed it from the cost of [an earlier cure](ids-repeat-after-a-vouch.md). A story then showed a repeat at the 97th leap of the term, and at the second on a shard that had made 2⁴⁰ inodes. It has not been seen in a cluster.
 
-**Cause.** A shard has 2⁴³ numbers, and skips 2³⁶ for each of its term's first 96 leaps. A vouch takes one to four leaps. [A restore's leap by the time](restore-reuses-inode-numbers.md) has a bound too.
+**Cause.** The term's first 96 leaps set a floor for the shard's numbers, 2³⁶ higher for each. Later leaps skipped nothing, and a floor did nothing for a shard that had passed it.
 
-**Fix.** None was tried, for lack of time. The managers could log a bound on each shard's numbers, and file handles could carry the birth time.
+**Fix.** Every leap skips a further 2³⁰ numbers, with no bound. From level 5 on the shard logs how many it has skipped, and skips from its last number on. A shard that has no numbers left refuses creates with `ENOSPC`, which takes over 500 leaps.
 
-**Test.** `every_leap_of_the_term_skips_inode_numbers`, an expected failure.
+**Test.** `every_leap_of_the_term_skips_inode_numbers` and `a_shard_that_has_made_very_many_inodes_skips_numbers_too_or_else_refuses`.
 
-**Cost.** None.
+**Cost.** One record for each leap, and a field in the shard's header.
+
+**Left.** A shard cannot count what it has forgotten, so any leap is a guess at that. Numbers can repeat if one loss takes over 2³⁶ inodes of a shard, or over 2³⁰ after 96 leaps, or if [a shard has averaged over 4,000 a second between two restores](restore-reuses-inode-numbers.md).
+The managers cannot keep a bound, since a restore takes them back too. Holding creates to that rate would cure it, and would end the checkpoints that Shoal is for. Only wider numbers would do.

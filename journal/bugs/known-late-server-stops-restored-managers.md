@@ -1,13 +1,15 @@
-# A late server that the backup knows stops the restored managers
+# A late server that the backup knew stopped the restored managers
 
-Rank 3. Breaks P12, P153. Open.
+Rank 3. Breaks P12, P153. Fixed.
 
 **How it showed.** An independent tester of the new fixes (a model) added a metadata server after a backup, and restored while one of the first four was down. When that one booted with its old disk, the managers stopped, and only another restore helped.
 
-**Cause.** By reading, [the cure for late servers](late-server-stops-restored-managers.md) drops only the Raft messages of servers that the map lacks. This server's messages make the others start empty replicas of the later shards, and the managers take their reports for proof of having gone back.
+**Cause.** [The cure for late servers](late-server-stops-restored-managers.md) dropped only the Raft messages of servers that the map lacks. This server's messages made the others start empty replicas of the later shards, and the managers took their reports for proof of having gone back.
 
-**Fix.** None was tried yet. An empty replica that only a message has started should prove nothing.
+**Fix.** A metadata server takes Raft messages only for the shards that its disk, its map or its duties show. A server that the managers refuse takes none, so it answers no question and wins no election.
 
-**Test.** None yet.
+**Test.** `so_is_one_that_the_backup_knows_and_that_has_later_shards`, in the simulator.
 
-**Cost.** None.
+**Cost.** A server answers for a new shard only once the managers have told it of that shard.
+
+**Left.** By reading, a late server still takes messages until its first heartbeat is answered.

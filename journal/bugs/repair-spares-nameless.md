@@ -8,6 +8,6 @@ Rank 3. Breaks P70. Fixed. The fix takes level 5.
 
 **Fix.** The repair [writes objects off](../../docs/design/backup.md#written-off-objects), whatever refers to them.
 
-**Test.** `a_repair_ends_the_alarm_for_immutable_kept_and_nameless_files_too`.
+**Test.** `a_repair_ends_the_alarm_for_immutable_kept_and_nameless_files_too`. It fails if write-offs pass over files without links.
 
 **Cost.** None.

@@ -158,7 +158,7 @@ impl Cluster {
         if lost.is_empty() {
             self.operate_on(id, Verb::Vouch)?;
         } else {
-            self.suspect_damage();
+            self.suspect_loss();
         }
         self.vouched.insert(id);
         Ok(lost)
@@ -240,6 +240,7 @@ impl Cluster {
             born: self.born() as u16,
             vouched: self.vouched.iter().copied().collect(),
             needs_repair: self.needs_repair(),
+            unrepaired_loss: self.unrepaired_loss(),
         }
     }
 

@@ -227,6 +227,9 @@ impl<Ticket> Lead<Ticket> {
             if seen.epoch > ours.epoch { cluster.born() as u32 } else { ours.shards };
         let refusal = if seen.shards > known_shards {
             Refusal::ShardsForgotten
+        } else if let Some(next) = restore::leap_again(cluster, seen) {
+            let record = Record { cluster: Some(next), ..Record::default() };
+            return self.propose(cx, Entry::Record(record), Vec::new());
         } else if seen.clock > ours.clock {
             // The vouch is answered with what else it takes, or else as one that is not needed.
             return self.propose(cx, Entry::Tick(seen.clock, state.disks.clone()), Vec::new());

@@ -17,6 +17,8 @@ use crate::state::{Entry, Ledger, State};
 const SESSION_LEAP: u64 = 1 << 44;
 /// As many as a new leader every second would skip.
 const SESSIONS_PER_MILLI: u64 = 1 << 22;
+/// The map's epoch leaps by this in place of the time. The shards then skip 2^36 inode numbers.
+const EPOCH_LEAP: u64 = 1 << 34;
 
 /// Each shard is founded anew on the members that it should have, so no move is left under way.
 pub fn backup(state: &State, cluster: &Cluster) -> ManagersBackup {
@@ -51,6 +53,18 @@ pub fn entry(restored: &Cluster, ledger: &Ledger, at: Timestamp) -> Entry {
 /// Passes the sessions that followed the backup, but not those that followed an earlier restore of it.
 pub fn fixed_leap(ledger: &Ledger) -> SessionId {
     SessionId(ledger.last_opened.0 + SESSION_LEAP)
+}
+
+/// What a vouch makes of a cluster that has just been restored, if the servers have `seen` an earlier restore
+/// by a later clock. The time has then leapt over nothing.
+pub fn leap_again(cluster: &Cluster, seen: Reach) -> Option<Cluster> {
+    let is_just_restored = cluster.restore.is_some_and(|restore| !restore.is_collecting);
+    let earlier = seen.epoch.max(seen.clock);
+    (is_just_restored && earlier > cluster.map.epoch).then(|| {
+        let mut next = cluster.clone();
+        next.map_mut().supersede(earlier + EPOCH_LEAP);
+        next
+    })
 }
 
 /// Whether a metadata server has kept its disk through the last restore. What it shows is of the lost

@@ -113,6 +113,10 @@ impl Namespace {
         self.header.unwrap_or_default().last_serial
     }
 
+    pub fn skipped_serials(&self) -> Option<u64> {
+        self.header?.skipped_serials
+    }
+
     /// Whether this shard has ever kept a deleted file.
     pub fn has_had_deletions(&self) -> bool {
         self.header.unwrap_or_default().last_deletion > 0
@@ -276,6 +280,10 @@ impl Writer<'_> {
                 self.discards.overwritten.extend(self.shard.backups.release(self.store))
             }
             Record::FloorLinks => self.header.floors_links = true,
+            Record::SkipSerials { skipped, last_serial } => {
+                self.header.skipped_serials = Some(skipped);
+                self.header.last_serial = self.header.last_serial.max(last_serial);
+            }
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -485,8 +493,10 @@ impl Writer<'_> {
             }
             *counts_unlinked = has_joined && attr.links == 0 && attr.kind == Kind::File;
         });
-        if attr.is_some_and(|attr| attr.links == 0) {
-            self.begin_grace(file);
+        match attr.map(|attr| attr.links) {
+            Some(0) => self.begin_grace(file),
+            Some(links) => self.review_stray_names(file, links),
+            None => {}
         }
     }
 

@@ -22,6 +22,7 @@ mod replies;
 mod retention;
 mod segment;
 mod step;
+mod stray_names;
 mod tables;
 mod trash;
 mod uses;

@@ -95,6 +95,11 @@ pub enum Record {
     FloorLinks,
     /// From level 5 on. As `Deregister`, and counts each among its file's lost writers.
     LoseWriters(Vec<Registration>),
+    /// From level 5 on. The shard has skipped so many serials in all, and goes on after `last_serial`.
+    SkipSerials {
+        skipped: u64,
+        last_serial: u64,
+    },
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

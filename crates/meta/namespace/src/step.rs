@@ -178,6 +178,8 @@ pub enum Repair {
     Parent(FileId, FileId),
     /// Gives a stripe the map that others have. It keeps its names until each is moved.
     Stripes(FileId, Stripes),
+    /// From level 5 on. The file takes no writes until it is down to so many names.
+    CountedLinks(FileId, u32),
 }
 
 /// Attributes to set, already judged.

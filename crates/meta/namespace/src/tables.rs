@@ -34,6 +34,8 @@ pub const SETTLED: Table<u64, Range<u64>> = Table::new(b'E');
 /// Inodes that were born here, and this shard's stripe of each directory that has split.
 pub const INODES: Table<FileId, Inode> = Table::new(b'i');
 pub const NAMES: Table<(FileId, Name), Entry> = Table::new(b'n');
+/// From level 5 on. The count of links that a file had when a repair found more names, while it has more.
+pub const COUNTED_LINKS: Table<FileId, u32> = Table::new(b'#');
 pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
 /// The bytes that those count for, if any. None do that were last set below level 3.
 pub const XATTR_CHARGES: Table<FileId, u64> = Table::new(b'x');
@@ -136,13 +138,16 @@ pub struct Header {
     /// The first logged reading of the `retention_clock`.
     #[serde(skip)]
     pub retention_began: Option<shoal_proto::Timestamp>,
+    #[serde(skip)]
+    pub skipped_serials: Option<u64>,
 }
 
 shoal_proto::optional_fields!(Header {
     last_deletion,
     retention_clock,
     floors_links,
-    retention_began
+    retention_began,
+    skipped_serials
 });
 
 /// What is left to reclaim of a file.
@@ -327,6 +332,7 @@ fn it_is_encoded_as_listed() {
     check(SETTLED);
     check(INODES);
     check(NAMES);
+    check(COUNTED_LINKS);
     check(XATTRS);
     check(XATTR_CHARGES);
     check(FILE_LOCKS);

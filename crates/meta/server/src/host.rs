@@ -2,8 +2,8 @@
 //! for more than a moment.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock, Weak};
 use std::vec::Drain;
 
@@ -120,6 +120,9 @@ pub struct Host {
     pub meter: Meter,
     told: Arc<Mutex<BTreeMap<ShardId, Told>>>,
     pub testimony: Arc<Mutex<Testimony>>,
+    /// How many shards it takes Raft messages for. A server that has kept its disk through a restore has
+    /// shards and memberships of the lost future, and must not spread them.
+    pub heeded_shards: Arc<AtomicU32>,
     pub env: Env,
     template: Config,
 }
@@ -156,6 +159,7 @@ impl Host {
             meter: Meter::default(),
             told: Arc::default(),
             testimony: Arc::new(Testimony::Awaited.into()),
+            heeded_shards: Arc::default(),
             me: config.id,
             env: endpoint.env().clone(),
             template: Config {
@@ -166,6 +170,7 @@ impl Host {
                 unavailable: Vec::new(),
                 level: Default::default(),
                 trusts_links: false,
+                unrepaired_loss: None,
                 may_have_old_clients: true,
                 full_disks: Default::default(),
                 epoch: 0,
@@ -198,6 +203,10 @@ impl Owner for Host {
                 Witness::Saw(commits.get(&shard_of(group)).copied().unwrap_or_default())
             }
         }
+    }
+
+    fn heeds(&self, group: GroupId) -> bool {
+        group.0 < self.heeded_shards.load(SeqCst)
     }
 
     fn send(&self, to: NodeId, message: Message) {

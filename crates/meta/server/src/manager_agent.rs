@@ -43,6 +43,9 @@ pub struct ManagerAgent<'a, H> {
     shards: u16,
     vouched: Vec<NodeId>,
     needs_repair: bool,
+    unrepaired_loss: Option<u64>,
+    /// By its disk, its maps and its duties, whether they are born or not.
+    known_shards: u32,
     /// By the last map.
     stood_down: BTreeSet<NodeId>,
     /// Sessions that have been heard from, as far as the managers do not know it yet.
@@ -78,11 +81,15 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             shards: 0,
             vouched: Vec::new(),
             needs_repair: true,
+            unrepaired_loss: None,
+            known_shards: 0,
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
             is_in_touch: false,
             unled: BTreeMap::new(),
         };
+        let held = replicas.platform().disk().groups().into_iter().max();
+        manager_agent.heed(held.map_or(0, |last| last.0 as usize + 1));
         // A kept map finds peers and tells of moves, but places no replica: it may be from an old
         // disk, and a leader that went by it would move its group back.
         if let Some(kept) = manager_agent.kept.clone() {
@@ -114,6 +121,11 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             let is_away = matches!(answer, Err(Unanswered::Away));
             // Its disk is from before a restore, which a later map on that disk would hide.
             let is_barred = matches!(answer, Err(Unanswered::Barred));
+            if is_barred {
+                self.host.heeded_shards.store(0, SeqCst);
+            } else if answer.is_ok() {
+                self.heed(0);
+            }
             let (orders, progress) = answer.ok().unzip();
             let (commits, ages) = progress.map(|it| (it.commits, it.ages)).unwrap_or_default();
             witness.hear(ages);
@@ -140,6 +152,12 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             }
             self.reporter.pause().await;
         }
+    }
+
+    /// Takes the messages of so many shards, and of all that it has known.
+    fn heed(&mut self, shards: usize) {
+        self.known_shards = self.known_shards.max(shards as u32);
+        self.host.heeded_shards.store(self.known_shards, SeqCst);
     }
 
     /// What is left of a disk that is short of space is kept for deleting.
@@ -226,6 +244,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         for (&shard, membership) in &map.moves {
             self.replicas.hear_of(group_of(shard), membership);
         }
+        self.heed(map.shards.len());
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(&map, servers.map(|(&id, node)| (id, node.address.as_str())));
         let stood_down = std::mem::replace(&mut self.stood_down, map.stood_down.clone());
@@ -235,7 +254,9 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.host.relay.set_map(map);
     }
 
-    fn place(&mut self, Duties { members, born, vouched, needs_repair }: Duties) {
+    fn place(&mut self, duties: Duties) {
+        let Duties { members, born, vouched, needs_repair, unrepaired_loss } = duties;
+        self.heed(members.len());
         // The first shards are born together, and no client comes before that.
         if born == 0 {
             self.shards = members.len() as u16;
@@ -246,6 +267,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.replicas.place(group_of(ShardId(shard)), placement);
         }
         (self.vouched, self.needs_repair) = (vouched, needs_repair);
+        self.unrepaired_loss = unrepaired_loss;
     }
 
     fn pass_on_vouchers(&self) {
@@ -307,6 +329,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::TrustLinks(self.is_in_touch && !self.needs_repair));
+            brief(Input::UnrepairedLoss(self.unrepaired_loss));
             brief(Input::OldClients(may_have_old_clients));
             brief(Input::Unavailable(unavailable.clone()));
             brief(Input::FullDisks(full_disks.clone()));

@@ -119,6 +119,7 @@ impl Footprint {
                 | Repair::CountNames(file)
                 | Repair::Salvage(file)
                 | Repair::Relink(file)
+                | Repair::CountedLinks(file, _)
                 | Repair::Parent(file, _),
             ) => self.take_whole(file),
             Step::Repair(Repair::DropName(..) | Repair::Usage(_) | Repair::WriteOff { .. }) => {}

@@ -13,14 +13,13 @@ use shoal_proto::level::Level;
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
-use shoal_proto::map::leap_millis;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
     ToShard,
 };
 use shoal_proto::timeouts::{LEASE, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
-use shoal_state_machine::{Context, VOUCH_LEAP};
+use shoal_state_machine::Context;
 
 use crate::alerts::AlertOp;
 use crate::atimes::PendingAtimes;
@@ -44,6 +43,7 @@ use crate::programs::Programs;
 use crate::query::QueryOp;
 use crate::quota::Quotas;
 use crate::room::{Charge, is_for_commit};
+use crate::serials::Serials;
 use crate::tally::Tally;
 use crate::trash::Trash;
 use crate::unfenced::Unfenced;
@@ -73,6 +73,7 @@ pub struct Leader {
     pub last_op: OpId,
     /// For the ids of new inodes.
     pub last_serial: u64,
+    pub serials: Serials,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
     pub changes_from: Time,
     /// Until then the last leader's watchers may be on their way to this one.
@@ -127,18 +128,6 @@ pub struct Leader {
     pub tally: Tally,
 }
 
-/// The serials that a shard may have given out and forgotten. Other shards and clients may still have them
-/// as inodes, names or file handles.
-///
-/// Each vouch or restore leaps the term, and skips a share for that. Two restores of one backup leap it
-/// alike, and a shard that came after the backup is founded anew. So the time of the last restore, which
-/// the map's `epoch` shows, skips more: as many as a shard makes at 4,000 files a second.
-pub fn skipped_serials(term: Term, epoch: u64) -> u64 {
-    const SHARE: u64 = FileId::SERIALS / 128;
-    let by_time = leap_millis(epoch).saturating_mul(4);
-    by_time.saturating_add((term.0 / VOUCH_LEAP).min(96) * SHARE).min(120 * SHARE)
-}
-
 impl Leader {
     pub fn new(
         config: &Config,
@@ -155,6 +144,7 @@ impl Leader {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
+            serials: Serials::new(namespace),
             changes_from,
             watchers_from: match namespace.is_formatted() {
                 true => vacant_since + LEASE_WITH_DRIFT,
@@ -485,6 +475,7 @@ impl Turn<'_, '_> {
     }
 
     fn log_housekeeping(&mut self) {
+        self.log_skipped_serials();
         let leader = &mut *self.leader;
         if self.config.level >= Level::FIVE && !std::mem::replace(&mut leader.floors_links, true) {
             leader.log.note(Record::FloorLinks);

@@ -48,6 +48,8 @@ pub struct Repairs {
     /// The files of which objects have been written off.
     #[serde(skip)]
     pub written_off: BTreeSet<FileId>,
+    /// The files that had more names than links, and take no writes until the surplus is removed.
+    pub overnamed_inodes: BTreeSet<FileId>,
     /// The objects that had been written off, and have returned.
     pub reinstated_objects: u64,
 }
@@ -184,6 +186,9 @@ impl Mender<'_> {
                 }
                 Flaw::Cyclic { link, .. } => _ = repairs.lost_and_found.insert(link.file),
                 Flaw::Unreachable { file, .. } => _ = repairs.lost_and_found.insert(*file),
+                Flaw::Miscounted { found: 2.., .. } => {
+                    repairs.overnamed_inodes.extend(flaw.undercounted())
+                }
                 _ => {}
             }
         }

@@ -8,7 +8,7 @@ use shoal_proto::manager::Verb;
 use shoal_proto::meta::{Change, RenameMode, SetAttr};
 use shoal_proto::quota::{Account, QUOTA_MASTER, SetLimit};
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Caller, FileId, Kind};
+use shoal_proto::{Caller, Errno, FileId, Kind};
 use tokio::time::timeout;
 
 use super::stories::{back_up, delete_and_wait, walk, write};
@@ -144,19 +144,29 @@ fn undo_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
     cluster.world.run_for(15_000);
 }
 
+/// The old and the new path of each file that has both.
+async fn twice_named(client: &Client) -> Vec<[String; 2]> {
+    let (root, mut found) = (Caller::root(), Vec::new());
+    for place in 0..PLACES {
+        let both = [format!("/{place}/staged"), format!("/{}/final", (place + 1) % PLACES)];
+        let paths = client.paths(&root);
+        if paths.stat(&both[0]).await.is_ok() && paths.stat(&both[1]).await.is_ok() {
+            found.push(both);
+        }
+    }
+    assert!(!found.is_empty());
+    found
+}
+
 #[test]
 fn an_unlink_before_the_repair_destroys_no_file_under_its_other_name() {
     tell_of(0..2, |cluster| {
         undo_half_of_some_renames(cluster, false);
         let clear_staging = async |client: &Client, _: &Operator| {
-            let (root, mut twice_named) = (Caller::root(), Vec::new());
-            for place in 0..PLACES {
-                let done = format!("/{}/final", (place + 1) % PLACES);
-                if client.paths(&root).stat(&done).await.is_ok()
-                    && client.paths(&root).unlink(format!("/{place}/staged")).await.is_ok()
-                {
-                    twice_named.push(done);
-                }
+            let twice_named = twice_named(client).await;
+            for [staged, _] in &twice_named {
+                let refusal = client.paths(&Caller::root()).unlink(staged).await;
+                assert_eq!(refusal, Err(Errno::NotPermitted));
             }
             sleep(2 * READER_GRACE).await;
             let problems = client.session().managers().status().await.unwrap().problems;
@@ -164,11 +174,13 @@ fn an_unlink_before_the_repair_destroys_no_file_under_its_other_name() {
             twice_named
         };
         let twice_named = operate(cluster, clear_staging).unwrap();
-        assert!(!twice_named.is_empty());
         assert_eq!(repair(cluster).unwrap().1.removed, [].into());
         let check = async move |client: &Client, _: &Operator| {
+            for [staged, _] in &twice_named {
+                client.paths(&Caller::root()).unlink(staged).await.unwrap();
+            }
             sleep(2 * READER_GRACE).await;
-            for path in &twice_named {
+            for [_, path] in &twice_named {
                 assert_eq!(client.paths(&Caller::root()).stat(path).await.unwrap().links, 1);
             }
         };
@@ -258,22 +270,33 @@ fn a_write_to_a_name_that_has_come_back_spares_the_renamed_file() {
     let cluster = &mut Cluster::boot(0);
     undo_half_of_some_renames(cluster, false);
     let stage_again = async |client: &Client, _: &Operator| {
+        let (root, twice_named) = (Caller::root(), twice_named(client).await);
+        let paths = client.paths(&root);
+        for [staged, _] in &twice_named {
+            assert_eq!(paths.open(staged, OpenFlags::WRITE).await.err(), Some(Errno::NotPermitted));
+            let (file, set) = (
+                paths.stat(staged).await.unwrap().file,
+                SetAttr { size: Some(1), ..SetAttr::default() },
+            );
+            assert_eq!(client.set_attr(&root, file, set).await.err(), Some(Errno::NotPermitted));
+        }
+        for flags in [OpenFlags::WRITE.create_new(0o644), OpenFlags::WRITE] {
+            paths.open("/0/new", flags).await.unwrap().close().await.unwrap();
+        }
+        paths.unlink("/0/new").await.unwrap();
+    };
+    operate(cluster, stage_again).unwrap();
+    let count = async |client: &Client, _: &Operator| twice_named(client).await.len();
+    assert_eq!(repair(cluster).unwrap().1.overnamed_inodes.len(), operate(cluster, count).unwrap());
+    operate(cluster, stage_again).unwrap();
+    let choose = async |client: &Client, _: &Operator| {
         let root = Caller::root();
         let paths = client.paths(&root);
-        for place in 0..PLACES {
-            let Ok(file) = paths.open(format!("/{place}/staged"), OpenFlags::WRITE).await else {
-                continue;
-            };
-            file.write(0, b"next").await.unwrap();
-            file.close().await.unwrap();
-            let done = format!("/{}/final", (place + 1) % PLACES);
-            if paths.stat(&done).await.is_ok_and(|it| it.size > 0) {
-                return Err(format!("{done} was overwritten"));
-            }
+        for [staged, done] in twice_named(client).await {
+            paths.unlink(&staged).await.unwrap();
+            paths.link(&done, &staged).await.unwrap();
+            paths.open(done, OpenFlags::WRITE).await.unwrap().close().await.unwrap();
         }
-        Ok(())
     };
-    shoal_testkit::known_bug::always("half-undone-rename-leaves-two-names", || {
-        operate(cluster, stage_again).unwrap()
-    });
+    operate(cluster, choose).unwrap();
 }

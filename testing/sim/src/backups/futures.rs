@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_client::OpenFlags;
-use shoal_proto::manager::Request;
+use shoal_proto::manager::{Request, Verb};
 use shoal_proto::{Caller, FileId, SessionId};
 
 use super::*;
@@ -104,6 +104,54 @@ fn a_server_that_has_kept_its_disk_through_a_restore_is_named_and_stops_nobody()
         cluster.world.run_for(10_000);
         fill(cluster);
         assert_eq!(status(cluster).servers.len(), cluster.servers.len());
+    });
+}
+
+#[test]
+fn so_is_one_that_the_backup_knows_and_that_has_later_shards() {
+    for seed in 0..2 {
+        let (cluster, dir) =
+            (&mut Cluster::boot_with(seed, &[], Some(4)), tempfile::tempdir().unwrap());
+        let late = *cluster.hosts_of(Some(Role::Meta)).first().unwrap();
+        cluster.world.run_for(15_000);
+        let backup = back_up(cluster, &dir, "backup");
+        add(cluster, Role::Meta, 2);
+        let absent = [&[late], &cluster.hosts_of(Some(Role::Meta))[4..]].concat();
+        restore_without(cluster, &absent, |_| &backup);
+        cluster.world.run_for(15_000);
+        cluster.operate(late, Verb::Vouch);
+        cluster.world.run_for(15_000);
+
+        cluster.start(late);
+        cluster.world.run_for(15_000);
+        let problems = status(cluster).problems;
+        assert!(problems.iter().any(|it| it.contains("is refused")), "{problems:?}");
+        assert!(!problems.iter().any(|it| it.starts_with("managers")), "{problems:?}");
+        swap(cluster, &[late], vec![Drive::empty()]);
+        cluster.world.run_for(10_000);
+        fill(cluster);
+    }
+}
+
+#[test]
+fn no_inode_number_repeats_after_a_second_restore_by_a_clock_that_is_behind() {
+    tell_of(0..2, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        let backup = back_up(cluster, &dir, "backup");
+        restore(cluster, |_| &backup);
+        cluster.world.run_for(10_000);
+        let used = fill(cluster).iter().map(|file| file.serial()).max().unwrap();
+        for host in cluster.hosts_of(Some(Role::Manager)) {
+            cluster.world.step_wall_clock(host, -86_400);
+        }
+        restore(cluster, |_| &backup);
+        cluster.world.run_for(15_000);
+        crate::past::assert_status_says(cluster, "shoal server vouch manager");
+        cluster.operate(cluster.hosts_of(Some(Role::Manager))[0], Verb::Vouch);
+        cluster.world.run_for(15_000);
+        crate::slips::restart(cluster, &cluster.hosts_of(None));
+        // The lost future could as well have had a million files.
+        assert!(fill(cluster).iter().all(|file| file.serial() > used + 1_000_000));
     });
 }
 

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use shoal_proto::FileId;
+
 use super::Writer;
 use super::directories::count_name;
 use crate::ledger::Charge;
@@ -9,9 +11,19 @@ use crate::tables::*;
 use crate::{Inode, Repair};
 
 impl Writer<'_> {
+    /// Lets a file take writes again if it is down to the names that were counted.
+    pub(super) fn review_stray_names(&mut self, file: FileId, links: u32) {
+        if COUNTED_LINKS.get(self.store, &file).is_some_and(|counted| links <= counted) {
+            COUNTED_LINKS.delete(self.store, &file);
+        }
+    }
+
     pub(super) fn repair(&mut self, repair: Repair) {
         match repair {
-            Repair::Links(file, links) => drop(self.edit(file, |_, it| it.attr.links = links)),
+            Repair::Links(file, links) => {
+                self.edit(file, |_, it| it.attr.links = links);
+                self.review_stray_names(file, links);
+            }
             Repair::CountNames(dir) => drop(self.edit(dir, |writer, Inode { attr, .. }| {
                 (attr.size, attr.links) = (0, 2);
                 NAMES.scan(writer.store, &dir, &(), |_, entry| {
@@ -29,6 +41,10 @@ impl Writer<'_> {
                         OBJECTS.put(self.store, &id, &(object, usage));
                     }
                 }
+            }
+            Repair::CountedLinks(file, links) => {
+                let earlier = COUNTED_LINKS.get(self.store, &file).unwrap_or(links);
+                COUNTED_LINKS.put(self.store, &file, &links.min(earlier));
             }
             Repair::Relink(file) => self.add_link(file, None),
             Repair::Parent(dir, parent) => self.set_parent(dir, Some(parent)),

@@ -61,6 +61,8 @@ pub struct Setting<'a> {
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
+    /// Present from a loss until its repair. Only files that were minted after it cannot have a stray name.
+    pub last_suspect: Option<FileId>,
     /// Whether a split directory may get more stripes now.
     pub may_widen: bool,
     /// A new directory gets this shard for its home.
@@ -146,7 +148,12 @@ impl Setting<'_> {
         rule: impl FnOnce(&mut Planner<'_>) -> Planned,
     ) -> Result<Plan, Halt> {
         let mut planner = Planner { setting: self, caller, steps: Vec::with_capacity(4) };
-        let outcome = match rule(&mut planner) {
+        let planned = rule(&mut planner).and_then(|outcome| {
+            let destroys =
+                |(_, step): &(_, Step)| self.view.may_destroy_unseen(step, self.last_suspect);
+            require(!planner.steps.iter().any(destroys), Errno::NotPermitted).map(|()| outcome)
+        });
+        let outcome = match planned {
             Ok(outcome) => outcome,
             Err(Stop::Halt(halt)) => return Err(halt),
             Err(Stop::Refused(errno)) => {

@@ -42,6 +42,9 @@ impl Planner<'_> {
                 if attr.links == 0 {
                     self.here(Step::Repair(Repair::Relink(file)))?;
                 }
+                if links > attr.links.max(1) {
+                    self.here(Step::Repair(Repair::CountedLinks(file, attr.links.max(1))))?;
+                }
                 self.here(Step::Repair(Repair::Links(file, links)))
             }
             Order::Adopt { file, changed, lost } => self.adopt(file, changed, lost),

@@ -44,7 +44,7 @@ pub use widen::Widenings;
 use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
-use crate::leader::{Asker, Blocked, Op, Turn, skipped_serials};
+use crate::leader::{Asker, Blocked, Op, Turn};
 use crate::log::Handling;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
@@ -205,8 +205,7 @@ impl Turn<'_, '_> {
             }
         );
         if is_create {
-            let skipped = skipped_serials(self.leader.term(), self.config.epoch);
-            self.leader.last_serial = self.leader.last_serial.max(skipped) + 1;
+            self.draw_serial();
         }
         let expects_crowd =
             task.mkdir().is_some_and(|(dir, name)| self.leader.forecast.expects_crowd(dir, name));
@@ -396,6 +395,7 @@ impl Turn<'_, '_> {
             attempts: op.attempts,
             now: self.cx.wall,
             serial: op.serial,
+            last_suspect: self.last_suspect(),
             may_widen: self.config.may_widen() && self.cx.now < op.began + WIDENING_TIME,
             keeps_new_directory: op.expects_crowd,
             longest_retention: self.namespace.ledger().longest_retention(),

@@ -34,6 +34,9 @@ impl Turn<'_, '_> {
         if let Some(opened) =
             node.opened.as_mut().filter(|it| it.capability.rights.contains(Rights::WRITE))
         {
+            if self.view().may_have_stray_name(&node.attr, self.last_suspect()) {
+                return Err(Errno::NotPermitted.into());
+            }
             self.refuse_if_running(id, &mut reader.holdings, file)??;
             opened.is_reusable = self.config.level >= Level::FOUR;
         }
@@ -62,11 +65,12 @@ impl Turn<'_, '_> {
                 && !self.has_other_writers(&inode, session)
         };
         let is_run = || self.namespace.uses().sessions(file, UseMode::Run).next().is_some();
+        let is_guarded = || self.view().may_have_stray_name(&attr, self.last_suspect());
         let is_preview = matches!(intent, Intent::Preview { .. });
         let moves_atime = !reader.caller.leaves_atimes && !is_preview;
         let intent = match intent {
             Intent::WalkToRead if opens_at_once(Rights::READ) => Intent::Open(Rights::READ),
-            Intent::WalkToWrite(rights) if opens_at_once(rights) && !is_run() => {
+            Intent::WalkToWrite(rights) if opens_at_once(rights) && !is_run() && !is_guarded() => {
                 Intent::Open(rights)
             }
             // A purge spares a file that may be open, which a `stat` must not bring about.

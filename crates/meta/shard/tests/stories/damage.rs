@@ -282,11 +282,29 @@ fn every_leap_of_the_term_skips_inode_numbers() {
     let (mut world, mut used) = (World::new(1, 1), std::collections::BTreeSet::new());
     world.make(ROOT, "early", Kind::File);
     let disk = world.copy_disk(ROOT.shard());
-    shoal_testkit::known_bug::always("ids-repeat-after-vouches", || {
-        (1..=100).try_for_each(|leap| {
-            world.go_back(ROOT.shard(), disk.clone());
-            let is_new = used.insert(world.mkdir(ROOT, "late"));
-            is_new.then_some(()).ok_or(format!("a number repeats after leap {leap}"))
-        })
-    });
+    for leap in 1..=200 {
+        world.go_back(ROOT.shard(), disk.clone());
+        assert!(used.insert(world.mkdir(ROOT, "late")), "a number repeats after leap {leap}");
+    }
+}
+
+#[test]
+fn a_shard_that_has_made_very_many_inodes_skips_numbers_too_or_else_refuses() {
+    for (last_serial, has_more) in [(1 << 40, true), (FileId::SERIALS - 10, false)] {
+        let mut world = World::new(1, 1);
+        world.make(ROOT, "early", Kind::File);
+        let mut disk = world.copy_disk(ROOT.shard());
+        let age = vec![shoal_namespace::Record::SkipSerials { skipped: 0, last_serial }];
+        let mut namespace = shoal_namespace::Namespace::load(ROOT.shard(), NameKey(0), &disk);
+        namespace.apply(&mut disk, Timestamp::default(), age);
+        world.go_back(ROOT.shard(), disk.clone());
+        if has_more {
+            let lost = world.mkdir(ROOT, "late");
+            world.go_back(ROOT.shard(), disk);
+            assert_ne!(world.mkdir(ROOT, "late"), lost);
+        } else {
+            let refusal = order(&mut world, ROOT.shard(), Order::MakeLostAndFound);
+            assert_eq!(refusal, Err(Errno::NoSpace.into()));
+        }
+    }
 }

@@ -64,6 +64,10 @@ fn on_a_full_metadata_disk_a_create_waits_for_another_shards_kept_files() {
     }
     world.pass(began + TRASH_PATIENCE + 2 * TRASH_PERIOD - world.now);
     assert_eq!(world.poll(&call).unwrap().result, Err(Errno::NoSpace.into()));
+    // Nothing is left to free, so the next create is refused at once.
+    let call = world.begin(create(dir, &elsewhere, Kind::File));
+    world.pass(TRASH_PERIOD / 2);
+    assert_eq!(world.poll(&call).unwrap().result, Err(Errno::NoSpace.into()));
 }
 
 /// A kept file of `count` objects. The last lies in `group`, and the others in a group whose disks never fill.

@@ -82,19 +82,21 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
         None => shoal_fsck::check(&client.session(), depth, &progress).await?,
     };
     let Objects { damaged_inodes, written_off_inodes, .. } = &findings.objects;
-    let damaged = damaged_inodes | written_off_inodes;
+    let overnamed = &repairs.as_ref().map(|it| it.overnamed_inodes.clone()).unwrap_or_default();
+    let damaged = &(damaged_inodes | written_off_inodes) | overnamed;
     let paths = shoal_fsck::paths_of(&client.session(), &damaged, &progress).await?;
     let paths_to = |files: &BTreeSet<FileId>| {
         let paths = paths.iter().filter(|(_, file)| files.contains(file));
         BTreeMap::from_iter(paths.map(|(path, file)| (path.clone(), *file)))
     };
-    let [mut damaged_files, written_off_files] = [damaged_inodes, written_off_inodes].map(paths_to);
+    let [mut damaged_files, written_off_files, overnamed_files] =
+        [damaged_inodes, written_off_inodes, overnamed].map(paths_to);
     if let Some(repairs) = &repairs {
         // An earlier repair may have been killed before it could list what it wrote off.
         damaged_files.extend(written_off_files.clone());
         damaged_files.extend(repairs.removed.clone());
     }
-    Ok(Report { findings, repairs, damaged_files, written_off_files })
+    Ok(Report { findings, repairs, damaged_files, written_off_files, overnamed_files })
 }
 
 #[derive(Serialize)]
@@ -108,6 +110,8 @@ struct Report {
     damaged_files: BTreeMap<PathBuf, FileId>,
     #[serde(serialize_with = "as_paths")]
     written_off_files: BTreeMap<PathBuf, FileId>,
+    #[serde(serialize_with = "as_paths")]
+    overnamed_files: BTreeMap<PathBuf, FileId>,
 }
 
 /// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
@@ -166,6 +170,8 @@ impl fmt::Display for Report {
             for file in &repairs.lost_and_found {
                 writeln!(f, "no path led to what is now /lost+found/{file}")?;
             }
+            let state = "takes no writes until a surplus name of its file is removed";
+            list(f, &repairs.overnamed_inodes, &self.overnamed_files, state)?;
         }
         list(f, &objects.damaged_inodes, &self.damaged_files, "has lost data")?;
         list(
