@@ -13,6 +13,6 @@ Rank 2. Breaks P114. Fixed for right wall clocks, and given up for wrong ones. F
 **Cost.** One byte in each deletion, and about nine in a directory's. Where a new directory is made first and then renamed into a removed one's place, wall clocks now decide, and did not before.
 
 **Given up.** Of two directories that exist at once, each may lose a file by one entry in another shard's log. Neither entry refers to the other, and both logs are the same in either order. So no log can tell the later, unless every unlink in a keeping project passes one shard.
-Wall clocks also decide between subdirectories whose ids two shards gave out. A second undelete brings the other file.
+A second undelete brings the other file. `the_latest_file_comes_back_after_a_staged_directory_has_taken_a_name_whatever_the_clocks_say` is expected to fail.
 
 **Rejected.** Ages by the shards' retention clocks. Each failover takes seconds off those, so they would be wrong more often than wall clocks are.

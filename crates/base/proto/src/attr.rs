@@ -83,6 +83,9 @@ pub struct Attr {
     /// From level 5 on.
     #[serde(skip)]
     pub lost_writers: Option<Box<LostWriters>>,
+    /// From level 5 on, once a project keeps deleted files. This directory has had another parent.
+    #[serde(skip)]
+    pub has_moved: bool,
 }
 
 crate::optional_fields!(Attr {
@@ -93,7 +96,8 @@ crate::optional_fields!(Attr {
     is_immutable,
     salvages,
     has_fixed_width,
-    lost_writers
+    lost_writers,
+    has_moved
 });
 
 /// The sessions that have ended with a write lock on a file, and so perhaps with writes that were never committed.
@@ -142,6 +146,7 @@ impl Attr {
             is_immutable: false,
             salvages: 0,
             lost_writers: None,
+            has_moved: false,
         }
     }
 

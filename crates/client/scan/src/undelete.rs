@@ -5,8 +5,8 @@
 mod search;
 mod window;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use shoal_client::{Charge, Client, ListingMemory};
 use shoal_proto::meta::Change;
 use shoal_proto::undelete::Deletion;
-use shoal_proto::{Access, Caller, Errno, FileId, Kind, Name, Time};
+use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, Time};
 
 use self::search::{Unsearched, search};
+use self::window::Age;
 
 /// How many directories are searched, and how many names restored, at a time.
 const BATCH: usize = 256;
@@ -68,6 +69,8 @@ struct Directory {
     way: Vec<Arc<Removed>>,
     /// Under which its deletions are stored, the latest first. It takes in the files of removed directories of its name.
     ids: Vec<Incarnation>,
+    /// Of those and their forebears, once a search has found that there are several, in a known order.
+    ages: OnceLock<HashMap<FileId, usize>>,
     /// Empty, or with a slash at its end.
     path: Vec<u8>,
     depth: usize,
@@ -80,16 +83,8 @@ struct Incarnation {
     id: FileId,
     /// A directory that is minted after this id was made after this one's removal.
     last_id: Option<FileId>,
-}
-
-impl Incarnation {
-    fn live(id: FileId) -> Self {
-        Self { id, last_id: None }
-    }
-
-    fn removed(deletion: &Deletion) -> Self {
-        Self { id: deletion.entry.file, last_id: deletion.filing.and_then(|it| it.last_id) }
-    }
+    /// That of the directory in which it is, or from which it was removed.
+    parents_age: Age,
 }
 
 /// A removed directory. It comes back if it is wanted itself, or else once something in it is.
@@ -122,9 +117,9 @@ impl Undelete {
     ) -> Self {
         let (client, caller, memory) = (client.clone(), caller.clone(), memory.clone());
         let (began, untold) = (client.session().env().now(), Mutex::default());
-        let (way, path, depth, is_unsearchable, _charge) = Default::default();
-        let ids = vec![Incarnation::live(dir)];
-        let top = Directory { base: dir, way, ids, path, depth, is_unsearchable, _charge };
+        let (way, ages, path, depth, is_unsearchable, _charge) = Default::default();
+        let ids = vec![Incarnation { id: dir, last_id: None, parents_age: None }];
+        let top = Directory { base: dir, way, ids, ages, path, depth, is_unsearchable, _charge };
         Self {
             run: Run { client, caller, memory, wanted, began, untold },
             unsearched: vec![(top.into(), None)],
@@ -168,6 +163,19 @@ impl Undelete {
 }
 
 impl Directory {
+    fn age_of(&self, id: FileId) -> Age {
+        self.ages.get()?.get(&id).copied()
+    }
+
+    fn live_child(&self, id: FileId) -> Incarnation {
+        Incarnation { id, last_id: None, parents_age: self.age_of(self.base) }
+    }
+
+    fn removed_child(&self, deletion: &Deletion) -> Incarnation {
+        let last_id = deletion.filing.and_then(|it| it.last_id);
+        Incarnation { id: deletion.entry.file, last_id, parents_age: self.age_of(deletion.id.dir) }
+    }
+
     fn live_id(&self) -> Option<FileId> {
         self.way.is_empty().then_some(self.base)
     }
@@ -211,12 +219,12 @@ impl Run {
             Vec::from_iter(deletions.iter().filter(|it| it.entry.kind == Kind::Directory));
         let mut found = Vec::new();
         if let Some(live) = self.live_directory(candidate, !removed.is_empty()).await? {
-            let mut ids = vec![Incarnation::live(live)];
+            let mut ids = vec![dir.live_child(live)];
             if !removed.is_empty()
                 && let Some(access) =
                     unless_out_of_reach(self.client.directory_access(&self.caller, live).await)?
             {
-                ids.extend(take_merged(&mut removed, &access));
+                ids.extend(take_merged(dir, &mut removed, &access));
             }
             found.push(self.subdirectory(dir, &path, (live, Vec::new()), ids)?);
         }
@@ -224,8 +232,8 @@ impl Run {
         removed.sort_by_key(|it| Some(*it) != latest);
         while !removed.is_empty() {
             let deletion = removed.remove(0);
-            let mut ids = vec![Incarnation::removed(deletion)];
-            ids.extend(take_merged(&mut removed, &deletion.access));
+            let mut ids = vec![dir.removed_child(deletion)];
+            ids.extend(take_merged(dir, &mut removed, &deletion.access));
             let last = Arc::new(Removed {
                 deletion: deletion.clone(),
                 path: path.clone(),
@@ -259,7 +267,16 @@ impl Run {
         let bytes = ITEM_BYTES + path.len() + size_of_val(&way[..]) + size_of_val(&ids[..]);
         let _charge = Some(self.memory.charge(bytes)?);
         let (path, depth) = ([path, b"/"].concat(), parent.depth + 1);
-        Ok(Directory { base, way, ids, path, depth, is_unsearchable: false.into(), _charge })
+        Ok(Directory {
+            base,
+            way,
+            ids,
+            ages: OnceLock::new(),
+            path,
+            depth,
+            is_unsearchable: false.into(),
+            _charge,
+        })
     }
 
     /// The directory that has the name now.
@@ -336,9 +353,9 @@ impl Run {
 }
 
 /// Takes out the removed directories whose files one with this `access` may have.
-fn take_merged(removed: &mut Vec<&Deletion>, access: &Access) -> Vec<Incarnation> {
+fn take_merged(dir: &Directory, removed: &mut Vec<&Deletion>, access: &Access) -> Vec<Incarnation> {
     let merged = removed.extract_if(.., |it| is_as_private(access, &it.access));
-    merged.map(Incarnation::removed).collect()
+    merged.map(|it| dir.removed_child(it)).collect()
 }
 
 /// Whether a `new` directory lets in nobody whom the `old` one kept out. Else anybody could make a directory under

@@ -507,7 +507,10 @@ impl Writer<'_> {
     }
 
     fn set_parent(&mut self, file: FileId, parent: Option<FileId>) {
-        self.edit(file, |_, inode| inode.attr.parent = parent.or(inode.attr.parent));
+        self.edit(file, |writer, Inode { attr, .. }| {
+            attr.has_moved |= parent.is_some() && writer.header.retention_clock.is_some();
+            attr.parent = parent.or(attr.parent);
+        });
     }
 
     /// An inode that is there unless the tree is damaged.

@@ -103,6 +103,12 @@ impl View<'_> {
         line
     }
 
+    /// Whether this directory, which may have been removed, is known to have had only one parent.
+    pub fn is_unmoved(self, dir: FileId) -> bool {
+        let kept = || KEPT_DIRECTORIES.get(self.0, &dir).map(|(attr, _)| attr);
+        self.attr(dir).or_else(kept).is_some_and(|it| !it.has_moved)
+    }
+
     /// The deletion, if its file can still get the name back.
     pub(crate) fn undoable(self, id: DeletionId) -> Result<Deletion, Errno> {
         let deletion = self.deletion(id).filter(|it| !it.has_given_way).ok_or(Errno::Stale)?;

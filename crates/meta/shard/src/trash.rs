@@ -262,7 +262,9 @@ impl Turn<'_, '_> {
             return Err(Errno::Invalid);
         }
         let lines = dirs.iter().map(|dir| (*dir, self.view().forebears(*dir)));
-        Ok(Answer::Forebears(lines.filter(|(_, line)| !line.is_empty()).collect()))
+        let (lines, others): (Vec<_>, _) = lines.partition(|(_, line)| !line.is_empty());
+        let unmoved = others.iter().map(|(dir, _)| *dir).filter(|it| self.view().is_unmoved(*it));
+        Ok(Answer::Forebears { lines, unmoved: unmoved.collect() })
     }
 
     /// An unlink may have been acknowledged while its step here is only prepared, so this waits for those.

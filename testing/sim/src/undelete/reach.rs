@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use shoal_client::{Budget, Client};
+use shoal_proto::map::Role;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr, Table};
 use shoal_proto::{Caller, Errno, FileId, Kind};
 
@@ -14,7 +15,15 @@ const PROJECT: u32 = 17;
 
 /// Tells `story` with `/home/ocean` as the top of the only project that keeps deleted files.
 fn tell(story: impl AsyncFn(&Client, &Caller) + Copy + 'static) {
+    tell_with_clocks_apart(0, story)
+}
+
+/// Each metadata server's wall clock is so many `seconds` ahead of the last one's.
+fn tell_with_clocks_apart(seconds: i64, story: impl AsyncFn(&Client, &Caller) + Copy + 'static) {
     tell_of(1..2, |cluster| {
+        for (number, host) in (0..).zip(cluster.hosts_of(Some(Role::Meta))) {
+            cluster.world.step_wall_clock(host, number * seconds);
+        }
         cluster.world.run_for(15_000);
         let [user] = users(cluster);
         let done = user.begin(async move |client: &Client| {
@@ -206,5 +215,74 @@ fn the_latest_file_comes_back_though_two_directories_have_swapped_twice() {
         rename(&new, &run).await;
         outcomes(client, root, &result).await;
         assert_eq!(file_at(client, &result).await, Ok(latest));
+    });
+}
+
+/// Makes a line of directories in `top`, and discards a file in the last. Returns the directories, and the file.
+async fn run_job(client: &Client, caller: &Caller, top: &str) -> (Vec<String>, FileId) {
+    let dirs = Vec::from_iter((1..5).map(|depth| format!("{top}{}", "/run".repeat(depth))));
+    for dir in &dirs {
+        make(client, caller, dir, Kind::Directory).await;
+    }
+    let file = discard(client, caller, &format!("{}/result", dirs[3])).await;
+    (dirs, file)
+}
+
+async fn remove_dirs(client: &Client, caller: &Caller, dirs: &[String]) {
+    for dir in dirs.iter().rev() {
+        client.paths(caller).rmdir(dir).await.unwrap();
+    }
+}
+
+#[test]
+fn the_latest_file_of_a_remade_tree_comes_back_whatever_the_wall_clocks_say() {
+    tell_with_clocks_apart(600, async |client, root| {
+        for job in 0..16 {
+            let top = format!("/home/ocean/{job}");
+            make(client, root, &top, Kind::Directory).await;
+            remove_dirs(client, root, &run_job(client, root, &top).await.0).await;
+            let (dirs, latest) = run_job(client, root, &top).await;
+            remove_dirs(client, root, &dirs[job % 5..]).await;
+            outcomes(client, root, &top).await;
+            assert_eq!(file_at(client, &format!("{}/result", dirs[3])).await, Ok(latest), "{job}");
+        }
+    });
+}
+
+#[test]
+fn a_directory_that_is_moved_into_a_remade_tree_brings_no_older_file_back() {
+    tell(async |client, root| {
+        make(client, root, "/home/ocean/stage", Kind::Directory).await;
+        let (staged, _) = run_job(client, root, "/home/ocean/stage").await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        let (dirs, latest) = run_job(client, root, "/home/ocean").await;
+        remove_dirs(client, root, &dirs).await;
+        make(client, root, &dirs[0], Kind::Directory).await;
+        client.paths(root).rename(&staged[1], &dirs[1], RenameMode::Replace).await.unwrap();
+        outcomes(client, root, &dirs[0]).await;
+        assert_eq!(file_at(client, &format!("{}/result", dirs[3])).await, Ok(latest));
+    });
+}
+
+#[test]
+fn the_latest_file_comes_back_after_a_staged_directory_has_taken_a_name_whatever_the_clocks_say() {
+    tell_with_clocks_apart(600, async |client, root| {
+        let mut wrong = 0;
+        for job in 0..16 {
+            let [run, staged, result] =
+                ["", ".new", "/result"].map(|it| format!("/home/ocean/{job}{it}"));
+            make(client, root, &run, Kind::Directory).await;
+            make(client, root, &staged, Kind::Directory).await;
+            let earlier = discard(client, root, &result).await;
+            client.paths(root).rename(&staged, &run, RenameMode::Replace).await.unwrap();
+            let latest = discard(client, root, &result).await;
+            outcomes(client, root, &result).await;
+            let found = file_at(client, &result).await.unwrap();
+            assert!([earlier, latest].contains(&found));
+            wrong += u32::from(found == earlier);
+        }
+        shoal_testkit::known_bug::always("undelete-prefers-a-live-directorys-older-file", || {
+            (wrong == 0).then_some(()).ok_or(format!("{wrong} earlier files came back"))
+        });
     });
 }

@@ -111,8 +111,12 @@ pub enum Answer {
     Retention(Duration),
     Snapshot(SnapshotPage),
     Capability(Capability),
-    /// For each directory that has any, the latest first.
-    Forebears(Vec<(FileId, Vec<FileId>)>),
+    Forebears {
+        /// For each directory that has any, the latest first.
+        lines: Vec<(FileId, Vec<FileId>)>,
+        /// The other directories that are known to have had only one parent.
+        unmoved: Vec<FileId>,
+    },
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.

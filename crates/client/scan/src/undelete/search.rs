@@ -9,7 +9,7 @@ use shoal_client::Attributes;
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Query};
 use shoal_proto::undelete::{Deletion, FindDeletions};
-use shoal_proto::{Errno, FileId, HashMap, Kind, Name, ShardId};
+use shoal_proto::{Errno, FileId, HashMap, HashSet, Kind, Name, ShardId};
 
 use super::window::{Age, History, Window};
 use super::{BATCH, Directory, Run};
@@ -27,7 +27,7 @@ struct Search<'a> {
 
 pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
     let heirs = Vec::from_iter(dirs.iter().flat_map(|(dir, _)| &dir.ids).map(|it| it.id));
-    let forebears = forebears(run, heirs.iter()).await?;
+    let (forebears, unmoved) = forebears(run, heirs.iter()).await?;
     let (mut ids, mut places) = (Vec::new(), HashMap::default());
     for (place, (dir, _)) in dirs.iter().enumerate() {
         let earlier_ids = |id| forebears.get(id).into_iter().flatten();
@@ -35,8 +35,14 @@ pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
             dir.ids.iter().flat_map(|it| std::iter::once(&it.id).chain(earlier_ids(&it.id)));
         let is_in_order = dir.ids.is_sorted_by(|later, earlier| {
             let first_id = earlier_ids(&later.id).next_back().unwrap_or(&later.id);
+            let parents_ages = later.parents_age.zip(earlier.parents_age);
             earlier.last_id.is_some_and(|it| first_id.is_minted_after(it))
+                || unmoved.contains(&later.id)
+                    && parents_ages.is_some_and(|(one, other)| one < other)
         });
+        if is_in_order && lines.clone().nth(1).is_some() {
+            dir.ages.get_or_init(|| lines.clone().copied().zip(0..).collect());
+        }
         for (age, id) in lines.enumerate() {
             places.entry(*id).or_insert_with(|| {
                 ids.push(*id);
@@ -51,26 +57,27 @@ pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
     Ok(search.window.into_inner())
 }
 
-/// The ids that restored directories had before, the latest first.
+/// The ids that restored directories had before, the latest first. And the others that have had only one parent.
 async fn forebears(
     Run { client, caller, .. }: &Run,
     dirs: impl Iterator<Item = &FileId>,
-) -> Result<HashMap<FileId, Vec<FileId>>, Errno> {
+) -> Result<(HashMap<FileId, Vec<FileId>>, HashSet<FileId>), Errno> {
     let (mut by_home, mut all) = (BTreeMap::<ShardId, Vec<FileId>>::new(), HashMap::default());
     if client.map().has_level(Level::FIVE) {
         dirs.for_each(|dir| by_home.entry(dir.shard()).or_default().push(*dir));
     }
-    let mut requests = Vec::new();
+    let (mut requests, mut all_unmoved) = (Vec::new(), HashSet::default());
     for (home, dirs) in &by_home {
         for page in dirs.chunks(BATCH) {
             requests.push(client.query(*home, caller, Query::Forebears(page.into())));
         }
     }
     for answer in try_join_all(requests).await? {
-        let Answer::Forebears(lines) = answer else { return Err(Errno::Io) };
+        let Answer::Forebears { lines, unmoved } = answer else { return Err(Errno::Io) };
         all.extend(lines);
+        all_unmoved.extend(unmoved);
     }
-    Ok(all)
+    Ok((all, all_unmoved))
 }
 
 impl Search<'_> {
