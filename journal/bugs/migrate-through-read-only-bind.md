@@ -8,6 +8,6 @@ Rank 4. Breaks P53. Fixed.
 
 **Fix.** The command first calls `removexattr`, which the kernel refuses there, and the daemon requires that call.
 
-**Test.** `the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount`. Nobody has seen it fail without the fix.
+**Test.** `the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount`. It fails on release 0.4, and without the daemon's check.
 
 **Cost.** One more call for each step. The commands of 0.4 do not work on a new mount.

@@ -368,6 +368,8 @@ fn a_call_that_comes_as_the_daemon_exits_panics_no_thread() {
 
     signal(&daemon, Signal::SIGINT);
     daemon.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    // The daemon then no longer answers from its cache.
+    std::thread::sleep(Duration::from_secs(6));
     writeln!(job.stdin.as_mut().unwrap()).unwrap();
     std::thread::sleep(Duration::from_secs(1));
     let log = daemon.wait_with_output().unwrap().stderr;
