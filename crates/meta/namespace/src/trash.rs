@@ -103,8 +103,9 @@ impl View<'_> {
         line
     }
 
-    /// Whether this directory, which may have been removed, is known to have had only one parent.
+    /// Whether this directory, which may have been removed or restored, is known to have had only one parent.
     pub fn is_unmoved(self, dir: FileId) -> bool {
+        let dir = HEIRS.get(self.0, &dir).unwrap_or(dir);
         let kept = || KEPT_DIRECTORIES.get(self.0, &dir).map(|(attr, _)| attr);
         self.attr(dir).or_else(kept).is_some_and(|it| !it.has_moved)
     }

@@ -102,8 +102,8 @@ fn the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_ask
     assert_eq!(remounted, kept);
     assert_eq!((again, anothers), ([true, false, false, false], false));
     assert!(is_alive || !over_the_dead);
-    assert_eq!((cached, is_read_only), ([true; 3], true));
     assert_eq!(unlisted, [false; 4]);
+    assert_eq!((cached, is_read_only), ([true; 3], true));
     assert_eq!(unlimited, [true, true, false]);
 }
 
