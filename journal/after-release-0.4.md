@@ -33,6 +33,3 @@ Independent readers (models) compared the changed tests with the old ones. These
 |---|---|
 | The judges in `testing/check/src/verdict.rs` and `testing/sim/src/shared_files.rs` | That a sync gives `EIO` only once, and only after a writer's eviction. They excuse it beside lesser faults too. |
 | `on_a_full_metadata_disk_a_create_waits_…` | That `ENOSPC` comes as soon as nothing is left to free. It allows 81 s. |
-| `the_good_blocks_of_written_off_objects_…` | An exact count. It takes the count from a reader. |
-| The simulator's object servers | That no restart is needless. They restart without limit when an index is in doubt. |
-| Both `a_repair_waits_for_the_object_servers_…` | A restore after [a change of parity](bugs/sixth-server-spoils-the-backup.md) |

@@ -162,8 +162,7 @@ a survey, which covers sweeps that a server missed, and all that the scrub passe
 
 `shoal status` is healthy only if every owner has just reported, none is catching up, no group awaits
 an audit, has a position in exile or is more crowded than it need be, and no server knows of a fragment to rebuild or hand over, or of an exposed object. It cannot know of rot that nobody
-has read yet; `fsck` finds that. It can also miss, for one heartbeat, a
-copy that a writer left out for a server which only that writer could not reach.
+has read yet; `fsck` finds that.
 
 ## Replicas
 

@@ -12,4 +12,4 @@ Rank 3, and data is lost after two further losses. Breaks P62, P146. Fixed befor
 
 **Cost.** The estimate takes every object for one of the widest code. So a drain of mostly tiny files waits for more room than it needs.
 
-**Left.** A holder that is lost for good gets no heir. Its objects lack a fragment until they are rewritten, or the drain is called off.
+A holder that was lost for good was [another bug](retired-holder.md).

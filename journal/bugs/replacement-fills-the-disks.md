@@ -12,4 +12,4 @@ The sender renews a snapshot that is not taken up, so that it keeps no deleted r
 **Test.** `snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short` in `crates/base/raft/tests/groups/full.rs`, and `a_newcomer_with_no_room_says_so_and_holds_up_nothing` in `room.rs`.
 The managers' choice has `the_seats_of_a_server_that_is_gone_go_to_those_that_have_room`.
 
-**Cost.** The shard stays at two copies until there is room; a seat that has been given is not moved on for lack of it. A snapshot does not tell its size, so each try copies as much as fits; the next follows 15 s later.
+**Cost.** The shard stays at two copies until there is room; a seat that was not moved on for lack of it was [another bug](seat-on-full-server.md). A snapshot does not tell its size, so each try copies as much as fits; the next follows 15 s later.

@@ -260,10 +260,18 @@ impl Site {
     }
 
     fn back_up(&mut self, dir: std::path::PathBuf) -> shoal_backup::Backup {
+        self.back_up_within(dir, 1 << 30)
+    }
+
+    fn back_up_within(&mut self, dir: std::path::PathBuf, limit: u64) -> shoal_backup::Backup {
         let taken = operate(&mut self.cluster, async move |_, operator| {
-            shoal_backup::take(operator, &dir, 1 << 30, &drop).await
+            shoal_backup::take(operator, &dir, limit, &drop).await
         });
         taken.unwrap().unwrap()
+    }
+
+    fn fill_three_quarters(&self) {
+        self.cluster.servers.values().for_each(|it| it.drive.fill_three_quarters());
     }
 
     /// Returns the servers.
@@ -634,4 +642,59 @@ fn a_file_that_is_overwritten_all_the_time_gets_its_parity() {
         let file = client.paths(&Caller::root()).open("/busy", OpenFlags::READ).await.unwrap();
         assert!(file.read(0, bytes().len()).await.unwrap() == bytes());
     });
+}
+
+#[test]
+fn a_backup_is_restored_whole_though_rewrites_have_reached_its_bound() {
+    let cases = [("ABCDE", "F", 0, false), ("ABCDE", "F", 0, true), ("ABCDEFG", "", 3, true)];
+    for (domains, added, drained, is_cramped) in cases {
+        let (mut site, dir) = (Site::new(0, domains), tempfile::tempdir().unwrap());
+        site.save(6);
+        let backup = site.back_up_within(dir.path().join("small"), 1 << 20);
+        if is_cramped {
+            site.fill_three_quarters();
+        }
+        site.add(added);
+        site.drain_first(drained);
+        site.cluster.world.run_for(130_000);
+        let problems = status(&mut site.cluster).problems;
+
+        restore(&mut site.cluster, |_| &backup);
+        site.cluster.world.run_for(30_000);
+        site.read_all();
+        let asks = problems.concat().contains("take a new backup");
+        assert!(if is_cramped { asks } else { problems.is_empty() }, "{problems:?}");
+    }
+}
+
+#[test]
+fn rewrites_go_on_with_each_new_backup_however_little_it_retains() {
+    let (mut site, dir) = (Site::new(0, "ABCDE"), tempfile::tempdir().unwrap());
+    site.save(6);
+    site.back_up_within(dir.path().join("first"), 1000);
+    site.fill_three_quarters();
+    site.add("F");
+    let is_done = |nth: &u32| {
+        site.cluster.world.run_for(15_000);
+        let is_healthy = status(&mut site.cluster).problems.is_empty();
+        site.back_up_within(dir.path().join(nth.to_string()), 1000);
+        is_healthy
+    };
+    assert!((0..30).find(is_done) > Some(0));
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn a_lost_servers_retired_positions_are_rebuilt_while_a_narrowing_waits() {
+    let (mut site, dir) = (Site::new(0, "ABCDEFG"), tempfile::tempdir().unwrap());
+    site.save(6);
+    site.back_up_within(dir.path().join("small"), 1000);
+    site.fill_three_quarters();
+    site.drain_first(3);
+    assert!((0..1000).any(|_| site.is_narrowing()));
+    let (lost, _) = site.cluster.domains.pop_last().unwrap();
+    site.cluster.kill(lost);
+    site.cluster.world.run_for(120_000);
+    assert!(site.is_narrowing());
+    site.assert_survival();
 }

@@ -173,7 +173,7 @@ fn writes_spill_from_a_full_pool_and_a_migration_into_it_fails_and_loses_nothing
             user.run(cluster, async move |client| {
                 write(client, nth, all_in(flash())).await.close().await.unwrap();
                 let full = FullDisks::of(&client.map());
-                assert!(full.all.is_empty(), "deleted files would give way in vain");
+                assert!(full.by_pool.is_empty(), "deleted files would give way in vain");
                 assert_eq!(migrate(client, nth, flash()).await, Err(Errno::NoSpace));
                 assert_eq!(pools_of(client, nth).await, [(DISK, FILE_BYTES as u64)].into());
                 assert!(read(client, nth, DIRECT_READ).await == Ok(contents(nth)));
@@ -406,5 +406,27 @@ fn migrations_beside_a_writer_show_no_old_or_foreign_byte_while_nodes_fail() {
             let found = shoal_fsck::check(&client.session(), Depth::Bytes, &drop).await.unwrap();
             assert_eq!((found.objects.missing_objects, found.objects.orphan_objects), (0, 0));
         });
+    });
+}
+
+#[test]
+fn clients_that_have_not_heard_of_a_new_pool_yet_accept_it_and_write_to_it() {
+    crate::user::tell_of(0..3, |cluster| {
+        cluster.world.run_for(15_000);
+        let [writer, checker, watcher] = users(cluster);
+        (0..3).for_each(|_| cluster.add_server_to(Role::Object, flash()));
+        watcher.run(cluster, async |client| {
+            while !client.pools().contains(&flash()) {
+                client.session().refresh_map(client.map().epoch + 1).await;
+            }
+        });
+        // Every metadata server has the map by then, and most clients have had no heartbeat.
+        cluster.world.run_for(1000);
+        let checked = checker.run(cluster, async |client| client.check_pool(flash()).await);
+        writer.run(cluster, async |client| {
+            write(client, 0, all_in(flash())).await.close().await.unwrap();
+            assert_eq!(pools_of(client, 0).await, [(flash(), FILE_BYTES as u64)].into());
+        });
+        assert_eq!(checked, Ok(()));
     });
 }

@@ -69,3 +69,16 @@ fn new_directories_go_around_shards_that_wait_for_a_lost_server() {
         });
     });
 }
+
+#[test]
+fn a_lost_servers_seats_pass_over_a_server_that_has_no_room_for_them() {
+    let mut cluster = Cluster::boot_with(0, &[], Some(5));
+    await_health(&mut cluster, 60_000);
+    let servers = cluster.hosts_of(Some(Role::Meta));
+    cluster.servers[&servers[0]].drive.set_room_for(shoal_raft::memory::Snapshots::None);
+    cluster.kill(servers[2]);
+    cluster.world.run_for(120_000);
+    let status = status(&mut cluster);
+    let lost = status.servers.iter().find(|it| it.id == NodeId(servers[2].0 as u32));
+    assert_eq!(lost.unwrap().holds, 0, "{:?}", status.problems);
+}

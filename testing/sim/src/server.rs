@@ -208,6 +208,11 @@ impl Drive {
         self.fragments.set_total_bytes(total_bytes);
     }
 
+    #[cfg(test)]
+    pub fn fill_three_quarters(&self) {
+        self.fragments.set_foreign_bytes(SPACE.total_bytes / 4 * 3);
+    }
+
     pub fn set_full(&self, is_full: bool) {
         self.replicas.set_full(is_full);
     }
@@ -301,6 +306,8 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint =
         Endpoint::server(env, config.cluster, config.id, keys).with_pledge(drive.pledge.clone());
+    // An object server may start again once for each fault of its disk.
+    let mut restarts = 0;
     let end = match config.role {
         Role::Manager => {
             format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)
@@ -311,7 +318,10 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
         Role::Object => loop {
             match shoal_object::serve(endpoint.clone(), &config, drive.fragments.clone()).await {
                 // The tasks of the last run end meanwhile.
-                Err(shoal_object::Error::IndexInDoubt) => sleep(Duration::from_millis(1)).await,
+                Err(shoal_object::Error::IndexInDoubt) if restarts < drive.fragments.faults() => {
+                    restarts += 1;
+                    sleep(Duration::from_millis(1)).await;
+                }
                 Err(shoal_object::Error::Disk { .. })
                     if shoal_object::Disk::list(&*drive.fragments).is_err() =>
                 {

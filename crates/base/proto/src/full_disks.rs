@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::data::{Placement, PlacementGroupId};
 use crate::group::Group;
 use crate::map::ClusterMap;
-use crate::pool::{Pool, Pools};
+use crate::pool::{Pool, PoolName, Pools};
 
 /// Some positions of placement groups, as a bit mask for each group that has any.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,8 +14,8 @@ pub struct Positions(BTreeMap<PlacementGroupId, u16>);
 /// The positions of full servers, in the pools whose writes have no pool with room to spill into.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FullDisks {
-    /// All of those positions. They lack room only once a write is refused.
-    pub all: Positions,
+    /// For each such pool, those that its writes could use. They lack room only once one of those is refused.
+    pub by_pool: BTreeMap<PoolName, Positions>,
     /// Those that a rebuild or a drain must fill.
     pub rebuilt: Positions,
 }
@@ -32,6 +32,10 @@ impl Positions {
 
     pub fn include(&self, others: &Self) -> bool {
         others.0.iter().all(|(group, mask)| mask & !self.mask(*group) == 0)
+    }
+
+    pub fn add(&mut self, others: &Self) {
+        others.0.iter().for_each(|(group, mask)| *self.0.entry(*group).or_default() |= mask);
     }
 
     fn mask(&self, group: PlacementGroupId) -> u16 {
@@ -71,8 +75,14 @@ impl FullDisks {
                 let is_rebuilt = |at| group.is_catching_up(at) && is_left(at);
                 let full = full_in(group).into_iter().map(|at| (id, at));
                 found.rebuilt.extend(full.clone().filter(|it| is_rebuilt(it.1)));
-                found.all.extend(full);
+                found.by_pool.entry(pool.name).or_default().extend(full);
             }
+        }
+        found.by_pool.retain(|_, full| !full.is_empty());
+        let own = found.by_pool.clone();
+        for (&name, full) in &mut found.by_pool {
+            let others = pools.overflow_of(pools.resolve(name));
+            others.filter_map(|other| own.get(&other.name)).for_each(|it| full.add(it));
         }
         found
     }

@@ -180,7 +180,11 @@ impl Body {
                 | Query::Deletions(_)
                 | Query::Forebears(_) => "scan",
                 Query::Snapshot { .. } => "backup",
-                Query::Judge(_) | Query::Garbage | Query::RoomInTrash { .. } => "collect",
+                Query::Judge(_)
+                | Query::Garbage
+                | Query::RoomInTrash { .. }
+                | Query::RoomInPool(_)
+                | Query::Rewritable(_) => "collect",
                 Query::Scan { .. }
                 | Query::Usage { .. }
                 | Query::Policies(_)

@@ -213,6 +213,11 @@ pub struct ObjectReport {
 
 crate::optional_fields!(ObjectReport { pool });
 
+/// A narrower code takes more room. The servers' rewrites leave one part in so many of a disk to the jobs.
+pub const LEFT_FREE_BY_REWRITES: u64 = 20;
+/// While over one part in so many of its disk is free, a server's rewrites wait for no backup.
+pub const PLENTY_FREE: u64 = 3;
+
 /// The objects that one shard's files refer to, compared with what their owners hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::data::ObjectId;
+use crate::data::{Object, ObjectId};
 use crate::level::Level;
 use crate::quota::{Account, Amount};
 use crate::{FileId, Name, NodeId, Term, Timestamp};
@@ -135,6 +135,17 @@ pub struct Retention {
 }
 
 impl Retention {
+    /// One file's share keeps a whole pack, so each share counts as that.
+    pub fn cost_of(object: &Object) -> u64 {
+        u64::from(object.fragment_bytes()) * u64::from(object.placement.fragments())
+    }
+
+    /// Whether the servers should leave the backup's files on this shard as they are. A quarter of the limit is
+    /// left for the clients' compactions, which cannot wait. A limit of zero asks for nothing to be retained.
+    pub fn holds_up_rewrites(&self) -> bool {
+        self.limit > 0 && self.bytes > self.limit / 4 * 3
+    }
+
     pub fn join(self, other: Self) -> Self {
         Self {
             began: self.began.max(other.began),

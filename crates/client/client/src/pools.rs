@@ -40,7 +40,11 @@ impl Client {
     }
 
     /// Gives `EINVAL` unless a pool of this name takes data.
-    pub fn check_pool(&self, pool: PoolName) -> Result<(), Errno> {
+    pub async fn check_pool(&self, pool: PoolName) -> Result<(), Errno> {
+        let epoch = self.map().epoch;
+        if !self.pools().contains(&pool) {
+            self.session().refresh_map(epoch + 1).await;
+        }
         self.pools().contains(&pool).then_some(()).ok_or(Errno::Invalid)
     }
 
@@ -76,7 +80,7 @@ impl Client {
         pool: PoolName,
     ) -> Result<Migrated, Errno> {
         self.map().require_level(Level::FOUR)?;
-        self.check_pool(pool)?;
+        self.check_pool(pool).await?;
         let start = async || {
             let started = Self::start(self.0.endpoint.clone(), self.0.options.clone()).await;
             started.map(|client| Box::new(Migrator { client, turns: Default::default() }))

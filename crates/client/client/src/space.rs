@@ -57,7 +57,7 @@ impl Client {
         }
         let Some((Capacity { data, .. }, told_at)) = refusal() else { return true };
         told_at.elapsed() > RENEWAL_PERIOD
-            || bytes < data.total_bytes && self.session().has_room_in_trash(false).await
+            || bytes < data.total_bytes && self.session().has_room_in_trash().await
     }
 
     /// Keeps the managers' answer, if they give one.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use shoal_proto::SessionId;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::pool::PoolName;
 use shoal_rpc::{BoxFuture, Endpoint};
 use shoal_session::{Credit, Session};
 
@@ -29,7 +30,7 @@ pub trait Cluster: Send + Sync + 'static {
     fn suspect_congestion(&self);
 
     /// Tells the shards that full disks have refused a write. True if deleted files are giving way.
-    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
+    fn ask_for_room(&self, _: PoolName) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }
 }
@@ -63,7 +64,7 @@ impl Cluster for Session {
         self.suspect_congestion();
     }
 
-    fn ask_for_room(&self) -> BoxFuture<'_, bool> {
-        Box::pin(self.has_room_in_trash(true))
+    fn ask_for_room(&self, pool: PoolName) -> BoxFuture<'_, bool> {
+        Box::pin(self.ask_for_room(pool))
     }
 }

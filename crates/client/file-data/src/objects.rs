@@ -40,6 +40,8 @@ pub struct Objects {
     rounds: Mutex<BTreeMap<PoolName, Round>>,
     /// Those of the map of this epoch.
     pools: Mutex<Option<(u64, Arc<Pools>)>>,
+    /// The last pool that was meant, and that no map could be had for.
+    unknown_pool: Mutex<PoolName>,
     reads: Outage,
     /// One for each pool, since a write to one pool says nothing of the others.
     writes: Mutex<BTreeMap<PoolName, Arc<Outage>>>,
@@ -131,13 +133,25 @@ impl Objects {
     pub fn new(cluster: Arc<dyn Cluster>) -> Self {
         let watched = cluster.clone();
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
-        let (next_serial, (health, rounds, pools, reads, writes)) =
+        let (next_serial, (health, rounds, pools, unknown_pool, reads, writes)) =
             (AtomicU64::new(1), Default::default());
-        Self { cluster, servers, health, next_serial, rounds, pools, reads, writes }
+        Self { cluster, servers, health, next_serial, rounds, pools, unknown_pool, reads, writes }
     }
 
     pub fn is_hopeless_to_write(&self, called: Instant) -> bool {
         self.writes.lock().values().any(|outage| is_hopeless(outage, called, CALL_TIMEOUT))
+    }
+
+    /// A layout may name a pool that is newer than this session's map, and its bytes must not go to another.
+    async fn learn_of(&self, pool: PoolName) {
+        let is_unknown = || self.pools(&self.map()).named(pool).is_none();
+        if pool.is_default() || !is_unknown() || *self.unknown_pool.lock() == pool {
+            return;
+        }
+        self.cluster.await_map(self.map().epoch + 1).await;
+        if is_unknown() {
+            *self.unknown_pool.lock() = pool;
+        }
     }
 
     fn outage_of(&self, pool: PoolName) -> Arc<Outage> {

@@ -4,6 +4,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Query, Refusal};
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, Errno, ShardId};
 use tokio::time::timeout;
@@ -11,10 +12,24 @@ use tokio::time::timeout;
 use crate::Session;
 
 impl Session {
-    /// See [`Query::RoomInTrash`]. One shard's answer usually does, which spares the others a whole job's questions.
+    /// Whether deleted files take room that a write could get.
+    pub async fn has_room_in_trash(&self) -> bool {
+        self.ask_about_trash(Query::RoomInTrash { is_refused: false }).await
+    }
+
+    /// Tells the shards that a write to `pool` is refused. True if deleted files are giving way.
+    pub async fn ask_for_room(&self, pool: PoolName) -> bool {
+        let query = match self.map().has_level(Level::FIVE) {
+            true => Query::RoomInPool(pool),
+            false => Query::RoomInTrash { is_refused: true },
+        };
+        self.ask_about_trash(query).await
+    }
+
+    /// One shard's answer usually does, which spares the others a whole job's questions.
     /// A shard that is silent may keep files too.
-    pub async fn has_room_in_trash(&self, is_refused: bool) -> bool {
-        let (map, query) = (self.map(), Query::RoomInTrash { is_refused });
+    async fn ask_about_trash(&self, query: Query) -> bool {
+        let map = self.map();
         let shards = map.shards.len() as u64;
         if !map.has_level(Level::FOUR) || shards == 0 {
             return false;
@@ -25,7 +40,8 @@ impl Session {
             async move { timeout(INSPECTION_TIMEOUT, outcome).await.map(|it| it.result) }
         };
         // Below level 5 no shard tells the others of a refusal.
-        let first = if is_refused && !map.has_level(Level::FIVE) { shards } else { 1 };
+        let first =
+            if matches!(query, Query::RoomInTrash { is_refused: true }) { shards } else { 1 };
         let mut is_any_silent = false;
         for turns in [0..first, first..shards] {
             let mut answers = FuturesUnordered::from_iter(turns.map(ask));

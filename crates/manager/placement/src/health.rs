@@ -1,6 +1,6 @@
 //! What `shoal status` says of the objects.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use shoal_proto::group::Group;
 use shoal_proto::level::Level;
@@ -129,19 +129,16 @@ fn exiles(map: &ClusterMap, pools: &Pools, group: &Group) -> impl Iterator<Item 
 /// The groups that are crowded, though the domains have room for them. One that has grown wider than
 /// that, while there were under three domains, stays crowded, and writers take only a part of it.
 fn count_crowded(map: &ClusterMap, pool: PoolName) -> usize {
-    let mut sizes = BTreeMap::<_, usize>::new();
-    for (_, node) in object_servers(map)
-        .filter(|(id, node)| node.stays() && map.groups.pool_of_server(*id) == pool)
-    {
-        *sizes.entry(&node.domain).or_default() += 1;
-    }
-    let room: usize = sizes.values().map(|&size| size.min(MOST_PARITY)).sum();
-    let head = (1 << sizes.len().min(LONGEST_HEAD)) - 1;
+    let staying = object_servers(map)
+        .filter(|(id, node)| node.stays() && map.groups.pool_of_server(*id) == pool);
+    let staying = Vec::from_iter(staying.map(|(_, node)| &*node.domain));
+    let (room, domains) = (room::widest_in(&staying), BTreeSet::from_iter(staying).len());
+    let head = (1 << domains.min(LONGEST_HEAD)) - 1;
     let is_crowded = |group: &&Group| {
         let spread = Spread::of(&map.nodes, group);
         spread.worst_loss(head) > 1 || spread.worst_loss(u16::MAX) > MOST_PARITY
     };
-    let fits = |group: &&Group| sizes.len() >= ENOUGH_DOMAINS && group.owners.len() <= room;
+    let fits = |group: &&Group| domains >= ENOUGH_DOMAINS && group.owners.len() <= room;
     map.groups.in_pool(pool).map(|(_, group)| group).filter(fits).filter(is_crowded).count()
 }
 

@@ -1,12 +1,14 @@
 //! Whether disks are full, and whether a drain would fill them.
 
-use shoal_proto::NodeId;
-use shoal_proto::group::Groups;
+use std::collections::BTreeMap;
+
+use shoal_proto::group::{Group, Groups};
 use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::object::LEFT_FREE_BY_REWRITES;
 use shoal_proto::pool::PoolName;
-use shoal_proto::spread::MOST_PARITY;
+use shoal_proto::spread::{MOST_PARITY, Promise};
 
 use crate::Reports;
 
@@ -19,52 +21,61 @@ fn margin(space: Space) -> u64 {
     (space.total_bytes / 50).clamp(8 << 20, 256 << 20)
 }
 
-/// By how many bytes the servers that stay in a pool are short of taking what its draining servers still own.
+/// By how many bytes the servers that stay in a pool are short of holding all that the pool stores.
 /// A drain waits for that room, or it would turn the jobs' writes into `ENOSPC`. A rebuild never waits.
+///
+/// Bytes that are on the move count twice, and those of a narrowing all count as yet to grow. So a drain that
+/// follows another may wait for the end of that, but never counts on room that the other will take.
 pub fn drain_shortfall(
     map: &ClusterMap,
     groups: &Groups,
     pool: PoolName,
     reports: &Reports,
 ) -> u64 {
-    let (mut wanted, mut room) = (growth_by_narrowing(map, groups, pool, reports), 0u64);
-    for (&id, (space, report)) in reports.iter().filter(|it| groups.pool_of_server(*it.0) == pool) {
-        match map.nodes.get(&id) {
-            Some(node) if node.stays() => {
-                room = room.saturating_add(space.free_bytes.saturating_sub(2 * margin(*space)));
-            }
-            Some(node) if !node.gone => {
-                wanted = wanted.saturating_add(still_owned(groups, id, report.stored_bytes));
-            }
-            _ => {}
-        }
-    }
-    wanted.saturating_sub(room)
-}
+    let members = groups.servers.iter().filter(|(_, it)| it.pool == pool);
+    let members = members.filter_map(|(id, _)| Some((map.nodes.get(id)?, reports.get(id))));
+    let staying = members.clone().filter(|(node, _)| node.stays());
+    let (wide, narrow) =
+        widths(map, groups, pool, &Vec::from_iter(staying.clone().map(|(node, _)| &*node.domain)));
 
-/// About how much more room a pool's objects will take, if its drains leave too few servers for its groups.
-fn growth_by_narrowing(
-    map: &ClusterMap,
-    groups: &Groups,
-    pool: PoolName,
-    reports: &Reports,
-) -> u64 {
-    let servers = || groups.servers.iter().filter(|(_, it)| it.pool == pool).map(|(id, _)| id);
-    let staying = servers().filter(|id| map.nodes.get(id).is_some_and(|it| it.stays())).count();
-    let wide = groups.in_pool(pool).map(|(_, group)| group.owners.len()).max().unwrap_or(0);
-    if !map.has_level(Level::FIVE) || !(MOST_PARITY + 1..wide).contains(&staying) {
-        return 0;
-    }
-    let narrow = (staying - 1).max(MOST_PARITY + 1);
+    let present = members.filter(|(node, _)| !node.gone).filter_map(|(_, report)| report);
+    let stored: f64 = present.map(|(_, report)| report.stored_bytes as f64).sum();
     let overhead = |width: usize| width as f64 / (width - MOST_PARITY) as f64;
-    let stored = servers().filter_map(|id| reports.get(id)).map(|(_, it)| it.stored_bytes as f64);
-    (stored.sum::<f64>() * (overhead(narrow) / overhead(wide) - 1.0)) as u64
+    let narrows = (MOST_PARITY + 1..wide).contains(&narrow);
+    let wanted = (stored * if narrows { overhead(narrow) / overhead(wide) } else { 1.0 }) as u64;
+
+    let room = staying.filter_map(|(_, report)| report).map(|(space, report)| {
+        let reserve = if narrows { space.total_bytes / LEFT_FREE_BY_REWRITES } else { 0 };
+        let free = space.free_bytes.saturating_sub(reserve.max(2 * margin(*space)));
+        // However large a disk is, it takes one fragment of each object.
+        free.saturating_add(report.stored_bytes).min(wanted.div_ceil(narrow.max(1) as u64))
+    });
+    wanted.saturating_sub(room.fold(0, u64::saturating_add))
 }
 
-/// The part of a server's bytes that has no heir yet.
-fn still_owned(groups: &Groups, server: NodeId, stored_bytes: u64) -> u64 {
-    let owned = groups.list.iter().filter(|group| group.owners.contains(&server)).count() as u64;
-    let former = groups.list.iter().flat_map(|group| &group.former);
-    let held = owned + former.filter(|(_, holder)| *holder == server).count() as u64;
-    stored_bytes.checked_div(held).unwrap_or(0) * owned
+/// How many positions a pool's objects may have now, and how many once only servers in these domains are left.
+fn widths(map: &ClusterMap, groups: &Groups, pool: PoolName, staying: &[&str]) -> (usize, usize) {
+    let all = || groups.in_pool(pool).map(|(_, group)| group);
+    let owned = all().map(|group| group.owners.len()).max().unwrap_or(0);
+    let retired = all().flat_map(Group::retired).map(|(position, _)| usize::from(position) + 1);
+    let wide = retired.fold(owned, usize::max);
+    let has_domains = Promise::of(&map.nodes, groups, pool).has_domains;
+    let most = if has_domains { widest_in(staying) } else { staying.len() };
+    let narrow = most.min(staying.len().saturating_sub(1).max(MOST_PARITY + 1));
+    if most >= owned && wide == owned {
+        (wide, owned)
+    } else if narrow > MOST_PARITY && map.has_level(Level::FIVE) {
+        // A group that narrows takes no heirs, so each further drain narrows it again.
+        (wide, narrow.min(owned))
+    } else {
+        // The drain waits for more servers, and no object changes.
+        (most, most)
+    }
+}
+
+/// How wide a group of servers in these domains can be, if it must survive the loss of one.
+pub fn widest_in(domains: &[&str]) -> usize {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    domains.iter().for_each(|domain| *sizes.entry(domain).or_default() += 1);
+    sizes.values().map(|&size| size.min(MOST_PARITY)).sum()
 }

@@ -116,6 +116,7 @@ impl<'a> Seating<'a> {
             self.reinstate();
             self.replace_leavers(may_drain);
             self.replace_full_heirs();
+            self.replace_retired_holders();
             if self.is_spread {
                 self.end_crowded_claims();
             }
@@ -255,6 +256,43 @@ impl<'a> Seating<'a> {
                 for (position, heir) in moves.filter(has_room).unwrap_or_default() {
                     self.hand_over(id, position, heir);
                 }
+            }
+        }
+    }
+
+    /// A narrowing may wait for long, so a retired position whose holder is gone is rebuilt too. A server that
+    /// drains will do, unless it is empty already. One with another position of the group would add no safety,
+    /// so a holder that has inherited a lost server's position is replaced as well.
+    fn replace_retired_holders(&mut self) {
+        let holders = |group: &Group| {
+            Vec::from_iter((0..MAX_WIDTH as u8).flat_map(|position| group.holders(position)))
+        };
+        for id in 0..self.groups.len() {
+            for position in BTreeSet::from_iter(self.groups[id].retired().map(|(at, _)| at)) {
+                let group = &self.groups[id];
+                let is_unfit = |it: NodeId| self.is_gone(it) || group.owners.contains(&it);
+                if !group.rebuilder(position).is_some_and(is_unfit) {
+                    continue;
+                }
+                let (taken, nodes) = (holders(group), &self.map.nodes);
+                let in_use =
+                    self.groups.iter().flat_map(holders).chain(self.servers.keys().copied());
+                let has_room = |id| self.map.groups.servers.get(&id).is_some_and(|it| !it.is_full);
+                let others = in_use.filter(|it| !taken.contains(it) && has_room(*it));
+                let company = |server: &NodeId| {
+                    let fellows = taken.iter().filter(|it| *it != server).map(|it| &nodes[it]);
+                    fellows.filter(|it| !it.gone && it.domain == nodes[server].domain).count()
+                };
+                let able = others.chain(group.holders(position)).filter(|it| self.map.is_up(*it));
+                let heir = able.filter(|it| !is_unfit(*it)).min_by_key(|it| {
+                    let lot = xxh3_64_with_seed(&it.0.to_le_bytes(), id as u64);
+                    (!taken.contains(it), company(it), nodes[it].draining, lot)
+                });
+                let Some(heir) = heir else { continue };
+                let group = &mut self.groups[id];
+                group.former.retain(|&held| held != (position, heir));
+                group.former.push((position, heir));
+                group.epoch = self.map.epoch + 1;
             }
         }
     }

@@ -47,6 +47,14 @@ impl Cluster {
         self.reports.get_mut(&NodeId(id)).unwrap()
     }
 
+    /// Has each server store so much of [`DISK`].
+    fn fill(&mut self, percent: u64) {
+        for (space, report) in self.reports.values_mut() {
+            report.stored_bytes = DISK / 100 * percent;
+            space.free_bytes = space.total_bytes - report.stored_bytes;
+        }
+    }
+
     fn step(&mut self) -> bool {
         let Some(groups) = plan(&self.map, &self.reports) else { return false };
         (self.map.groups, self.map.epoch) = (groups, self.map.epoch + 1);
@@ -329,14 +337,8 @@ fn groups_narrow_for_a_drain_and_give_up_no_position_that_has_fragments() {
 fn a_drain_waits_until_the_other_disks_have_room_but_a_rebuild_does_not() {
     for frees_room in [true, false] {
         let mut cluster = Cluster::new(6, 6);
-        let fill = |cluster: &mut Cluster, percent: u64| {
-            for (space, report) in cluster.reports.values_mut() {
-                report.stored_bytes = DISK / 100 * percent;
-                space.free_bytes = DISK - report.stored_bytes;
-            }
-        };
         let before = cluster.map.groups.clone();
-        fill(&mut cluster, 88);
+        cluster.fill(88);
         cluster.node(5).draining = true;
         cluster.settle();
         assert_eq!(cluster.map.groups, before);
@@ -344,7 +346,7 @@ fn a_drain_waits_until_the_other_disks_have_room_but_a_rebuild_does_not() {
         assert!(cluster.problems()[0].starts_with("object5 is not being drained"));
 
         if frees_room {
-            fill(&mut cluster, 80);
+            cluster.fill(80);
         } else {
             (cluster.node(5).up, cluster.node(5).gone) = (false, true);
         }
@@ -381,13 +383,44 @@ fn an_heir_whose_disk_fills_is_replaced_and_read_from_meanwhile() {
 fn a_drain_waits_for_the_room_that_narrower_codes_take() {
     for (percent, fits) in [(50, false), (30, true)] {
         let mut cluster = Cluster::new(6, 6);
-        for (space, report) in cluster.reports.values_mut() {
-            report.stored_bytes = DISK / 100 * percent;
-            space.free_bytes = DISK - report.stored_bytes;
-        }
+        cluster.fill(percent);
         (0..2).for_each(|id| cluster.node(id).draining = true);
         cluster.settle();
         assert_eq!(cluster.map.groups.list[0].owners.len(), if fits { 3 } else { 5 });
         assert_eq!(cluster.problems().concat().contains("object0 is not being drained"), !fits);
     }
+}
+
+/// Drains the first servers, until the groups have begun to narrow. No rewrite ends.
+fn begin_narrowing(cluster: &mut Cluster, leaving: u32) {
+    (0..leaving).for_each(|id| cluster.node(id).draining = true);
+    // No server reports an audit of this shard.
+    cluster.map.shards = vec![Vec::new()];
+    cluster.settle();
+}
+
+#[test]
+fn drains_in_a_row_narrow_no_further_than_the_data_fits() {
+    let mut cluster = Cluster::new(10, 10);
+    cluster.fill(40);
+    let widths = [1, 2, 3, 4, 5].map(|leaving| {
+        begin_narrowing(&mut cluster, leaving);
+        cluster.map.groups.list[0].owners.len()
+    });
+    // Four disks' worth of 7+2 is 5.2 of 3+2, on six servers, and would be 6.2 of 2+2, on five.
+    assert_eq!(widths, [9, 7, 6, 5, 5]);
+    assert!(cluster.problems().concat().contains("object4 is not being drained"));
+}
+
+#[test]
+fn a_drain_does_not_count_on_more_of_a_large_disk_than_one_fragment_of_each_object() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.add(5, 5, 10 * DISK);
+    cluster.settle();
+    cluster.fill(88);
+    let before = cluster.map.groups.clone();
+    cluster.node(0).draining = true;
+    cluster.settle();
+    assert_eq!(cluster.moved_since(&before), 0);
+    assert!(cluster.problems()[0].starts_with("object0 is not being drained"));
 }

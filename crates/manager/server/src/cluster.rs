@@ -212,8 +212,14 @@ impl Cluster {
         }
     }
 
-    /// Decides where the shards should be, and publishes the first `born`.
-    pub fn place_shards(&mut self, born: usize, disks: &BTreeMap<NodeId, Space>) {
+    /// Decides where the shards should be, and publishes the first `born`. The `full` replicas lack room.
+    pub fn place_shards(
+        &mut self,
+        born: usize,
+        disks: &BTreeMap<NodeId, Space>,
+        full: &[(ShardId, NodeId)],
+    ) {
+        full.iter().for_each(|&(shard, id)| self.planner(disks).replace_full_newcomer(shard, id));
         let staying = self.metas().filter(|node| node.stays()).map(|node| &*node.domain);
         let has_domains = spread::are_enough(staying);
         self.has_had_domains |= has_domains && self.map.has_level(Level::FIVE);

@@ -571,13 +571,16 @@ impl<Ticket> Lead<Ticket> {
         if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {
             cluster.add_shards(config.shards_per_server);
         }
+        let full = review::full_replicas_in_moves(cluster, &survey);
         if mem::replace(&mut self.planned_epoch, cluster.map.epoch) != cluster.map.epoch
             || !is_as_logged(cluster)
             || born != cluster.born()
+            || !full.is_empty()
             || shoal_placement::has_news(&cluster.map, &survey.objects)
         {
             let disks = survey.servers.iter().map(|(id, heartbeat)| (*id, heartbeat.space));
-            cluster.place_shards(born, &disks.filter(|(_, disk)| disk.total_bytes > 0).collect());
+            let disks = disks.filter(|(_, disk)| disk.total_bytes > 0).collect();
+            cluster.place_shards(born, &disks, &full);
             if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
                 cluster.map_mut().groups = groups;
             }

@@ -1,6 +1,6 @@
 //! How the leader brings the cluster's record into line with what it hears.
 
-use shoal_proto::manager::{Heartbeat, MetaReport, Report};
+use shoal_proto::manager::{Heartbeat, MetaReport, ReplicaState, Report};
 use shoal_proto::map::{Node, Role};
 use shoal_proto::{NodeId, Position, ShardId, Time};
 
@@ -63,6 +63,17 @@ pub fn note_moves(cluster: &mut Cluster, survey: &Survey<'_>) {
             cluster.map_mut().moves.insert(shard, leader.membership.clone());
         }
     }
+}
+
+/// The members of moving shards that say that their disks are full.
+pub fn full_replicas_in_moves(cluster: &Cluster, survey: &Survey<'_>) -> Vec<(ShardId, NodeId)> {
+    let moving = cluster.numbered().filter(|(_, seats)| seats.moving.is_some());
+    let members =
+        moving.flat_map(|(shard, seats)| seats.members.iter().map(move |id| (shard, *id)));
+    let is_full = |(shard, id): &(ShardId, NodeId)| {
+        matches!(survey.shard(*shard).0.get(id), Some(ReplicaState::DiskFull))
+    };
+    members.filter(is_full).collect()
 }
 
 /// Ends the moves that are complete, and the vouchers that have been used.

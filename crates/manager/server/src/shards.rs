@@ -135,6 +135,30 @@ impl Planner<'_> {
         while self.pass_on_a_lead() {}
     }
 
+    /// Passes on the seat of a newcomer that has no room for the shard. It stays a holder until the move is
+    /// over, so the seat never comes back to it. A move that only evens out waits, or it would be made without end.
+    pub fn replace_full_newcomer(&mut self, shard: ShardId, full: NodeId) {
+        let is_voter = self.moves.get(&shard).is_none_or(|it| it.voters.contains(&full));
+        let (shard, seats) = (usize::from(shard.0), &self.shards[usize::from(shard.0)]);
+        let mut others = seats.members.clone();
+        let seat = others.iter().position(|member| *member == full);
+        let is_needed =
+            seats.moving.iter().flat_map(|it| &it.leaving).any(|id| !self.nodes[id].stays());
+        let Some(seat) = seat.filter(|_| !is_voter && is_needed) else { return };
+        others.remove(seat);
+        let suits = |&server: &NodeId| {
+            self.nodes[&server].up
+                && seats.holders().all(|holder| holder != server)
+                && self.neighbours(server, &others) <= self.neighbours(full, &others)
+                && !self.lacks_room(server, &others)
+        };
+        let next = self.staying().filter(suits).min_by_key(|&it| self.cost(shard, it, &others));
+        if let Some(next) = next {
+            others.insert(seat, next);
+            self.shards[shard].reseat(others, self.epoch);
+        }
+    }
+
     /// The shard's members without its move, if the server that was being replaced has come back. That
     /// one catches up from the log, where the newcomer needs the whole table.
     fn called_off(&self, shard: usize) -> Option<Vec<NodeId>> {

@@ -56,9 +56,13 @@ impl<'a> Survey<'a> {
 
     /// What the shards' leaders retain for the last backup.
     pub fn retention(&self) -> Option<Retention> {
+        self.retentions().reduce(Retention::join)
+    }
+
+    pub fn retentions(&self) -> impl Iterator<Item = Retention> {
         let reports = self.shards.values().flatten().map(|(_, replica)| replica);
         let leaders = reports.filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
-        leaders.filter_map(|leader| leader.retention).reduce(Retention::join)
+        leaders.filter_map(|leader| leader.retention)
     }
 
     /// Whether the shards take different backups from before this time for their last.

@@ -128,7 +128,7 @@ pub fn check(
     if commit.min_size > MAX_FILE_BYTES || !commit.extents.iter().all(fits) {
         return Err(Errno::TooLarge.into());
     }
-    if let CommitMode::CompactSince { epoch, .. } = commit.mode
+    if let CommitMode::CompactSince { epoch, .. } | CommitMode::Rewrite { epoch, .. } = commit.mode
         && COMPACTION_BAR.get(view.0, &()).is_some_and(|bar| epoch < bar)
     {
         return Err(Errno::Stale.into());

@@ -1,7 +1,8 @@
 //! Retains the objects that compaction replaces, for the sake of the last backup.
 //!
 //! Invariant: an object that a compaction took from a file after a backup began stays in `RETAINED` until a
-//! later backup is saved, or else that backup is marked as not whole.
+//! later backup is saved, or else that backup is marked as not whole. The servers' own rewrites never cause the
+//! latter.
 
 use std::ops::ControlFlow;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::Object;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::recovery::Retention;
-use shoal_proto::{Errno, SessionId, Timestamp};
+use shoal_proto::{Errno, FileId, SessionId, Timestamp};
 use shoal_state_machine::{Read, Store};
 
 use crate::tables::{BACKUPS, GARBAGE, RETAINED};
@@ -44,11 +45,6 @@ pub enum BackupStep {
     End { began: Timestamp, is_saved: bool },
 }
 
-/// One file's share keeps a whole pack, so each share counts as that.
-fn stored_bytes(object: &Object) -> u64 {
-    u64::from(object.fragment_bytes()) * u64::from(object.placement.fragments())
-}
-
 impl Backups {
     pub(crate) fn load(store: &dyn Read) -> Self {
         BACKUPS.get(store, &()).unwrap_or_default()
@@ -60,8 +56,16 @@ impl Backups {
     }
 
     pub fn retention(&self) -> Option<Retention> {
-        let Backup { began, is_whole, limit, .. } = self.last?;
-        Some(Retention { began, is_whole, bytes: self.retained_bytes, limit })
+        self.last.map(|last| self.retention_of(last))
+    }
+
+    fn retention_of(&self, Backup { began, is_whole, limit, .. }: Backup) -> Retention {
+        Retention { began, is_whole, bytes: self.retained_bytes, limit }
+    }
+
+    pub fn hold_up_rewrite(&self, file: FileId) -> bool {
+        let mut both = self.last.into_iter().chain(self.under_way.map(|(_, backup)| backup));
+        both.any(|it| file.serial() <= it.last_serial && self.retention_of(it).holds_up_rewrites())
     }
 
     /// Whether there is work for a [`Record::ReleaseRetained`](crate::Record::ReleaseRetained).
@@ -102,12 +106,18 @@ impl Backups {
     }
 
     /// Takes an object that a compaction has just replaced out of the garbage, if a backup may need it.
-    /// Returns whether it has.
-    pub(crate) fn retain(&mut self, store: &mut dyn Store, object: &Object) -> bool {
-        let (bytes, mut has_room) = (self.retained_bytes + stored_bytes(object), None);
+    /// Returns whether it has. A server's rewrite may pass the limit.
+    pub(crate) fn retain(
+        &mut self,
+        store: &mut dyn Store,
+        object: &Object,
+        is_rewrite: bool,
+    ) -> bool {
+        let (bytes, mut has_room) = (self.retained_bytes + Retention::cost_of(object), None);
         for backup in self.both().filter(|it| object.id.file.serial() <= it.last_serial) {
-            backup.is_whole &= bytes <= backup.limit;
-            has_room = has_room.max(Some(bytes <= backup.limit));
+            let fits = bytes <= backup.limit || is_rewrite && backup.limit > 0;
+            backup.is_whole &= fits;
+            has_room = has_room.max(Some(fits));
         }
         let Some(has_room) = has_room else { return false };
         if has_room {
@@ -134,7 +144,7 @@ impl Backups {
             ControlFlow::Continue(())
         });
         for object in &released {
-            self.retained_bytes -= stored_bytes(object);
+            self.retained_bytes -= Retention::cost_of(object);
             RETAINED.delete(store, &object.id);
             GARBAGE.put(store, &object.id, object);
         }

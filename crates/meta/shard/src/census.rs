@@ -5,6 +5,7 @@
 //! nobody has reported or opened meanwhile, is reaped without waiting out its grace.
 //!
 //! If a reader stays silent, those files are kept, but count against no quota until somebody reports them.
+//! So they are just after a reader's session has ended: its client may hold them yet, and have no new session to ask.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -29,6 +30,10 @@ pub struct Census {
     /// The readers that have missed a deadline. They are asked until they report, but not waited for.
     silent: BTreeSet<SessionId>,
     resend_at: Time,
+    /// Until then a client whose session has ended may come back with its files.
+    returns_until: Time,
+    /// Whether the files of this census are only refunded, for the sake of such a client.
+    spares: bool,
     /// For each reader that this leader has served, the serials of the files that it may hold.
     served: HashMap<SessionId, RangeInclusive<u64>>,
     /// Earlier leaders have shown their readers no file after this one.
@@ -145,10 +150,16 @@ impl Turn<'_, '_> {
 
     pub fn forget_ended_readers(&mut self) {
         let (fences, census) = (self.namespace.fences(), &mut self.leader.census);
+        let known = census.served.len() + census.awaited.len() + census.silent.len();
         census.served.retain(|session, _| !fences.has_ended(*session));
         census.unlogged.retain(|session| !fences.has_ended(*session));
         census.silent.retain(|session| !fences.has_ended(*session));
         census.awaited.retain(|session| !fences.has_ended(*session));
+        if census.served.len() + census.awaited.len() + census.silent.len() < known
+            && self.config.level >= Level::FOUR
+        {
+            (census.returns_until, census.spares) = (self.cx.now + READER_GRACE, true);
+        }
         self.leader.quotas.unlinked.forget_ended(fences);
     }
 
@@ -158,8 +169,8 @@ impl Turn<'_, '_> {
             && self.namespace.knows_all_readers()
     }
 
-    /// A reader that is still on its way into the log has been given nothing yet.
-    pub fn begin_census(&mut self, files: BTreeSet<FileId>) {
+    /// A reader that is still on its way into the log has been given nothing yet. A refund would not help full disks.
+    pub fn begin_census(&mut self, files: BTreeSet<FileId>, are_disks_full: bool) {
         if files.is_empty() {
             return;
         }
@@ -168,6 +179,7 @@ impl Turn<'_, '_> {
         let census = &mut self.leader.census;
         let may_hold_one = |it: &_| serials.range(census.may_hold(*it)).next().is_some();
         census.awaited = self.namespace.readers().iter().copied().filter(may_hold_one).collect();
+        census.spares = !are_disks_full && self.cx.now < census.returns_until;
         census.deadline = self.cx.now + CENSUS_DEADLINE;
         census.id = CensusId(stamp.term.0.rotate_right(24) ^ stamp.serial);
         census.resend_at = self.cx.now + RESEND_PERIOD;
@@ -193,7 +205,7 @@ impl Turn<'_, '_> {
             self.cx.outputs.extend(census.awaited.union(&census.silent).map(ask));
         }
         let files = match self.config.trusts_links {
-            true => leader.collector.reap(now, census.awaited.is_empty()),
+            true => leader.collector.reap(now, !census.spares && census.awaited.is_empty()),
             false => Vec::new(),
         };
         if !files.is_empty() {
@@ -212,7 +224,7 @@ impl Turn<'_, '_> {
         if census.deadline <= self.cx.now {
             census.silent.extend(&census.awaited);
         }
-        let must_stay = !census.awaited.is_empty() || !self.config.trusts_links;
+        let must_stay = census.spares || !census.awaited.is_empty() || !self.config.trusts_links;
         if must_stay && census.awaited.is_subset(&census.silent) {
             let files = collector.take_unreported();
             self.recount(files, false);

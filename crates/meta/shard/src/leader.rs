@@ -369,7 +369,7 @@ impl Turn<'_, '_> {
             Message::Limits(limits) => self.on_limits(limits, Vec::new()),
             Message::Terms(limits, retentions) => self.on_limits(limits, retentions),
             Message::Fallen(accounts) => self.leader.quotas.surveyor.on_fallen(accounts),
-            Message::WriteRefused => self.leader.trash.on_refusal(self.cx.now),
+            Message::WriteRefused(pool) => self.leader.trash.on_refusal(self.cx.now, pool),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),
             Message::Holdings(round, holdings) => {

@@ -50,8 +50,8 @@ pub enum Message {
     Terms(Vec<(Account, Amount)>, Vec<(u32, std::time::Duration)>),
     /// To the quota master, from level 5 on: the use of these accounts has fallen since the last survey.
     Fallen(Vec<Account>),
-    /// From level 5 on. A writer has just said that full disks have refused it.
-    WriteRefused,
+    /// From level 5 on. A writer has just said that this pool's full disks have refused it.
+    WriteRefused(shoal_proto::pool::PoolName),
 }
 
 #[test]

@@ -380,7 +380,12 @@ impl Turn<'_, '_> {
             Query::Deletions(ref find) => self.find_deletions(id, reader, find)?,
             Query::Forebears(ref dirs) => self.answer_forebears(dirs)?,
             Query::Retention(project) => Answer::Retention(self.view().retention(project)),
-            Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused)?,
+            Query::RoomInTrash { is_refused } => self.answer_room_in_trash(is_refused, None)?,
+            Query::RoomInPool(pool) => self.answer_room_in_trash(true, Some(pool))?,
+            Query::Rewritable(ref files) => {
+                let is_free = |file: &FileId| !self.namespace.backups().hold_up_rewrite(*file);
+                Answer::Files(files.iter().copied().take(PAGE_ITEMS).filter(is_free).collect())
+            }
             Query::Snapshot { began, ref step } => {
                 Answer::Snapshot(self.snapshot_step(id, (reader.asker.session, began), step)?)
             }

@@ -6,6 +6,7 @@ mod clock;
 mod ranks;
 mod search;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use shoal_namespace::{Dated, Namespace, Record, Step, View};
 use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::{READER_GRACE, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{FindDeletions, Orphan};
 use shoal_proto::{Errno, FileId, HashMap, ShardId, Time, Timestamp};
@@ -47,6 +49,8 @@ pub struct Trash {
     short_since: Option<Time>,
     /// A writer's word that it was refused counts until then.
     refused_until: Time,
+    /// The same for each pool that the map showed full.
+    refused_pools: BTreeMap<PoolName, Time>,
     /// Since when writers have said so, while the map has shown no full disk.
     unconfirmed_since: Option<Time>,
     /// Until then expired files may still take room.
@@ -68,6 +72,7 @@ impl Trash {
             search: None,
             short_since: None,
             refused_until: now,
+            refused_pools: BTreeMap::new(),
             unconfirmed_since: None,
             sweeping_until: now + READER_GRACE + SWEEP_TIME,
             inherited_until: now,
@@ -79,9 +84,9 @@ impl Trash {
         self.inherited_until = now + READER_GRACE;
     }
 
-    /// Some shard has told all that a write was refused.
-    pub fn on_refusal(&mut self, now: Time) {
-        self.refused_until = now + REFUSAL_TIME;
+    /// Some shard has told all that a write to this pool was refused.
+    pub fn on_refusal(&mut self, now: Time, pool: PoolName) {
+        self.refused_pools.insert(pool, now + REFUSAL_TIME);
     }
 
     /// Up to a page of the deletions whose retention time is over.
@@ -158,10 +163,13 @@ impl Turn<'_, '_> {
     /// that it insists on, and dropping files would then help nobody.
     fn review_need(&mut self) {
         let (now, trash, disks) = (self.cx.now, &mut self.leader.trash, &self.config.full_disks);
-        let full = if now < trash.refused_until { &disks.all } else { &disks.rebuilt };
+        trash.refused_pools.retain(|_, until| now < *until);
+        let mut full = disks.rebuilt.clone();
+        let refused = trash.refused_pools.keys().filter_map(|pool| disks.by_pool.get(pool));
+        refused.for_each(|positions| full.add(positions));
         let need = match self.cx.is_short_of_space {
             true => Some(Need::Rows),
-            false => (!full.is_empty()).then(|| Need::Fragments(full.clone())),
+            false => (!full.is_empty()).then_some(Need::Fragments(full)),
         };
         let earlier = trash.search.take();
         trash.search = need.map(|need| Search::after(earlier, need, now));
@@ -173,7 +181,7 @@ impl Turn<'_, '_> {
         let trash = &self.leader.trash;
         if trash.search.is_some() && self.cx.now < trash.inherited_until && self.may_begin_census()
         {
-            self.begin_census(self.leader.quotas.unlinked.unheld_files(|_| true));
+            self.begin_census(self.leader.quotas.unlinked.unheld_files(|_| true), true);
         }
     }
 
@@ -195,29 +203,34 @@ impl Turn<'_, '_> {
     }
 
     /// A writer asks no further than the first shard that may make room, but the oldest files may lie on any.
-    fn spread_refusal(&mut self) {
-        let now = self.cx.now;
-        if now + REFUSAL_TIME < self.leader.trash.refused_until + TRASH_PERIOD {
+    fn spread_refusal(&mut self, pool: PoolName) {
+        let (now, trash) = (self.cx.now, &mut self.leader.trash);
+        let is_recent = |until: &Time| now + REFUSAL_TIME < *until + TRASH_PERIOD;
+        if trash.refused_pools.get(&pool).is_some_and(is_recent) {
             return;
         }
-        self.leader.trash.on_refusal(now);
+        trash.on_refusal(now, pool);
         if self.config.level >= Level::FIVE {
-            (0..self.config.shards).for_each(|it| self.send(ShardId(it), Message::WriteRefused));
+            (0..self.config.shards)
+                .for_each(|it| self.send(ShardId(it), Message::WriteRefused(pool)));
         }
     }
 
     /// Notes that a write was refused, and tells whether deleted files of this shard may yet make room for it.
-    fn may_make_room(&mut self) -> bool {
+    /// A writer of level 4 names no pool, and may mean any.
+    fn may_make_room(&mut self, pool: Option<PoolName>) -> bool {
         let (now, trash) = (self.cx.now, &mut self.leader.trash);
-        let is_confirmed = !self.config.full_disks.all.is_empty();
+        let full = self.config.full_disks.by_pool.keys().copied();
+        let full = Vec::from_iter(full.filter(|it| pool.is_none_or(|pool| pool == *it)));
+        let is_confirmed = !full.is_empty();
         trash.unconfirmed_since.take_if(|_| is_confirmed || now >= trash.refused_until);
+        trash.refused_until = now + REFUSAL_TIME;
         if !is_confirmed {
-            trash.on_refusal(now);
             // A writer hears of a full disk before the map does, and of new room after it.
             let since = *trash.unconfirmed_since.get_or_insert(now);
             return now < since + SWEEP_TIME && self.has_kept_files();
         }
-        self.spread_refusal();
+        full.into_iter().for_each(|pool| self.spread_refusal(pool));
         self.review_need();
         let (view, is_sweeping) = (View(self.cx.store), self.is_sweeping());
         let time = self.retention_time();
@@ -249,11 +262,16 @@ impl Turn<'_, '_> {
         if is_shelved { Err(Errno::Stale) } else { Ok(()) }
     }
 
-    pub fn answer_room_in_trash(&mut self, is_refused: bool) -> Result<Answer, Errno> {
+    pub fn answer_room_in_trash(
+        &mut self,
+        is_refused: bool,
+        pool: Option<PoolName>,
+    ) -> Result<Answer, Errno> {
         if self.view().retentions().is_empty() {
             return Err(Errno::Unsupported);
         }
-        let may_get_room = if is_refused { self.may_make_room() } else { self.has_kept_files() };
+        let may_get_room =
+            if is_refused { self.may_make_room(pool) } else { self.has_kept_files() };
         may_get_room.then_some(Answer::Done).ok_or(Errno::NoSpace)
     }
 

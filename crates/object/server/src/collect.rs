@@ -163,10 +163,10 @@ impl Collector<'_> {
         let stuck = duties.lock().stuck();
         let (packs, own): (Vec<_>, Vec<_>) = stuck.into_iter().partition(|it| it.object.is_pack());
         let said = judge(self.session, own.iter().map(|part| part.object.id)).await;
-        let own = own.into_iter().map(|part| (part, said.get(&part.object.id).copied()));
-        let judged = own.chain(self.packs.judge(packs).await);
-        let unwanted = judged.filter(|(_, said)| said.is_some_and(|it| it != Verdict::Live));
-        duties.lock().give_up(unwanted.map(|(part, _)| part.into()));
+        let is_unwanted =
+            |it: &Part| said.get(&it.object.id).is_some_and(|it| *it != Verdict::Live);
+        let unwanted = own.into_iter().filter(is_unwanted).chain(self.packs.unneeded(packs).await);
+        duties.lock().give_up(unwanted.map(Cursor::from));
     }
 
     /// While collection is off, only these are judged: they cannot be handed over, and would keep the

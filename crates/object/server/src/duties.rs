@@ -51,6 +51,9 @@ pub struct Duties {
     stuck: BTreeMap<Cursor, Part>,
     /// Stuck fragments that no file needs, and for how many more rounds their bad reads are passed over.
     given_up: BTreeMap<Cursor, u8>,
+    /// How many wanted fragments their owners were told of since the last report, and before that one. They
+    /// still count here, or a status could take the owner's report from before, and this one's from after.
+    passed_on: [u64; 2],
     /// Fragments held here that are not known to be live. Their shards are asked about `ripe`,
     /// which `fresh` then becomes, so that most are committed by the time they are asked about.
     fresh: BTreeSet<Cursor>,
@@ -75,6 +78,7 @@ impl Duties {
             wanted: BTreeMap::new(),
             stuck: BTreeMap::new(),
             given_up: BTreeMap::new(),
+            passed_on: [0; 2],
             fresh: BTreeSet::new(),
             ripe: BTreeSet::new(),
             doubted_groups: BTreeMap::new(),
@@ -313,6 +317,16 @@ impl Duties {
         }
     }
 
+    /// The fragment's owner has been told, and sees to it.
+    pub fn note_passed_on(&mut self, part: Part) {
+        self.passed_on[0] += u64::from(self.wanted.contains_key(&part.into()));
+        self.forget(part.into());
+    }
+
+    pub fn note_reported(&mut self) {
+        self.passed_on = [0, self.passed_on[0]];
+    }
+
     pub fn forget(&mut self, fragment: Cursor) {
         self.wanted.remove(&fragment);
         self.stuck.remove(&fragment);
@@ -378,7 +392,7 @@ impl Duties {
             incarnation: self.incarnation,
             epoch: self.map().map_or(0, |map| map.epoch),
             unsettled: self.behind().filter(is_unsettled).map(|(group, _)| group).collect(),
-            lacking: self.wants() as u64 + exposed,
+            lacking: self.wants() as u64 + self.passed_on.iter().sum::<u64>() + exposed,
             stuck: self.stuck.len() as u64,
             audits: self.audits.values().cloned().collect(),
             ..ObjectReport::default()
@@ -494,6 +508,19 @@ mod tests {
         (0..GIVEN_UP_ROUNDS).for_each(|_| duties.give_up(std::iter::empty()));
         duties.note_bad_read(PART);
         assert_eq!(duties.wants(), 1);
+    }
+
+    #[test]
+    fn a_missing_copy_counts_until_its_owner_has_had_a_turn_to_report_it() {
+        let mut duties = Duties::new(ME, Incarnation(1));
+        duties.want(PART);
+        duties.note_passed_on(PART);
+        let lacking = [(); 3].map(|()| {
+            let report = duties.report();
+            duties.note_reported();
+            report.lacking
+        });
+        assert_eq!((lacking, duties.wants()), ([1, 1, 0], 0));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod age;
 mod audit;
+mod backup;
 mod collect;
 mod disk;
 mod duties;
@@ -12,6 +13,7 @@ mod exposure;
 mod handover;
 mod heirs;
 mod hot;
+mod members;
 mod pace;
 mod packs;
 mod repair;
@@ -231,6 +233,7 @@ async fn report(server: Arc<Server>, pool: PoolName, mut reporter: Reporter, gos
         let age = if server.store.mark().verdict() == Verdict::Old { 0 } else { server.age.get() };
         let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, age);
         let report = Report::Object(ObjectReport { pool, ..server.report() });
+        server.duties.lock().note_reported();
         let answer = reporter.report(space, report, wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());
         let later = match answer {

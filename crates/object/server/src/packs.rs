@@ -14,16 +14,20 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData, Link, SegmentPage, Settings};
 use shoal_proto::data::{Member, ObjectId, Verdict};
+use shoal_proto::level::Level;
 use shoal_proto::lock::FencingToken;
-use shoal_proto::meta::{Answer, Change, Commit, Committed, Query, Refusal};
+use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
+use shoal_proto::recovery::Retention;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
+use crate::backup::{Allowance, Costs};
 use crate::collect::{TIMEOUT, judge};
+use crate::members::Search;
 use crate::server::Server;
 use crate::store::stored_bytes;
 
@@ -36,6 +40,8 @@ pub struct Packs<'a> {
     data: Data,
     /// For each pack that is being emptied: what that takes, and when the pack should be gone.
     advances: Mutex<BTreeMap<ObjectId, (u64, Instant)>>,
+    allowance: Allowance,
+    search: Search,
 }
 
 /// A fragment of a pack, and what the pack's manifest lists.
@@ -89,7 +95,8 @@ impl<'a> Packs<'a> {
     pub fn new(server: &'a Server, session: &'a Session) -> Self {
         let data = Data::new(session.clone(), Settings::default(), Handle::current());
         let data = data.for_freeing(server.key.freeing_serial(session.id()));
-        Self { server, session, data, advances: Mutex::default() }
+        let (advances, allowance, search) = Default::default();
+        Self { server, session, data, advances, allowance, search }
     }
 
     /// Every one of `fragments` that is here, with a verdict. A keeper's is `Live` only once there is
@@ -122,11 +129,13 @@ impl<'a> Packs<'a> {
         settled.chain(stream::iter(unread)).collect().await
     }
 
-    /// The verdicts on packs that need not be here.
-    pub async fn judge(&self, parts: Vec<Part>) -> Vec<(Part, Option<Verdict>)> {
-        let (packs, _) = self.manifests(parts).await;
+    /// Those of the packs, which need not be here, that no file is known to need.
+    pub async fn unneeded(&self, parts: Vec<Part>) -> Vec<Part> {
+        let (mut packs, unread) = self.manifests(parts).await;
         let said = judge(self.session, packs.iter().flat_map(Pack::shares)).await;
-        packs.iter().map(|pack| (pack.part, pack.verdict(&said))).collect()
+        packs.retain(|pack| pack.verdict(&said).is_some_and(|it| it != Verdict::Live));
+        let unlisted = self.search.unneeded(self.session, unread).await.unwrap_or_default();
+        packs.into_iter().map(|pack| pack.part).chain(unlisted).collect()
     }
 
     /// The ids under which files may refer to these objects, and the packs of which that is not known now.
@@ -171,13 +180,24 @@ impl<'a> Packs<'a> {
         if survivors.is_empty() || cost >= stored_bytes(&pack.part) {
             return true;
         }
-        if Instant::now() > deadline || !self.advance(id, cost) {
+        if Instant::now() > deadline {
+            return false;
+        }
+        let files = survivors.iter().map(|member| member.file);
+        let retained = Retention::cost_of(&pack.part.object);
+        let free = self.rewritable(files.clone().map(|file| (file, retained)).collect()).await;
+        if !files.clone().all(|file| free.contains(&file)) || !self.advance(id, cost) {
             return false;
         }
         // A file without a name goes by itself.
-        let files = survivors.iter().map(|member| member.file);
         let moved = self.move_out(id, files, |attr| attr.links > 0).await;
         moved.inspect_err(|errno| tracing::debug!(?id, %errno, "a pack stays for now")).is_ok()
+    }
+
+    /// Those of the files whose old objects the last backup has room for, or no need of.
+    pub async fn rewritable(&self, costs: Costs) -> BTreeSet<FileId> {
+        self.catch_up_with_map().await;
+        self.allowance.admit(self.session, costs).await
     }
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
@@ -257,8 +277,13 @@ impl Link for Survivor<'_> {
         }
     }
 
-    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+    async fn commit(&self, mut commit: Commit) -> Result<Committed, Errno> {
         let Self { session, capability } = *self;
+        if let CommitMode::CompactSince { segment, version, epoch } = commit.mode
+            && session.map().has_level(Level::FIVE)
+        {
+            commit.mode = CommitMode::Rewrite { segment, version, epoch };
+        }
         let (shard, token) = (capability.file.shard(), FencingToken::default());
         let change = Change::Commit { capability, commit, token, is_last: false };
         match answer(session.change(shard, Caller::root(), Vec::new(), change).await)? {

@@ -139,7 +139,8 @@ async fn see_to(server: &Server, parts: Vec<Part>) -> bool {
     let reports = by_owner.into_iter().map(async |(owner, parts)| {
         let mend = Request::Mend { capability: None, parts: parts.clone() };
         if server.peers.at(&map, owner).tell(&mend).await.is_ok() {
-            parts.into_iter().for_each(|part| note(part, Outcome::Done));
+            has_settled_any.set(true);
+            parts.into_iter().for_each(|part| server.duties.lock().note_passed_on(part));
         }
     });
     tokio::join!(biased; join_all(reports), rebuilds);

@@ -10,12 +10,15 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use shoal_proto::FileId;
 use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
+use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::object::Part;
+use shoal_proto::object::{LEFT_FREE_BY_REWRITES, PLENTY_FREE, Part};
+use shoal_proto::recovery::Retention;
 use shoal_session::Session;
 use tokio::time::sleep;
 
+use crate::backup::Costs;
 use crate::collect::judge;
 use crate::exposure::Counts;
 use crate::packs::Packs;
@@ -26,8 +29,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A look is repeated while an object is exposed, so it rests in proportion to its work.
 const REST_PER_FRAGMENT: Duration = Duration::from_micros(100);
 const REWRITES_AT_ONCE: usize = 4;
-/// A narrower code takes more room. One part in so many of the disk is left to the jobs.
-const LEFT_FREE: u64 = 20;
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session, packs: &Packs<'_>) {
@@ -82,8 +83,19 @@ impl Rewriter<'_> {
         let (claims, unread) = self.packs.claims(parts).await;
         unread.iter().for_each(|part| *left.entry(part.object.placement).or_default() += 1);
         let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
-
+        let mut costs = Costs::new();
+        for (part, ids) in &claims {
+            for id in ids.iter().filter(|id| said.get(id) == Some(&Verdict::Live)) {
+                *costs.entry(id.file).or_default() += Retention::cost_of(&part.object);
+            }
+        }
         let mut has_room = self.has_room(map);
+        costs.retain(|_, _| has_room);
+        let rewritable = match self.may_pass_the_backups_limit() {
+            true => costs.into_keys().collect(),
+            false => self.packs.rewritable(costs).await,
+        };
+
         // By what is stored: a file's own objects together, and each pack by itself.
         let mut moves = BTreeMap::<(FileId, Option<ObjectId>), BTreeSet<ObjectId>>::new();
         for (part, mut ids) in claims {
@@ -96,7 +108,7 @@ impl Rewriter<'_> {
                     exposure.note_live(part.object);
                 }
             }
-            ids.retain(|id| said.get(id) == Some(&Verdict::Live));
+            ids.retain(|id| said.get(id) == Some(&Verdict::Live) && rewritable.contains(&id.file));
             let id = part.object.id;
             has_room = has_room && (ids.is_empty() || self.packs.advance(id, stored_bytes(&part)));
             if has_room && !ids.is_empty() {
@@ -115,11 +127,25 @@ impl Rewriter<'_> {
         stream::iter(moves).for_each_concurrent(REWRITES_AT_ONCE, make).await;
     }
 
+    /// That limit is there to leave room to the jobs. While there is plenty, safety waits for no operator.
+    fn may_pass_the_backups_limit(&self) -> bool {
+        self.session.map().has_level(Level::FIVE)
+            && self
+                .server
+                .store
+                .space()
+                .is_ok_and(|it| it.free_bytes > it.total_bytes / PLENTY_FREE)
+    }
+
     /// A full disk would take these puts, in the room that it keeps for emptying packs.
     fn has_room(&self, map: &ClusterMap) -> bool {
         let pool = map.groups.pool_of_server(self.server.me);
         let mut full = map.groups.servers.iter().filter(|(_, it)| it.is_full && it.pool == pool);
         !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
-            && self.server.store.space().is_ok_and(|it| it.free_bytes > it.total_bytes / LEFT_FREE)
+            && self
+                .server
+                .store
+                .space()
+                .is_ok_and(|it| it.free_bytes > it.total_bytes / LEFT_FREE_BY_REWRITES)
     }
 }

@@ -124,7 +124,14 @@ pub fn make_if_absent(path: &Path, make: impl FnOnce() -> io::Result<()>) -> any
 
 /// Fails unless the file system of a mounted path has this pool.
 pub fn check_pool(path: &Path, pool: PoolName) -> anyhow::Result<()> {
-    let pools: Vec<PoolName> = ask_mount(path, shoal_vfs::POOLS_XATTR)?;
+    let mut pools: Vec<PoolName> = ask_mount(path, shoal_vfs::POOLS_XATTR)?;
+    // The mount hears of a new pool only with its next heartbeat.
+    for _ in 0..12 {
+        if !pools.contains(&pool) {
+            std::thread::sleep(shoal_proto::timeouts::HEARTBEAT_PERIOD / 10);
+            pools = ask_mount(path, shoal_vfs::POOLS_XATTR)?;
+        }
+    }
     let names = Vec::from_iter(pools.iter().map(PoolName::to_string)).join(", ");
     anyhow::ensure!(
         pools.contains(&pool),

@@ -123,10 +123,29 @@ fn an_emptied_pack_stays_until_the_next_backup_is_saved() {
 }
 
 #[test]
-fn beyond_its_bound_a_backup_retains_nothing_and_is_no_longer_whole() {
+fn at_its_bound_a_backup_stays_whole_and_sparse_packs_wait_for_the_next() {
     tell_of(pack_seeds(), |cluster| {
         let dir = tempfile::tempdir().unwrap();
-        let backup = empty_a_pack(cluster, dir.path(), FILE_BYTES as u64);
+        cluster.world.run_for(15_000);
+        write(cluster, 0..FILES, 0);
+        back_up(cluster, &dir.path().join("first"), FILE_BYTES as u64);
+        delete_and_wait(cluster, SURVIVORS..FILES);
+        let (objects, retention) = look(cluster);
+        assert!(retention.is_some_and(|it| it.is_whole), "{retention:?}");
+        assert_eq!(objects.orphan_objects, 0);
+
+        back_up(cluster, &dir.path().join("second"), LIMIT);
+        cluster.world.run_for(EMPTYING);
+        let sparse = operate(cluster, async |client, _| audit::sparse_packs(client).await);
+        assert_eq!(sparse.unwrap(), Ok(()));
+    });
+}
+
+#[test]
+fn with_a_bound_of_zero_a_backup_retains_nothing_and_is_no_longer_whole() {
+    tell_of(pack_seeds(), |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        let backup = empty_a_pack(cluster, dir.path(), 0);
         let (objects, retention) = look(cluster);
         assert_eq!((objects.retained_objects, objects.orphan_objects), (0, 0));
         assert!(retention.is_some_and(|it| !it.is_whole), "{retention:?}");

@@ -117,6 +117,7 @@ pub enum Answer {
         /// The other directories that are known to have had only one parent.
         unmoved: Vec<FileId>,
     },
+    Files(Vec<FileId>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.

@@ -68,6 +68,8 @@ pub enum CommitMode {
     /// The same, begun under the map of `epoch`. Refused with `ESTALE` if that is
     /// [barred](super::Change::BarCompactions).
     CompactSince { segment: u64, version: u64, epoch: u64 },
+    /// From level 5 on. The same by a server. What it replaces is retained for a backup even beyond the limit.
+    Rewrite { segment: u64, version: u64, epoch: u64 },
 }
 
 impl CommitMode {
@@ -75,9 +77,9 @@ impl CommitMode {
     pub fn compacted(self) -> Option<(u64, u64)> {
         match self {
             Self::Write => None,
-            Self::Compact { segment, version } | Self::CompactSince { segment, version, .. } => {
-                Some((segment, version))
-            }
+            Self::Compact { segment, version }
+            | Self::CompactSince { segment, version, .. }
+            | Self::Rewrite { segment, version, .. } => Some((segment, version)),
         }
     }
 }

@@ -10,6 +10,7 @@ use super::{CutId, Table};
 use super::{Found, MOST_MISSES, Node, Page};
 use crate::data::ObjectId;
 use crate::lock::{Ahead, CensusId, FileLock, Generation, LockWait, UseMode};
+use crate::pool::PoolName;
 use crate::quota::Account;
 use crate::recovery::SnapshotStep;
 use crate::scan::ScanNames;
@@ -176,6 +177,11 @@ pub enum Query {
     /// From level 5 on. The ids that these directories, whose home is here, had before they were removed and
     /// restored. Answer: `Forebears`.
     Forebears(Vec<FileId>),
+    /// From level 5 on, as is the next. Those of these files whose [rewrite](super::CommitMode::Rewrite) no backup
+    /// [holds up](crate::recovery::Retention::holds_up_rewrites). Answer: `Files`.
+    Rewritable(Vec<FileId>),
+    /// As `RoomInTrash`, for a write to this pool that is refused. Files give way only where it could use the room.
+    RoomInPool(PoolName),
 }
 
 impl Query {

@@ -108,6 +108,7 @@ impl Objects {
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
+        self.learn_of(target.pool()).await;
         let outage = &self.outage_of(target.pool());
         let mut effort = Effort { called, began: Instant::now(), outage };
         let (mut outage_ended, mut has_waited_for_servers) = (Duration::ZERO, false);
@@ -169,7 +170,8 @@ impl Objects {
                     // no more room will come.
                     let may_wait =
                         matches!(target, Target::Prefer(_)) && called.elapsed() < CALL_TIMEOUT;
-                    if !may_wait || !self.cluster.ask_for_room().await {
+                    let pool = self.pools(&map).resolve(target.pool()).name;
+                    if !may_wait || !self.cluster.ask_for_room(pool).await {
                         return Err(Errno::NoSpace);
                     }
                     tokio::time::sleep(TRASH_PERIOD).await;

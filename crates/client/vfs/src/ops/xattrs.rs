@@ -271,9 +271,11 @@ impl Xattrs {
             LAYOUT_XATTR => {
                 let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
                 let layout = layout.ok_or(Errno::Invalid)?;
-                let mut named =
+                let named =
                     [layout.pool, layout.first_pool].into_iter().filter(|it| !it.is_default());
-                named.try_for_each(|pool| client.check_pool(pool))?;
+                for pool in named {
+                    client.check_pool(pool).await?;
+                }
                 set(SetAttr { layout: Some(layout), ..SetAttr::default() }).await
             }
             WRITABLE_XATTR => {

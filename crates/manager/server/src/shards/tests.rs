@@ -46,8 +46,8 @@ impl Site {
         (node.up, node.gone) = (up, gone);
     }
 
-    fn plan(&mut self) {
-        let mut planner = Planner {
+    fn planner(&mut self) -> Planner<'_> {
+        Planner {
             has_domains: spread::are_enough(self.nodes.values().map(|node| &*node.domain)),
             nodes: &self.nodes,
             shards: &mut self.shards,
@@ -55,7 +55,11 @@ impl Site {
             disks: &self.disks,
             replicas: self.replicas,
             epoch: 1,
-        };
+        }
+    }
+
+    fn plan(&mut self) {
+        let mut planner = self.planner();
         planner.grow(2);
         planner.mend(planner.shards.len());
     }
@@ -281,4 +285,24 @@ fn a_new_cluster_whose_domains_cannot_seat_five_replicas_has_three() {
     site.add(5, 1);
     site.settle();
     assert!(site.shards.iter().all(|seats| seats.members.len() == 5) && site.worst_loss() == 2);
+}
+
+#[test]
+fn a_seat_passes_from_one_full_newcomer_to_the_next_server_and_never_back() {
+    let mut site = Site::new(6, 6);
+    let before = site.shards[0].members.clone();
+    site.moves.insert(ShardId(0), Membership::founded_by(&before));
+    site.set(before[2].0, false, true);
+    site.plan();
+    let newcomer =
+        |site: &Site| *site.shards[0].members.iter().find(|it| !before.contains(it)).unwrap();
+    let tried = [(); 5].map(|()| {
+        let full = newcomer(&site);
+        site.planner().replace_full_newcomer(ShardId(0), full);
+        site.planner().replace_full_newcomer(ShardId(0), before[0]);
+        site.plan();
+        full
+    });
+    assert_eq!((BTreeSet::from_iter(&tried[..3]).len(), &tried[3..]), (3, &[tried[2]; 2][..]));
+    assert!(site.shards[0].members.contains(&before[0]), "a voter keeps its seat");
 }

@@ -2,7 +2,7 @@
 
 use shoal_proto::data::Extent;
 use shoal_proto::lock::Generation;
-use shoal_proto::meta::{Commit, Committed, Scattered};
+use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::{FileId, SessionId};
 
 use super::Writer;
@@ -45,7 +45,8 @@ impl Writer<'_> {
             commit.extents.iter().for_each(|extent| editor.lay(extent));
         });
         if commit.mode.compacted().is_some() && !commit.extents.is_empty() {
-            let retain = |object: &mut _| self.shard.backups.retain(self.store, object);
+            let is_rewrite = matches!(commit.mode, CommitMode::Rewrite { .. });
+            let retain = |object: &mut _| self.shard.backups.retain(self.store, object, is_rewrite);
             self.discards.overwritten.extract_if(earlier_garbage.., retain).for_each(drop);
         }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use shoal_proto::level::Level;
 use shoal_proto::lock::{Delegation, FencingToken, FileLock, Generation, HeldLock, LockMode};
-use shoal_proto::meta::{Commit, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
+use shoal_proto::meta::{Commit, CommitMode, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
@@ -174,6 +174,8 @@ impl Planner<'_> {
     ) -> Planned {
         self.setting.capability_key.check(session, shown, Rights::WRITE)?;
         require(content::is_well_formed(commit), Errno::Invalid)?;
+        let is_rewrite = matches!(commit.mode, CommitMode::Rewrite { .. });
+        require(!is_rewrite || self.setting.level >= Level::FIVE, Errno::Unsupported)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
         }

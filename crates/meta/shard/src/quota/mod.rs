@@ -179,7 +179,8 @@ impl Turn<'_, '_> {
         let recalled = round.counts.iter().filter(|count| count.is_recall);
         let recalled = HashSet::from_iter(recalled.map(|count| count.account));
         if self.may_begin_census() {
-            self.begin_census(self.leader.quotas.unlinked.unheld_files(|it| recalled.contains(it)));
+            let files = self.leader.quotas.unlinked.unheld_files(|it| recalled.contains(it));
+            self.begin_census(files, false);
         }
     }
 

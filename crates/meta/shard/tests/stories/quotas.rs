@@ -446,6 +446,19 @@ fn a_session_that_was_shown_a_file_just_before_a_failover_and_the_first_limit_is
 }
 
 #[test]
+fn a_census_frees_the_quota_but_keeps_the_file_of_a_client_that_is_between_two_sessions() {
+    let (mut world, dir, file, next) = opened_by_another_session(1);
+    let ended = std::iter::once(READER.0..READER.0 + 1).collect();
+    let fences = shoal_proto::map::Fences { version: 2, ended, ..Default::default() };
+    world.input(file.shard(), shoal_shard::Input::Fences(fences.into()));
+    world.change(unlink(dir, "read")).unwrap();
+    let began = world.now;
+    world.change(write(&next, 0, 600)).unwrap();
+    assert!(world.now - began < timeouts::CENSUS_DEADLINE);
+    assert_eq!(open_as(&mut world, SessionId(3), file), Ok(()));
+}
+
+#[test]
 fn an_unlinked_file_that_is_opened_during_a_census_is_kept() {
     let (mut world, dir, file, next) = opened_by_another_session(1);
     world.change(unlink(dir, "read")).unwrap();

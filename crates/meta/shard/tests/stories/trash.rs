@@ -6,6 +6,7 @@ use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::full_disks::FullDisks;
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
+use shoal_proto::pool::PoolName;
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{Deletion, FindDeletions};
@@ -92,7 +93,7 @@ fn discard_in(world: &mut World, text: &str, group: u32, count: u64) -> FileId {
 /// The first server of `group` is full. If it `is_rebuilt`, it needs room though no write is refused.
 fn fill(world: &mut World, group: u32, is_rebuilt: bool) {
     let mut disks = FullDisks::default();
-    disks.all.extend([(PlacementGroupId(group), 0)]);
+    disks.by_pool.entry(PoolName::DEFAULT).or_default().extend([(PlacementGroupId(group), 0)]);
     disks.rebuilt.extend(is_rebuilt.then_some((PlacementGroupId(group), 0)));
     world.shards().for_each(|it| world.input(it, Input::FullDisks(disks.clone().into())));
 }
@@ -143,6 +144,24 @@ fn a_full_disk_costs_no_file_until_a_writer_tells_some_shard_that_it_is_refused(
         world.pass(TRASH_PERIOD);
     }
     assert!(!is_there(&world, file));
+}
+
+#[test]
+fn a_write_that_one_pool_refuses_costs_another_full_pool_no_file() {
+    let (mut world, mut disks) = (keeping_world(2), FullDisks::default());
+    let pools: [PoolName; 2] = ["safe", "scratch"].map(|it| it.parse().unwrap());
+    let files = [0, 1].map(|group| {
+        let full = disks.by_pool.entry(pools[group as usize]).or_default();
+        full.extend([(PlacementGroupId(group), 0)]);
+        discard_in(&mut world, &group.to_string(), group, 1)
+    });
+    world.shards().for_each(|it| world.input(it, Input::FullDisks(disks.clone().into())));
+    world.pass(TRASH_PATIENCE);
+    for _ in 0..40 {
+        _ = world.query(ShardId(0), Query::RoomInPool(pools[0]));
+        world.pass(TRASH_PERIOD);
+    }
+    assert_eq!(files.map(|it| is_there(&world, it)), [false, true]);
 }
 
 #[test]

@@ -45,11 +45,13 @@ struct State {
     /// Also those that have been removed, and may still be open.
     files: Vec<Contents>,
     total_bytes: u64,
+    foreign_bytes: u64,
     medium: Medium,
     latency: Duration,
     syncs: u64,
     read_bytes: u64,
     fault: Option<DiskFault>,
+    faults: u64,
     mark: Option<Arc<dyn MarkStore>>,
 }
 
@@ -116,7 +118,19 @@ impl MemoryDisk {
     }
 
     pub fn set_fault(&self, fault: Option<DiskFault>) {
-        self.0.lock().fault = fault;
+        let state = &mut *self.0.lock();
+        state.faults += u64::from(fault.is_some());
+        state.fault = fault;
+    }
+
+    /// How many faults it has been given.
+    pub fn faults(&self) -> u64 {
+        self.0.lock().faults
+    }
+
+    /// Has other programs' files take so much of the disk.
+    pub fn set_foreign_bytes(&self, bytes: u64) {
+        self.0.lock().foreign_bytes = bytes;
     }
 
     pub fn set_total_bytes(&self, total_bytes: u64) {
@@ -242,7 +256,8 @@ impl Disk for MemoryDisk {
 
     fn space(&self) -> io::Result<Space> {
         let total_bytes = self.working()?.total_bytes;
-        Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(self.used_bytes()) })
+        let room = total_bytes.saturating_sub(self.0.lock().foreign_bytes);
+        Ok(Space { total_bytes, free_bytes: room.saturating_sub(self.used_bytes()) })
     }
 
     fn mark(&self) -> Arc<dyn MarkStore> {

@@ -21,7 +21,8 @@ const RETAINED_SHARE: u64 = 20;
 pub struct Args {
     /// The folder, on another file system.
     dir: PathBuf,
-    /// Until the next backup, retain up to so much of the objects that the servers replace
+    /// Until the next backup, retain up to so much of the objects that the servers replace. Beyond that they
+    /// wait, unless it is 0 or they have plenty of room
     /// [default: 5% of the object servers' disks].
     #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
     retain: Option<u64>,

@@ -3,12 +3,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use shoal_proto::manager::{self, Request};
 use shoal_proto::map::Node;
+use shoal_proto::timeouts::READER_GRACE;
 
 use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
 
 /// A drain that has not moved for this long says why. If nothing is under way either, it is given up on.
 const STANDSTILL: Duration = Duration::from_secs(15);
+/// A narrowing that goes on changes the status more often than this, though it waits for its readers' grace.
+const NARROWING_STANDSTILL: Duration = READER_GRACE.saturating_mul(2);
 
 /// Take a server out of the cluster, for good or for a while. To add one, see `shoal init`: it joins when it starts.
 #[derive(clap::Args)]
@@ -92,6 +95,7 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
 async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
     let (config, left) = (reach.load()?, progress("{pos} replicas or placement groups left"));
     let (mut moved_at, mut busy_at) = (Some(Instant::now()), Instant::now());
+    let mut narrowing = Narrowing::default();
     loop {
         let status = reach::status(&config).await?;
         let server = status.servers.iter().find(|server| server.node.name == name);
@@ -103,6 +107,10 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
             return Ok(());
         }
         anyhow::ensure!(server.node.draining, "the drain has been undone");
+        anyhow::ensure!(
+            !narrowing.has_stopped(Instant::now(), &reasons),
+            "the drain of {name} has stopped, and goes on once its cause is gone:{reasons}"
+        );
         if server.holds != left.position() {
             left.set_position(server.holds);
             (moved_at, busy_at) = (Some(Instant::now()), Instant::now());
@@ -117,6 +125,19 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
             "the other servers are too few to take all that {name} holds. The drain goes on when one \
              is added, or is undone by `shoal server resume {name}`.{reasons}"
         );
+    }
+}
+
+/// The problems of the last status, and since when they have been the same.
+#[derive(Default)]
+struct Narrowing(Option<(String, Instant)>);
+
+impl Narrowing {
+    /// A narrowing that lacks room or a new backup waits for an operator.
+    fn has_stopped(&mut self, now: Instant, problems: &str) -> bool {
+        self.0.take_if(|(last, _)| last != problems);
+        let (_, since) = self.0.get_or_insert_with(|| (problems.into(), now));
+        problems.contains("are narrowing") && now - *since > NARROWING_STANDSTILL
     }
 }
 
@@ -135,4 +156,14 @@ fn no_drain_waits_for_the_return_of_a_server_that_is_drained() {
     assert!(may_return(Node { gone: true, ..up.clone() }));
     assert!(!may_return(Node { draining: true, gone: true, ..up.clone() }));
     assert!(!may_return(Node { draining: true, in_maintenance: true, ..up }));
+}
+
+#[test]
+fn the_wait_for_a_drain_ends_when_its_narrowing_stands_still() {
+    let (mut narrowing, start) = (Narrowing::default(), Instant::now());
+    let stopped = [(0, 9), (1, 9), (2, 8), (3, 8), (4, 8)].map(|(turn, groups)| {
+        let problems = format!("{groups} placement groups are narrowing");
+        narrowing.has_stopped(start + NARROWING_STANDSTILL * turn, &problems)
+    });
+    assert_eq!(stopped, [false, false, false, false, true]);
 }

@@ -426,10 +426,9 @@ fn the_good_blocks_of_written_off_objects_outlive_a_growth_and_a_restart() {
     for (server, kib) in cluster.names(Role::Object).iter().zip([100, 128, 170]) {
         rot_every(&cluster, server, kib << 10);
     }
-    let written_off = cluster.json("fsck --repair")["written_off_objects"].clone();
-    let reader = User::of(&cluster);
-    let lost = files.clone().filter(|&it| reader.check(it, it, bytes).is_err()).count();
-    assert!(lost > 0 && written_off == lost, "{written_off} are written off, and {lost} lost");
+    // The first two also lose a block in the same row of each object, so that none can be mended.
+    rot_every(&cluster, cluster.names(Role::Object)[0], 256 << 10);
+    assert_eq!(cluster.json("fsck --repair")["written_off_objects"], files.end);
     let readable = || {
         let User { client, caller, runtime } = &User::of(&cluster);
         let flags = OpenFlags { caching: Caching::Direct, ..OpenFlags::READ };
@@ -472,10 +471,7 @@ fn a_repair_ends_the_alarm_for_a_pack_whose_manifest_has_rotted_everywhere() {
     write_together(&cluster);
     cluster.names(Role::Object).iter().for_each(|server| _ = rot_every(&cluster, server, 64));
     assert_eq!(cluster.json("fsck --repair")["written_off_objects"], 1);
-    shoal_testkit::known_bug::always("rotten-manifest-stays-unhealthy", || {
-        thread::sleep(Duration::from_secs(15));
-        is_healthy(&cluster).then_some(()).ok_or("the cluster stays unhealthy".into())
-    });
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
 }
 
 #[test]
@@ -497,12 +493,18 @@ fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
     (0..12).for_each(|it| user.write(it, it, 2 * MIB).unwrap());
     drop(user);
     run(cluster.shoal("backup --retain 1M").arg(cluster.scratch("backup")));
-    local(&cluster, "up --object 6");
-    shoal_testkit::known_bug::always("sixth-server-spoils-the-backup", || {
-        let is_whole = |_| {
-            thread::sleep(Duration::from_secs(1));
-            outcome(&cluster, "status").0["backup"]["whole"] != false
-        };
-        (0..120).all(is_whole).then_some(()).ok_or("the backup lacks objects".into())
-    });
+    let mut growth = cluster.tool("local up --object 6 --dir");
+    let mut growth = growth.arg(cluster.local().dir()).spawn().unwrap();
+    let status = || outcome(&cluster, "status").0;
+    let asks = || status()["problems"].to_string().contains("take a new backup");
+    // Which of the two comes depends on how full this machine's disk is.
+    let has_grown = || status()["servers"].to_string().contains("object5") && is_healthy(&cluster);
+    eventually("the rewriting ends or waits", TIMEOUT, || asks() || has_grown());
+    assert_ne!(status()["backup"]["whole"], false);
+
+    run(cluster.shoal("backup --retain 10G").arg(cluster.scratch("next")));
+    eventually("healthy", TIMEOUT, || is_healthy(&cluster));
+    growth.wait().unwrap();
+    assert_eq!(cluster.json("fsck")["exposed_objects"], 0);
+    Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap().down().unwrap();
 }

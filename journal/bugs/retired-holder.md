@@ -1,0 +1,14 @@
+# A retired position got no heir when its holder was lost
+
+Rank 3, and data is lost after two further losses. Breaks P62. Fixed, and in no release. Found by a developer (a model), by reading.
+
+**How it showed.** In the simulator, a server died while a [narrowing](../narrowing.md) waited. Two minutes later objects still lacked its fragments.
+
+**Cause.** The managers replaced only owners, and a retired position has none.
+
+**Fix.** A server outside the group becomes the position's next holder, and rebuilds it. A server that is being drained will do, unless it is empty already.
+The test then showed a second fault: the lost server's own positions went to holders of retired ones, which so had two fragments of an object. Such a holder gets a successor too.
+
+**Test.** `a_lost_servers_retired_positions_are_rebuilt_while_a_narrowing_waits`.
+
+**Cost.** Fragments are rebuilt that a rewrite may soon replace. If every server already has a position in the group, there is no heir, as for any other position.
