@@ -430,3 +430,50 @@ fn clients_that_have_not_heard_of_a_new_pool_yet_accept_it_and_write_to_it() {
         assert_eq!(checked, Ok(()));
     });
 }
+
+#[test]
+fn files_outlive_a_vouch_for_managers_that_have_forgotten_their_pools() {
+    let (large, domains) =
+        ("large".parse().unwrap(), Vec::from_iter("ABC".chars().map(String::from)));
+    let pool = move |nth: u64| [flash(), large][nth as usize % 2];
+    for is_late in [false, true] {
+        let cluster = &mut Cluster::boot_in(0, &domains);
+        cluster.world.run_for(15_000);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
+        let old = Vec::from_iter(managers.iter().map(copy));
+        for (pool, servers) in [(flash(), 4), (large, 9)] {
+            (0..servers).for_each(|_| cluster.add_server_to(Role::Object, pool));
+            cluster.world.run_for(15_000);
+        }
+        User::on(cluster, 0).run(cluster, async move |client| {
+            for nth in 0..20 {
+                write(client, nth, all_in(pool(nth))).await.close().await.unwrap();
+            }
+            client.close().await;
+        });
+
+        let mut servers = cluster.hosts_of(None);
+        servers.iter().for_each(|&host| cluster.kill(host));
+        managers.iter().zip(old).for_each(|(&host, drive)| _ = cluster.put_in(host, drive));
+        let late = servers.split_off(servers.len() - if is_late { 9 } else { 0 });
+        servers.iter().for_each(|&host| cluster.start(host));
+        cluster.world.run_for(10_000);
+        cluster.operate(managers[0], Verb::Vouch);
+        cluster.world.run_for(15_000);
+        if is_late {
+            // Its groups take numbers that the absent pool had.
+            cluster.add_server(Role::Object);
+            cluster.world.run_for(15_000);
+        }
+        late.iter().for_each(|&host| cluster.start(host));
+        let reader = User::on(cluster, 1);
+        await_health(cluster, &reader);
+        reader.run(cluster, async move |client| {
+            for nth in 0..20 {
+                assert!(read(client, nth, DIRECT_READ).await == Ok(contents(nth)), "/{nth}");
+                assert!(is_late || pools_of(client, nth).await.contains_key(&pool(nth)), "/{nth}");
+            }
+        });
+    }
+}

@@ -209,9 +209,12 @@ pub struct ObjectReport {
     /// The one that its configuration names.
     #[serde(skip)]
     pub pool: PoolName,
+    /// From level 5 on. The positions of which it has fragments, for managers that have forgotten some.
+    #[serde(skip)]
+    pub held: Vec<(PlacementGroupId, u8)>,
 }
 
-crate::optional_fields!(ObjectReport { pool });
+crate::optional_fields!(ObjectReport { pool, held });
 
 /// A narrower code takes more room. The servers' rewrites leave one part in so many of a disk to the jobs.
 pub const LEFT_FREE_BY_REWRITES: u64 = 20;

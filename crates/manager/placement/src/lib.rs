@@ -5,6 +5,7 @@
 
 mod health;
 mod pools;
+mod recall;
 mod room;
 mod seating;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use health::{holdings, problems};
+pub use recall::recall;
 use seating::POSITIONS_PER_SERVER;
 use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};

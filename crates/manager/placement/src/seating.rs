@@ -62,6 +62,8 @@ pub struct Seating<'a> {
     map: &'a ClusterMap,
     groups: &'a mut Vec<Group>,
     servers: HashMap<NodeId, Server>,
+    /// All of the pool, leavers too. A [recalled](crate::recall()) position may have a holder in another.
+    members: BTreeSet<NodeId>,
     /// By domain.
     names: Vec<&'a str>,
     /// Each domain's servers, and the first of each domain. A seat bars only a dozen servers and
@@ -107,7 +109,8 @@ impl<'a> Seating<'a> {
         let fronts = queues.iter().filter_map(BTreeSet::first).copied().zip(0..).collect();
         let room = std::array::from_fn(|most| queues.iter().map(|it| it.len().min(most)).sum());
         let is_spread = Promise::of(&map.nodes, all, pool).has_domains;
-        Self { map, groups, servers, names, queues, fronts, room, is_spread }
+        let members = all.servers.iter().filter(|it| it.1.pool == pool).map(|it| *it.0).collect();
+        Self { map, groups, servers, members, names, queues, fronts, room, is_spread }
     }
 
     /// Unless it `may_drain`, only servers that are gone are replaced.
@@ -319,7 +322,8 @@ impl<'a> Seating<'a> {
                 if group.positions().end != position {
                     continue;
                 }
-                let holder = group.holders(position).filter(|it| !group.owners.contains(it)).last();
+                let is_free = |it: &NodeId| self.members.contains(it) && !group.owners.contains(it);
+                let holder = group.holders(position).filter(is_free).last();
                 let newcomer = || self.choose(&group.owners, self.evenness(id, position));
                 let Some(owner) = holder.or_else(newcomer) else { continue };
                 let group = &mut self.groups[id];

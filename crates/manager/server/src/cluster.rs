@@ -37,9 +37,18 @@ pub struct Cluster {
     /// From level 5 on. Three failure domains have had metadata servers that stay, under their present names.
     #[serde(skip)]
     has_had_domains: bool,
+    /// From level 5 on. The managers have gone on from old disks, so files may name groups that the map lacks.
+    #[serde(skip)]
+    pub has_lost_maps: bool,
 }
 
-shoal_proto::optional_fields!(Cluster { replicas, restore, damage, has_had_domains });
+shoal_proto::optional_fields!(Cluster {
+    replicas,
+    restore,
+    damage,
+    has_had_domains,
+    has_lost_maps
+});
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
@@ -53,6 +62,7 @@ impl Cluster {
             restore: None,
             damage: Damage::default(),
             has_had_domains: false,
+            has_lost_maps: false,
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster

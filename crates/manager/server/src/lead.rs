@@ -237,6 +237,7 @@ impl<Ticket> Lead<Ticket> {
             tracing::warn!(?seen, ?ours, "going on from an old map on an operator's word");
             let mut next = cluster.clone();
             next.map_mut().supersede(seen.epoch);
+            next.has_lost_maps = next.map.has_level(Level::FIVE);
             let (ticket, _) = self.waiting.remove(voucher);
             let record = Record { cluster: Some(next), ..Record::default() };
             return self.propose(cx, Entry::Record(record), vec![(ticket, Ok(Answer::Done))]);
@@ -566,6 +567,7 @@ impl<Ticket> Lead<Ticket> {
         cluster.note_damage(&survey);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
+        review::recall_groups(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.fences.settled_version);
         let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);
         if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {

@@ -76,6 +76,16 @@ pub fn full_replicas_in_moves(cluster: &Cluster, survey: &Survey<'_>) -> Vec<(Sh
     members.filter(is_full).collect()
 }
 
+/// Before the planner can give their numbers out again. What a restore has left behind is no file's.
+pub fn recall_groups(cluster: &mut Cluster, survey: &Survey<'_>) {
+    if cluster.has_lost_maps
+        && cluster.restore.is_none_or(|restore| restore.is_collecting)
+        && let Some(groups) = shoal_placement::recall(&cluster.map, &survey.objects)
+    {
+        cluster.map_mut().groups = groups;
+    }
+}
+
 /// Ends the moves that are complete, and the vouchers that have been used.
 pub fn note_progress(cluster: &mut Cluster, survey: &Survey<'_>) {
     let is_moved = cluster.numbered().map(|(shard, seats)| {

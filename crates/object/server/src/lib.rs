@@ -47,7 +47,7 @@ use shoal_proto::level::Level;
 use shoal_proto::manager::{Orders, Report, Request, Space};
 use shoal_proto::object::ObjectReport;
 use shoal_proto::pool::PoolName;
-use shoal_rpc::{Endpoint, Lane, ListenError};
+use shoal_rpc::{Endpoint, Lane, ListenError, Pledge};
 use shoal_session::{Edition, Gossip, Options, Reporter, Session};
 use store::Store;
 use tokio::task::JoinSet;
@@ -172,7 +172,7 @@ pub async fn serve(
     let gossip = Gossip::new(&endpoint);
     tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
     let reporter = Reporter::new(&endpoint, &listener, config);
-    tasks.spawn(report(server.clone(), config.pool, reporter, gossip));
+    tasks.spawn(report(server.clone(), config.pool, endpoint.pledge().clone(), reporter, gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     // The one task that may end.
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
@@ -224,7 +224,13 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
 }
 
 /// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
-async fn report(server: Arc<Server>, pool: PoolName, mut reporter: Reporter, gossip: Gossip) {
+async fn report(
+    server: Arc<Server>,
+    pool: PoolName,
+    pledge: Arc<Pledge>,
+    mut reporter: Reporter,
+    gossip: Gossip,
+) {
     let mut space = Space::default();
     loop {
         // A disk that has just died must not seem to have shrunk.
@@ -232,7 +238,11 @@ async fn report(server: Arc<Server>, pool: PoolName, mut reporter: Reporter, gos
         // An old disk may lack less than one tick of the managers' clock, so it counts as empty.
         let age = if server.store.mark().verdict() == Verdict::Old { 0 } else { server.age.get() };
         let wrap = |heartbeat| Request::AgedHeartbeat(heartbeat, age);
-        let report = Report::Object(ObjectReport { pool, ..server.report() });
+        let held = match pledge.level() >= Some(Level::FIVE) {
+            true => server.store.index().positions().keys().copied().collect(),
+            false => Vec::new(),
+        };
+        let report = Report::Object(ObjectReport { pool, held, ..server.report() });
         server.duties.lock().note_reported();
         let answer = reporter.report(space, report, wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());
