@@ -63,7 +63,7 @@ impl Performer<'_> {
                 self.set(file, SetAttr { size, ..SetAttr::default() }).await
             }
             Op::Split(dir) => match client.split(root, dir, 0).await {
-                Ok(()) | Err(Errno::Exists) => Ok(Seen::Done),
+                Ok(()) | Err(Errno::Exists | Errno::WouldBlock) => Ok(Seen::Done),
                 Err(errno) => Err(errno),
             },
             Op::Write { file, at, blocks, fill, hold } => {

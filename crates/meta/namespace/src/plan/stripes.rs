@@ -96,7 +96,7 @@ impl Planner<'_> {
         for shard in old.shards(dir) {
             let fact = if shard == own { &own_names } else { &heard[&(shard, probe.clone())] };
             let Fact::Stripe(Some((version, names))) = fact else {
-                return Err(Errno::NotEmpty.into());
+                return Err(Errno::WouldBlock.into());
             };
             self.deal(dir, stripes, (shard, names), &mut arrivals);
             versions.push((shard, *version));
