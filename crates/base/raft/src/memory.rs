@@ -26,6 +26,7 @@ struct Contents {
     groups: BTreeMap<GroupId, Group>,
     is_short_of_space: bool,
     is_full: bool,
+    has_replaced_damage: bool,
     is_wedged: bool,
     is_backlogged: bool,
     snapshots: Snapshots,
@@ -171,6 +172,13 @@ impl MemoryDisk {
         }
     }
 
+    /// Empties every log and keeps the tables, as a server does when its only log file is damaged at its start.
+    pub fn cut_logs(&self) {
+        let contents = &mut *self.0.lock();
+        contents.has_replaced_damage = true;
+        contents.groups.values_mut().for_each(|it| (it.head, it.entries) = Default::default());
+    }
+
     pub fn set_short_of_space(&self, is_short: bool) {
         self.0.lock().is_short_of_space = is_short;
     }
@@ -263,6 +271,10 @@ impl Disk for MemoryDisk {
             self.0.lock().kept_copies.entry((group, last)).or_insert(copy);
         }
         has_room
+    }
+
+    fn has_replaced_damage(&self) -> bool {
+        self.0.lock().has_replaced_damage
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {

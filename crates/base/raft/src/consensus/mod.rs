@@ -183,7 +183,7 @@ impl Consensus {
             leadership: None,
             incoming: None,
             common_snapshot: None,
-            inquiry: Some(Inquiry::new(now, setup.node)),
+            inquiry: Some(Inquiry::new(now, setup.node, setup.disk.has_replaced_damage())),
             next_question: now,
             questions: BTreeMap::new(),
             has_lost_a_disk: setup.disk.has_replaced_damage(),

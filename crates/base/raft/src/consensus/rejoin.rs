@@ -18,6 +18,8 @@ use crate::status::Wait;
 /// The latest answer from each peer. Any that was given after this replica started will do.
 pub struct Inquiry {
     me: NodeId,
+    /// Its disk has set damage aside, and perhaps with that all signs of the group's use.
+    has_replaced_damage: bool,
     answers: BTreeMap<NodeId, Standing>,
     /// When its earlier words [expire](super::expiry). `None` once all answers are from after that.
     words_expire: Option<Time>,
@@ -44,9 +46,10 @@ pub struct Verdict {
 }
 
 impl Inquiry {
-    pub fn new(now: Time, me: NodeId) -> Self {
+    pub fn new(now: Time, me: NodeId, has_replaced_damage: bool) -> Self {
         Self {
             me,
+            has_replaced_damage,
             answers: BTreeMap::new(),
             words_expire: Some(now + timing::EXPIRED),
             ended_term: None,
@@ -197,6 +200,7 @@ impl Inquiry {
         let standing = |node| if node == self.me { Some(own) } else { self.answers.get(&node) };
         let voters = membership.voters.iter().filter_map(|&node| Some((node, standing(node)?)));
         let is_unused = placement.is_some_and(|placement| placement.is_new)
+            && !self.has_replaced_damage
             && voters.clone().all(|(_, it)| it.last <= Position::FOUNDING);
         let (forgetful, sound): (Vec<_>, Vec<_>) = voters.partition(|(_, it)| it.is_forgetful());
         // Nobody can make up for a sole voter's old disk.

@@ -236,13 +236,15 @@ fn a_server_on_a_full_disk_keeps_the_uncut_log() {
         }
     }
 
-    let mut listening = None;
-    assert!(keeps_the_uncut_log(|root| {
-        leave_little_room(root);
-        let operator = std::sync::Mutex::new(Operator(root.join("ballast")));
-        let log = tracing_subscriber::fmt().with_writer(operator).finish();
-        listening = Some(tracing::subscriber::set_default(log));
-    }));
+    // In a process of its own, since other tests' threads could turn that line of the log off.
+    let story = |_: &Path, _| {
+        assert!(keeps_the_uncut_log(|root| {
+            leave_little_room(root);
+            let operator = std::sync::Mutex::new(Operator(root.join("ballast")));
+            tracing_subscriber::fmt().with_writer(operator).init();
+        }));
+    };
+    assert_eq!(tell("a_server_on_a_full_disk_keeps", |_| {}, story), 1);
 }
 
 #[test]

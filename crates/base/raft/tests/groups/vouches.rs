@@ -1,5 +1,6 @@
 //! A vouch gives up only what the missing disks held. The cluster reports any other line that is lost.
 
+use shoal_raft::disk::{Applied, Disk, Membership, Position};
 use shoal_raft::memory::MemoryDisk;
 use shoal_raft::{Vouch, Wait};
 use shoal_testkit::known_bug;
@@ -173,4 +174,21 @@ fn a_lost_table_beside_an_old_disk_takes_no_vouch_however_far_the_third_member_i
     known_bug::always("lost-table-beside-old-disk", || {
         (acknowledged > 0).then_some(()).ok_or("no disk has all entries".into())
     });
+}
+
+/// The managers' group is always placed as new.
+#[test]
+fn a_group_whose_logs_were_all_cut_before_a_table_was_saved_does_not_pass_for_unused() {
+    let mut cluster = emptied(1, 3, 0);
+    cluster.place_as_new(&[0, 1, 2]);
+    let membership = Membership::founded_by(&ids(&[0, 1, 2]));
+    let founding = Applied { position: Position::FOUNDING, membership, ..Applied::default() };
+    for node in 0..3 {
+        let disk = MemoryDisk::default();
+        disk.table(GROUP).install(&founding);
+        disk.cut_logs();
+        cluster.restart_on(node, disk);
+    }
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Forgotten));
 }
