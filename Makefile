@@ -14,11 +14,12 @@ EMULATOR_PACKAGES := qemu-system-x86 busybox-static cpio kmod
 SCRIPT_DIRS := .ci benchmarks crates examples packaging testing
 SHELL_SCRIPTS = $$(grep -rlE --exclude-dir=target '^.!/.*(bash|/sh)\b' $(SCRIPT_DIRS))
 PYTHON_SCRIPTS = $$(find $(SCRIPT_DIRS) -name target -prune -o -name '*.py' -print)
-TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
+TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2 cargo-nextest@0.9.128
 
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
 # for clippy. They link the release build's instead, unless you point them at your own.
 ROCKSDB_ONCE := ROCKSDB_STATIC=1 ROCKSDB_LIB_DIR=$(or $(ROCKSDB_LIB_DIR),$(TARGET)/rocksdb)
+EACH_TEST := $(ROCKSDB_ONCE) $(TARGET)/tools/bin/cargo-nextest nextest run --workspace --locked
 
 # Installs those of the Debian packages $(1) that are missing.
 define install-packages
@@ -68,9 +69,12 @@ demo: build
 	echo "Stop it with: $$sudo$(SHOAL) local down --dir $(DEMO_DIR)"
 
 # The tests mount file systems and act as other users, so they need root.
+# Clusters mostly wait, so even two cores run two. They run apart from the simulator, which takes every core.
 test: lint test-tools previous
 	for bug in testing/sim/bugs/*.patch; do git apply --check $$bug || exit; done
-	$(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
+	$(EACH_TEST) -E 'binary(cluster)' --test-threads $$(($(CORES) + 4))
+	$(EACH_TEST) -E 'not binary(cluster)'
+	$(ROCKSDB_ONCE) cargo test --workspace --locked --doc
 
 # The release before this one, for the test of upgrades.
 previous: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)

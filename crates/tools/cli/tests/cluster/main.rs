@@ -1,8 +1,8 @@
 //! Tests of real processes and real mounts. They are one program, so that they link once and
 //! share the machine's cores. Run one topic with `cargo test --test cluster TOPIC`.
 //!
-//! Every process that any test starts inherits this program's descriptors for a moment, and its
-//! closing them flushes them. So a test that pauses a mount or its servers, or counts on writes staying
+//! Every process that a test starts inherits its descriptors for a moment, and under `cargo test` every other test's too.
+//! Its closing them flushes them. So a test that pauses a mount or its servers, or counts on writes staying
 //! unflushed, holds its files open in a child process or under `with_own_descriptors`.
 
 mod checkpoint;
