@@ -4,28 +4,51 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
-use std::thread;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use shoal_testkit::cluster;
+use nix::unistd::gettid;
+use shoal_testkit::{TestCluster, cluster, eventually};
 
 use crate::library::Counts;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
-    expect_lookups_ahead("mkdir", None, fs::create_dir).await;
+    expect_lookups_ahead("mkdir", fs::create_dir).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
-    expect_lookups_ahead("create", Some(100), |path| fs::write(path, "")).await;
+    expect_lookups_ahead("create", |path| fs::write(path, "")).await;
 }
 
-/// Any beyond `most_lookups` do not count towards the lead.
-async fn expect_lookups_ahead(
-    verb: &str,
-    most_lookups: Option<u64>,
+/// On a busy machine each thread would end before the next began, so the mount stands still until all wait for it.
+fn start_together(
+    cluster: &TestCluster,
+    paths: impl Iterator<Item = PathBuf>,
     make: fn(PathBuf) -> io::Result<()>,
-) {
+) -> Vec<JoinHandle<io::Result<()>>> {
+    cluster.pause("mount0");
+    let (begun, threads) = mpsc::channel();
+    let ranks = Vec::from_iter(paths.map(|path| {
+        let begun = begun.clone();
+        thread::spawn(move || {
+            begun.send(gettid()).unwrap();
+            make(path)
+        })
+    }));
+    for thread in threads.iter().take(ranks.len()) {
+        let stack = || fs::read_to_string(format!("/proc/{thread}/stack")).unwrap();
+        let is_walking = || ["fuse_", "link_path_walk"].iter().any(|it| stack().contains(it));
+        eventually("it waits for the mount", Duration::from_secs(60), is_walking);
+    }
+    cluster.resume("mount0");
+    ranks
+}
+
+/// At most 50 of 100 calls may make a lookup in their turn. Lookups that are made ahead can share a request.
+async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     // A machine too busy to let us count in the middle of a round gets another.
@@ -35,7 +58,7 @@ async fn expect_lookups_ahead(
         let before = Counts::take(&observer).await;
         let count = async |verb| Counts::take(&observer).await.since(&before).0.remove(verb);
         let paths = (0..100).map(|rank| dir.join(rank.to_string()));
-        let ranks: Vec<_> = paths.map(|path| thread::spawn(move || make(path))).collect();
+        let ranks = start_together(&cluster, paths, make);
         let mut lead = 0;
         while !ranks.iter().all(|rank| rank.is_finished()) {
             // Creates are counted later, so the difference is never too large.
@@ -44,7 +67,7 @@ async fn expect_lookups_ahead(
         }
         assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
         let all = count("lookup").await.unwrap_or(0);
-        if lead >= 50 + most_lookups.map_or(0, |most| all.saturating_sub(most)) {
+        if all <= lead + 50 {
             return;
         }
     }
