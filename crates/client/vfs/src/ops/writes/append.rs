@@ -69,14 +69,12 @@ impl UnseenWrite<'_> {
     pub async fn may_be_append(self) -> bool {
         // A `stat` may give the kernel a new size while an append is on its way to the daemon.
         let (is_appender, offset) = (self.has_moved_on(), self.range.start);
-        match self.open.file().own_end() {
-            Some(end) => end == offset,
-            None => {
-                is_appender
-                    || self.begins_to_append().await
-                    || self.open.inode().kernel_has_size(offset).await
-            }
-        }
+        // Even a file's only writer may have a kernel that has missed another's growth.
+        let own_end = self.open.file().own_end();
+        is_appender
+            || own_end == Some(offset)
+            || own_end.is_none() && self.begins_to_append().await
+            || self.open.inode().kernel_has_size(offset).await
     }
 
     /// Gives `EAGAIN` if the request may be an append that would replace data, or is one that would miss the end.

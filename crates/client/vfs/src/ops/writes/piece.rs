@@ -76,12 +76,12 @@ impl Piece<'_> {
     }
 
     /// Whether the request goes to the same bytes whatever its call's flags are. The kernel gives an append
-    /// the offset at which it takes the file to end.
+    /// the offset at which it takes the file to end, and the daemon cannot know which that was.
     fn is_well_placed(&self) -> bool {
-        let may_append = || {
-            self.flags & libc::O_APPEND != 0 || self.open.inode().kernel_size() == Some(self.offset)
+        let cannot_append = || {
+            self.flags & libc::O_APPEND == 0 && self.sb.processes.writes_one_buffer(self.thread.id)
         };
-        self.open.file().own_end().is_some_and(|end| end == self.offset || !may_append())
+        self.open.file().own_end().is_some_and(|end| end == self.offset || cannot_append())
     }
 
     /// This and the next two return the call if more of it may come.

@@ -69,12 +69,20 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
 
 /// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.
 pub fn with_eviction(cluster: &TestCluster, path: &Path, story: impl FnOnce(&dyn Fn()) + Send) {
+    with_eviction_during(cluster, || fs::write(path, "newer").unwrap(), story);
+}
+
+pub fn with_eviction_during(
+    cluster: &TestCluster,
+    meanwhile: impl Fn(),
+    story: impl FnOnce(&dyn Fn()) + Send,
+) {
     let ((ask, asked), (tell, told)) = (mpsc::channel(), mpsc::channel());
     thread::scope(|threads| {
         let await_eviction = move || ask.send(()).map(|()| told.recv().unwrap()).unwrap();
         threads.spawn(|| with_own_descriptors(move || story(&await_eviction)));
         for () in asked {
-            evict(cluster, || fs::write(path, "newer").unwrap());
+            evict(cluster, &meanwhile);
             tell.send(()).unwrap();
         }
         drop(tell);

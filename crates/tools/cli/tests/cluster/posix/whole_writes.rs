@@ -17,6 +17,7 @@ use memmap2::MmapOptions;
 use shoal_proto::{Caller, FileId};
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open};
 
+use super::eviction::with_eviction_during;
 use super::{on_both, with_own_descriptors};
 
 const MIB: usize = 1 << 20;
@@ -85,6 +86,42 @@ fn appends_by_flag_from_two_mounts_overwrite_nothing() {
         assert_eq!(write_with(libc::RWF_APPEND, file, line), 2);
     }
     assert_eq!(fs::read_to_string(&paths[0]).unwrap(), "a\nb\n".repeat(20));
+}
+
+/// Until it hears, the first mount takes writes into its old session, and fails them.
+fn await_word_of_eviction(cluster: &TestCluster) {
+    let log = || cluster.local().log_tail(cluster.node("mount0"), 1000);
+    eventually("the mount knows", PATIENCE, || {
+        let _has_it_ask = cluster.mount(0).join("absent").exists();
+        log().contains("evicted")
+    });
+}
+
+/// The mount is then the file's only writer, and its kernel has a size from before the eviction.
+#[test]
+fn appends_by_flag_after_an_eviction_overwrite_nothing_though_others_look_at_the_size() {
+    const LOGS: usize = 30;
+    const RECORDS: usize = 200;
+    let cluster = cluster!(mounts: 2);
+    let logs = Vec::from_iter((0..LOGS).map(|number| on_both(&cluster, &number.to_string())));
+    let overwrite = || logs.iter().for_each(|[_, there]| fs::write(there, "newer").unwrap());
+    with_eviction_during(&cluster, overwrite, |await_eviction| {
+        let files = Vec::from_iter(logs.iter().map(|[here, _]| open(here)));
+        await_eviction();
+        await_word_of_eviction(&cluster);
+        for (file, [here, there]) in files.into_iter().zip(&logs) {
+            let append = || assert_eq!(write_with(libc::RWF_APPEND, &file, b"a"), 1);
+            append();
+            thread::scope(|threads| {
+                let appender = threads.spawn(|| (1..RECORDS).for_each(|_| append()));
+                while !appender.is_finished() {
+                    here.metadata().unwrap();
+                }
+            });
+            file.sync_all().unwrap();
+            assert_eq!(fs::read_to_string(there).unwrap(), format!("newer{}", "a".repeat(RECORDS)));
+        }
+    });
 }
 
 #[test]

@@ -8,7 +8,8 @@ use std::thread;
 
 use shoal_testkit::{TestCluster, cluster, known_bug, open, run};
 
-use super::{LARGE, MIB, Ring, first_committed, on_both, race};
+use super::{LARGE, MIB, Ring, await_word_of_eviction, first_committed, on_both, race};
+use crate::posix::eviction::with_eviction;
 use crate::posix::{errno, fixture, remount_from_a_container};
 
 /// Tries again after each `EAGAIN`, and returns how many there were.
@@ -38,6 +39,25 @@ fn an_append_by_flag_through_io_uring_overwrites_nothing() {
         assert_eq!(append(&ring, &file, &record), 1);
         assert!(fs::read(here).unwrap() == [b"a", &record[..]].concat());
     }
+}
+
+#[test]
+fn an_append_by_flag_through_io_uring_after_an_eviction_overwrites_nothing() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    with_eviction(&cluster, &there, |await_eviction| {
+        let (ring, file) = (Ring::new().unwrap(), open(&here));
+        await_eviction();
+        await_word_of_eviction(&cluster);
+        // This makes the mount the only writer, and leaves its kernel with too small a size.
+        file.write_all_at(b"N", 0).unwrap();
+        append(&ring, &file, b"a");
+        file.sync_all().unwrap();
+    });
+    assert_eq!(fs::read_to_string(there).unwrap(), "Newera");
 }
 
 #[test]
