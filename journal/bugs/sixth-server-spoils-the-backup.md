@@ -10,6 +10,7 @@ Rank 4 by the letter of P151, but a restore then loses file data. Fixed, and in 
 From level 5 on the servers commit with a mode of their own, and a shard always retains what that replaces. A server begins no rewrite once three quarters of the shard's share of the bound are used, and `status` asks for a new backup.
 But while a third of its disk is free, a server goes on with rewrites for safety or for a drain.
 Below level 5 no shard retains beyond its share, so each server keeps to an estimate that assumes the worst. A server that restarts forgets its own count, and goes by the shards' last reports.
+After a restore the old files are rewritten once more, which can reach that wait. `shoal local up` then mounts all the same.
 
 **Tried first.** The shards refused every rewrite at the bound. The tester's cluster, a quarter full, then kept its single parity and stayed unhealthy, and `shoal local up` failed. Undoing the parity cure was not tried: two lost servers would lose data.
 

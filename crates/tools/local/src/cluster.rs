@@ -49,12 +49,15 @@ struct Health {
 
 impl Health {
     /// A restore brings back the files that were deleted after the backup, without their objects. A vouch may
-    /// leave wrong counts.
-    fn only_needs_repair(&self) -> bool {
+    /// leave wrong counts. And rewrites may wait for a new backup. No wait mends any of those.
+    fn only_needs_an_operator(&self) -> bool {
         let signs = ["every object that files refer to", "to find the damaged files"];
+        let rewrites = ["lasts, take a new backup", "as safe as is promised", "are narrowing"];
+        let needs_backup = self.problems.iter().any(|problem| problem.contains(rewrites[0]));
         self.problems.iter().all(|problem| {
             problem.starts_with("names and inodes may disagree")
                 || self.collection_is_off && signs.iter().any(|it| problem.contains(it))
+                || needs_backup && rewrites.iter().any(|it| problem.contains(it))
         }) && !self.problems.is_empty()
     }
 }
@@ -308,7 +311,7 @@ impl Cluster {
         };
         match serde_json::from_slice(&status.stdout) {
             Ok(Health { healthy: true, .. }) => None,
-            Ok(health) if may_need_repair && health.only_needs_repair() => None,
+            Ok(health) if may_need_repair && health.only_needs_an_operator() => None,
             Ok(Health { problems, .. }) => Some(problems.join("; ")),
             Err(_) => Some(String::from_utf8_lossy(&status.stderr).trim().into()),
         }
