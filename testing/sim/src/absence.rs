@@ -259,3 +259,20 @@ fn both_ends_of_a_cut_link_may_restart() {
         reader.check(cluster);
     });
 }
+
+#[test]
+fn object_servers_that_all_restart_while_cut_off_from_the_managers_take_writes() {
+    let cluster = &mut Cluster::boot(0);
+    cluster.world.run_for(15_000);
+    let [writer] = users(cluster);
+    let servers = cluster.hosts_of(Some(Role::Object));
+    cluster.part(&servers, &cluster.hosts_of(Some(Role::Manager)));
+    servers.iter().for_each(|&host| cluster.kill(host));
+    cluster.world.run_for(15_000);
+    servers.iter().for_each(|&host| cluster.start(host));
+    let written = writer.begin(write_all);
+    shoal_testkit::known_bug::always("restarted-object-servers-lack-detour", || {
+        let has_ended = cluster.world.run_until(60_000, || !written.is_empty());
+        has_ended.then_some(()).ok_or("no write ends in 60 s".into())
+    });
+}

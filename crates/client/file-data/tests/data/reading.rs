@@ -214,3 +214,37 @@ async fn a_seek_passes_over_an_unflushed_hole_or_lost_writes_in_a_few_requests()
     assert_eq!(handle.commit().await, Err(Errno::OverQuota));
     assert_eq!(seek().await, Some(END));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_across_large_segments_ends_beside_a_writer_that_keeps_syncing() {
+    /// A commit follows each of its answers.
+    struct Busy(Shard);
+
+    impl Link for Busy {
+        fn capability(&self) -> Capability {
+            self.0.capability()
+        }
+
+        async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
+            sleep(Duration::from_millis(100)).await;
+            let page = self.0.segments(first, count).await;
+            self.0.truncate(self.0.attr().size + 1);
+            page
+        }
+
+        async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+            self.0.commit(commit).await
+        }
+    }
+
+    let (servers, shard, start) = (Servers::start(3), Shard::new(1), SEGMENT_BYTES - 1);
+    shard.file().has_large_segments = true;
+    Handle::open(&servers, &shard).save(start as usize, b"aa").await;
+    let (reader, busy) = (Handle::open(&servers, &shard), Busy(shard.clone()));
+    let read = reader.file.read(&busy, Caching::Cached, start, 2);
+    let read = tokio::time::timeout(Duration::from_secs(120), read).await;
+    shoal_testkit::known_bug::always("read-starved-by-commits", || {
+        read.map(|bytes| assert_eq!(bytes.unwrap(), &b"aa"[..]))
+            .or(Err("it takes over 120 s".into()))
+    });
+}
