@@ -138,6 +138,26 @@ fn a_file_that_is_renamed_within_a_long_directory_comes_once() {
 }
 
 #[test]
+fn a_file_that_replaces_another_after_the_snapshot_comes_once() {
+    tell_of(1..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let done = User::on(cluster, 0).begin(async |client: &Client| {
+            let root = &Caller::root();
+            let dir = client.paths(root).mkdir("/top", 0o755).await.unwrap().file;
+            client.split(root, dir, 1).await.unwrap();
+            let others = (0..16_400).map(|it| format!("/top/{it}"));
+            make(client, Kind::File, others.chain(["/top/y".into(), "/top/z".into()])).await;
+            let save = async || {
+                _ = client.paths(root).rename("/top/y", "/top/z", RenameMode::Replace).await
+            };
+            let found = scan(client, root, "/top", save).await;
+            assert_eq!(BTreeSet::from_iter(found.values()).len(), found.len());
+        });
+        assert!(cluster.world.run_until(600_000, || !done.is_empty()));
+    });
+}
+
+#[test]
 fn a_user_sees_what_they_may_list_and_small_directories_share_requests() {
     tell_of(1..2, |cluster| {
         cluster.world.run_for(15_000);

@@ -31,8 +31,10 @@ const DIRECTORIES_PER_SHARD: usize = 128;
 const MOST_DIRECTORIES: usize = 4096;
 /// No round begins while so many requests are under way. Each brings up to a page of names.
 const MOST_REQUESTS: usize = 32;
-/// A long one takes a good part of its user's memory for listings.
+/// Each holds a whole directory's names.
 const SNAPSHOTS_AT_ONCE: usize = 2;
+/// The rest of a snapshot waits on the local disk, since a user's scans may have taken most of the memory.
+const SNAPSHOT_BYTES: usize = 128 << 10;
 
 /// What a scan is to find out.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +109,10 @@ impl Scan {
         options: Options,
     ) -> Self {
         let reader = Reader::new(client, caller, options.with_facts);
-        Self { memory: Some(memory.clone()), ..Self::with_reader(reader, top, options.levels) }
+        Self {
+            memory: Some(memory.sparing(SNAPSHOT_BYTES)),
+            ..Self::with_reader(reader, top, options.levels)
+        }
     }
 
     /// Of all names, without facts, even where root is squashed.

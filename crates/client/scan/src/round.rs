@@ -159,9 +159,10 @@ impl Reader {
         }
     }
 
-    /// A name whose inode has gone since the name was read may stand for another by now.
+    /// A name whose inode has gone since the name was read may stand for another by now. An inode that has only
+    /// lost the name is told as it is, since its successor may be listed under an earlier name too.
     async fn look_up_again(&self, dir: FileId, names: &mut Vec<Listed>) -> Result<(), Errno> {
-        let gone = names.iter_mut().filter(|it| it.attr.as_ref().is_none_or(|it| it.links == 0));
+        let gone = names.iter_mut().filter(|it| it.attr.is_none());
         let lookups = Vec::from_iter(gone.map(|listed| async move {
             listed.attr = match self.client.stat_at(&self.caller, dir, &listed.name).await {
                 Ok(attr) => Some(attr),

@@ -24,6 +24,8 @@ struct Pool {
     budget: Budget,
     /// A listing's pages beyond so many bytes go to the disk, within this budget.
     disk: Option<(usize, Budget)>,
+    /// Whether they stay in memory where the disk does not take them.
+    is_disk_optional: bool,
     in_flight: Semaphore,
     sorting: Semaphore,
     /// By a hash of their bytes.
@@ -51,17 +53,30 @@ enum Stored {
 impl ListingMemory {
     /// `budget` is in bytes.
     pub fn new(budget: Budget) -> Self {
-        Self::with_disk(budget, None)
+        Self::with_disk(budget, None, false)
     }
 
     /// Keeps only the first `bytes` of each listing in `memory`.
     pub fn overflowing(memory: Budget, bytes: usize, disk: Budget) -> Self {
-        Self::with_disk(memory, Some((bytes, disk)))
+        Self::with_disk(memory, Some((bytes, disk)), false)
     }
 
-    fn with_disk(budget: Budget, disk: Option<(usize, Budget)>) -> Self {
+    /// With the same budgets, for listings that leave the memory to others: beyond `bytes` they prefer the disk.
+    pub fn sparing(&self, bytes: usize) -> Self {
+        let disk = self.0.disk.as_ref().map(|(_, disk)| (bytes, disk.clone()));
+        Self::with_disk(self.0.budget.clone(), disk, true)
+    }
+
+    fn with_disk(budget: Budget, disk: Option<(usize, Budget)>, is_disk_optional: bool) -> Self {
         let [in_flight, sorting] = [PAGES_IN_FLIGHT; 2].map(Semaphore::new);
-        Self(Arc::new(Pool { budget, disk, in_flight, sorting, pages: Mutex::default() }))
+        Self(Arc::new(Pool {
+            budget,
+            disk,
+            is_disk_optional,
+            in_flight,
+            sorting,
+            pages: Mutex::default(),
+        }))
     }
 
     /// Waits until so many `pages` may be asked for.
@@ -93,12 +108,13 @@ impl ListingMemory {
         if let Some(encoded) = known.filter(|it| it.load().is_ok_and(|it| *it == bytes)) {
             return Ok(Names { encoded, _charge });
         }
-        let stored = match self.0.disk.as_ref().filter(|(most, _)| *kept > *most) {
-            None => Stored::InMemory { _charge: self.charge(bytes.len())?, bytes: bytes.into() },
-            Some((_, disk)) => {
-                let spill = || Overflow::get()?.put(&bytes, disk.charge(bytes.len())?);
-                Stored::OnDisk(spill().ok_or(Errno::NoMemory)?)
-            }
+        let disk = self.0.disk.as_ref().filter(|(most, _)| *kept > *most);
+        let spill =
+            |(_, disk): &(_, Budget)| Overflow::get()?.put(&bytes, disk.charge(bytes.len())?);
+        let stored = match disk.map(spill) {
+            Some(Some(spilled)) => Stored::OnDisk(spilled),
+            Some(None) if !self.0.is_disk_optional => return Err(Errno::NoMemory),
+            _ => Stored::InMemory { _charge: self.charge(bytes.len())?, bytes: bytes.into() },
         };
         let encoded = Arc::new(Encoded { stored, hash, pool: self.0.clone() });
         self.0.pages.lock().insert(hash, Arc::downgrade(&encoded));
@@ -147,6 +163,18 @@ mod tests {
     use shoal_proto::{FileId, Kind, Name};
 
     use super::*;
+
+    #[test]
+    fn sparing_listings_fill_the_disk_before_the_memory() {
+        let memory =
+            ListingMemory::overflowing(Budget::new(1 << 20), 1 << 19, Budget::new(4 << 20));
+        let (sparing, entry) = (memory.sparing(0), Entry { file: FileId(9), kind: Kind::File });
+        let list = |number: u8| sparing.keep([(&[number; 100_000][..], entry)].into_iter(), &mut 0);
+        let _on_disk = Vec::from_iter((0..40).map(|number| list(number).unwrap()));
+        assert!(memory.charge(1 << 19).is_ok());
+        let _in_memory = Vec::from_iter((40..48).map(|number| list(number).unwrap()));
+        assert!(memory.charge(1 << 19).is_err());
+    }
 
     #[test]
     fn a_long_listing_goes_on_to_the_disk_where_its_equals_share_it_and_it_is_bounded_too() {

@@ -225,11 +225,11 @@ impl Args {
     }
 }
 
-/// After any other error, such as the daemon's death, the removal may have happened.
+/// After any other error, the file may be gone: the daemon may have died, or another purge may have come first.
 fn is_refusal(outcome: &io::Result<()>) -> bool {
-    use ErrorKind::{NotFound, PermissionDenied, ResourceBusy, Unsupported, WouldBlock};
+    use ErrorKind::{PermissionDenied, ResourceBusy, Unsupported, WouldBlock};
     let kind = outcome.as_ref().map_err(io::Error::kind);
-    matches!(kind, Err(NotFound | PermissionDenied | ResourceBusy | Unsupported | WouldBlock))
+    matches!(kind, Err(PermissionDenied | ResourceBusy | Unsupported | WouldBlock))
 }
 
 /// A purge that is told to stop must first tell of the removals that it has ordered. An ignored signal stays so.
@@ -299,6 +299,12 @@ mod tests {
         assert!(is_old(false, 73, 49) && !is_old(false, 73, 47));
         assert!(Cutoff::new(now, 47 * HOUR, false).is_err());
         assert!(Cutoff::new(now, Duration::ZERO, true).is_ok());
+    }
+
+    #[test]
+    fn a_file_that_another_purge_has_taken_is_not_said_to_stay() {
+        assert!(!is_refusal(&Err(ErrorKind::NotFound.into())));
+        assert!(is_refusal(&Err(ErrorKind::ResourceBusy.into())));
     }
 
     #[test]
