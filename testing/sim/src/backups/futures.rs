@@ -187,3 +187,52 @@ async fn count_fragments(client: &Client, servers: &[Host]) -> usize {
     }
     count
 }
+
+/// Drains a server, and forgets it for good.
+fn remove(cluster: &mut Cluster, server: Host) {
+    cluster.operate(server, Verb::Drain);
+    cluster.world.run_for(40_000);
+    cluster.kill(server);
+    cluster.operate(server, Verb::Forget);
+    cluster.servers.remove(&server);
+    cluster.world.run_for(10_000);
+    await_health(cluster, 60_000);
+}
+
+#[test]
+fn a_server_that_has_reused_a_name_since_the_backup_is_admitted_after_the_restore() {
+    tell_of(0..1, |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        add(cluster, Role::Object, 1);
+        let backup = back_up(cluster, &dir, "backup");
+        remove(cluster, cluster.hosts_of(Some(Role::Object))[0]);
+        let host = cluster.world.add_host("object0".into());
+        cluster
+            .servers
+            .insert(host, crate::cluster::Server { role: Role::Object, drive: Drive::empty() });
+        cluster.start(host);
+        cluster.world.run_for(10_000);
+        restore(cluster, |_| &backup);
+        cluster.world.run_for(30_000);
+        let is_admitted = status(cluster).servers.iter().any(|it| it.id == NodeId(host.0 as u32));
+        shoal_testkit::known_bug::always("reused-names-are-refused-after-restore", || {
+            is_admitted.then_some(()).ok_or("the managers do not list it".into())
+        });
+    });
+}
+
+#[test]
+fn a_backup_is_restored_on_metadata_servers_that_have_replaced_its_own() {
+    let (cluster, dir) = (&mut Cluster::boot_with(0, &[], Some(3)), tempfile::tempdir().unwrap());
+    let (backup, old) = (back_up(cluster, &dir, "backup"), cluster.hosts_of(Some(Role::Meta)));
+    add(cluster, Role::Meta, 2);
+    old[..2].iter().for_each(|server| remove(cluster, *server));
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(10_000);
+    old[..2].iter().for_each(|server| cluster.operate(*server, Verb::Vouch));
+    cluster.world.run_for(60_000);
+    let sign = status(cluster).problems.into_iter().find(|it| it.contains("no leader"));
+    shoal_testkit::known_bug::always("restore-after-new-metadata-servers", || {
+        sign.map_or(Ok(()), Err)
+    });
+}
