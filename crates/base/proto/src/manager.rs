@@ -429,12 +429,9 @@ pub struct Duties {
     /// From level 5 on. Names and inodes may disagree, so the shards must remove no inode.
     #[serde(skip)]
     pub needs_repair: bool,
-    /// From level 5 on. The epoch of the latest vouch or restore that is the cause of that.
-    #[serde(skip)]
-    pub unrepaired_loss: Option<u64>,
 }
 
-crate::optional_fields!(Duties { needs_repair, unrepaired_loss });
+crate::optional_fields!(Duties { needs_repair });
 
 /// The cluster as the servers reported it *after* the request came.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

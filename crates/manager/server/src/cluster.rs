@@ -168,7 +168,7 @@ impl Cluster {
         if lost.is_empty() {
             self.operate_on(id, Verb::Vouch)?;
         } else {
-            self.suspect_loss();
+            self.suspect_damage();
         }
         self.vouched.insert(id);
         Ok(lost)
@@ -256,7 +256,6 @@ impl Cluster {
             born: self.born() as u16,
             vouched: self.vouched.iter().copied().collect(),
             needs_repair: self.needs_repair(),
-            unrepaired_loss: self.unrepaired_loss(),
         }
     }
 

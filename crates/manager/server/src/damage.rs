@@ -11,8 +11,7 @@ use crate::cluster::Cluster;
 use crate::survey::Survey;
 
 pub const PROBLEM: &str = "names and inodes may disagree, since shards may have lost changes; no \
-                           deleted file is freed, and earlier files may refuse writes and \
-                           removal, until you run `shoal fsck --repair`";
+                           deleted file is freed until you run `shoal fsck --repair`";
 
 /// Its times are epochs of the map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,8 +19,6 @@ pub struct Damage {
     /// The latest loss that no repair has followed.
     suspected_at: Option<u64>,
     repaired_at: u64,
-    /// It is a vouch's or a restore's, which can undo half of a rename, and not only a shard's report.
-    is_loss: bool,
 }
 
 impl Cluster {
@@ -29,18 +26,9 @@ impl Cluster {
         self.damage.suspected_at.is_some()
     }
 
-    pub fn unrepaired_loss(&self) -> Option<u64> {
-        self.damage.suspected_at.filter(|_| self.damage.is_loss)
-    }
-
-    pub fn suspect_loss(&mut self) {
-        self.suspect_damage(true);
-    }
-
-    fn suspect_damage(&mut self, is_loss: bool) {
+    pub fn suspect_damage(&mut self) {
         if self.map.has_level(Level::FIVE) {
             self.damage.suspected_at = Some(self.map.epoch);
-            self.damage.is_loss = is_loss;
         }
     }
 
@@ -55,7 +43,7 @@ impl Cluster {
                 && 2 * lost.count() > seats.members.len()
         });
         if is_losing {
-            self.suspect_loss();
+            self.suspect_damage();
         }
     }
 
@@ -66,14 +54,14 @@ impl Cluster {
         let restore = self.restore.filter(|restore| repaired_at < restore.at.millis());
         let is_mixed = restore.is_some_and(|restore| survey.has_several_backups_before(restore.at));
         if !self.needs_repair() && (is_mixed || survey.damaged_at() > Some(repaired_at)) {
-            self.suspect_damage(is_mixed);
+            self.suspect_damage();
         }
     }
 
     /// The repair's check began under the map of the epoch `began`, so it says nothing of a later loss.
     pub fn note_repair(&mut self, began: u64) {
         if self.damage.suspected_at.is_some_and(|loss| loss < began) {
-            self.damage = Damage { repaired_at: self.map.epoch, ..Damage::default() };
+            self.damage = Damage { suspected_at: None, repaired_at: self.map.epoch };
         }
     }
 }

@@ -170,7 +170,6 @@ impl Host {
                 unavailable: Vec::new(),
                 level: Default::default(),
                 trusts_links: false,
-                unrepaired_loss: None,
                 may_have_old_clients: true,
                 full_disks: Default::default(),
                 epoch: 0,

@@ -43,7 +43,6 @@ pub struct ManagerAgent<'a, H> {
     shards: u16,
     vouched: Vec<NodeId>,
     needs_repair: bool,
-    unrepaired_loss: Option<u64>,
     /// By its disk, its maps and its duties, whether they are born or not.
     known_shards: u32,
     /// By the last map.
@@ -81,7 +80,6 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             shards: 0,
             vouched: Vec::new(),
             needs_repair: true,
-            unrepaired_loss: None,
             known_shards: 0,
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
@@ -254,8 +252,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.host.relay.set_map(map);
     }
 
-    fn place(&mut self, duties: Duties) {
-        let Duties { members, born, vouched, needs_repair, unrepaired_loss } = duties;
+    fn place(&mut self, Duties { members, born, vouched, needs_repair }: Duties) {
         self.heed(members.len());
         // The first shards are born together, and no client comes before that.
         if born == 0 {
@@ -267,7 +264,6 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.replicas.place(group_of(ShardId(shard)), placement);
         }
         (self.vouched, self.needs_repair) = (vouched, needs_repair);
-        self.unrepaired_loss = unrepaired_loss;
     }
 
     fn pass_on_vouchers(&self) {
@@ -329,7 +325,6 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::TrustLinks(self.is_in_touch && !self.needs_repair));
-            brief(Input::UnrepairedLoss(self.unrepaired_loss));
             brief(Input::OldClients(may_have_old_clients));
             brief(Input::Unavailable(unavailable.clone()));
             brief(Input::FullDisks(full_disks.clone()));

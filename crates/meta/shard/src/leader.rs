@@ -43,7 +43,6 @@ use crate::programs::Programs;
 use crate::query::QueryOp;
 use crate::quota::Quotas;
 use crate::room::{Charge, is_for_commit};
-use crate::serials::Serials;
 use crate::tally::Tally;
 use crate::trash::Trash;
 use crate::unfenced::Unfenced;
@@ -73,7 +72,8 @@ pub struct Leader {
     pub last_op: OpId,
     /// For the ids of new inodes.
     pub last_serial: u64,
-    pub serials: Serials,
+    /// How many of those the log says that the shard has skipped.
+    pub skipped_serials: Option<u64>,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
     pub changes_from: Time,
     /// Until then the last leader's watchers may be on their way to this one.
@@ -144,7 +144,7 @@ impl Leader {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
-            serials: Serials::new(namespace),
+            skipped_serials: namespace.skipped_serials(),
             changes_from,
             watchers_from: match namespace.is_formatted() {
                 true => vacant_since + LEASE_WITH_DRIFT,

@@ -93,9 +93,6 @@ pub struct Config {
     /// Whether the managers are heard, and ask for no repair. Otherwise a count of links may be too low, so no
     /// inode is removed.
     pub trusts_links: bool,
-    /// The epoch of a loss that no repair has followed, as far as is known. It may have left any earlier file
-    /// or directory with two names, so no earlier file is overwritten or unlinked.
-    pub unrepaired_loss: Option<u64>,
     /// The active one, as far as is known.
     pub level: Level,
     /// Whether some session may be of release 0.3, or still take level 3 to be active.
@@ -119,7 +116,7 @@ impl Config {
     }
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `TrustLinks`, `UnrepairedLoss`, `Unavailable`, `FullDisks` and the fences.
+/// What happens to a shard. A replica that does not lead heeds only `Map`, `OldClients`, `TrustLinks`, `Unavailable`, `FullDisks` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -151,8 +148,6 @@ pub enum Input {
     FullDisks(Arc<FullDisks>),
     /// See [`Config::trusts_links`].
     TrustLinks(bool),
-    /// See [`Config::unrepaired_loss`].
-    UnrepairedLoss(Option<u64>),
     /// There are now at least this many shards, and at least this level is active.
     Map {
         epoch: u64,
@@ -301,7 +296,6 @@ impl Machine for Shard {
             (Input::Unavailable(shards), _) => self.config.unavailable = shards,
             (Input::FullDisks(disks), _) => self.config.full_disks = disks,
             (Input::TrustLinks(may), _) => self.config.trusts_links = may,
-            (Input::UnrepairedLoss(loss), _) => self.config.unrepaired_loss = loss,
             (Input::OldClients(may_be), _) => self.config.may_have_old_clients = may_be,
             (Input::Client(session, message), Some(mut turn)) => {
                 turn.on_client(session, message, charge)

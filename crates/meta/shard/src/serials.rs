@@ -2,26 +2,13 @@
 //!
 //! Other shards and clients may still have those as inodes, names or file handles.
 
-use shoal_namespace::{Namespace, Record};
+use shoal_namespace::Record;
 use shoal_proto::level::Level;
 use shoal_proto::map::leap_millis;
 use shoal_proto::{FileId, Term};
 use shoal_state_machine::VOUCH_LEAP;
 
 use crate::leader::Turn;
-
-pub struct Serials {
-    /// How many the log says that the shard has skipped.
-    skipped: Option<u64>,
-    /// An [unrepaired loss](crate::Config::unrepaired_loss), and the last serial from before this leader knew of it.
-    before_loss: Option<(u64, u64)>,
-}
-
-impl Serials {
-    pub fn new(namespace: &Namespace) -> Self {
-        Self { skipped: namespace.skipped_serials(), before_loss: None }
-    }
-}
 
 /// How many serials a shard must have skipped in all its life.
 ///
@@ -40,8 +27,8 @@ impl Turn<'_, '_> {
     pub fn log_skipped_serials(&mut self) {
         let leader = &mut *self.leader;
         let skipped = due(leader.term(), self.config.epoch);
-        if self.config.level >= Level::FIVE && Some(skipped) > leader.serials.skipped {
-            let earlier = leader.serials.skipped.replace(skipped).unwrap_or(skipped);
+        if self.config.level >= Level::FIVE && Some(skipped) > leader.skipped_serials {
+            let earlier = leader.skipped_serials.replace(skipped).unwrap_or(skipped);
             leader.last_serial = skipped.max(leader.last_serial + (skipped - earlier));
             leader.log.note(Record::SkipSerials { skipped, last_serial: leader.last_serial });
         }
@@ -50,18 +37,6 @@ impl Turn<'_, '_> {
     pub fn draw_serial(&mut self) {
         self.log_skipped_serials();
         let leader = &mut *self.leader;
-        let last = leader.last_serial.max(due(leader.term(), self.config.epoch));
-        let known = |loss| leader.serials.before_loss.filter(|it| it.0 == loss);
-        leader.serials.before_loss =
-            self.config.unrepaired_loss.map(|loss| known(loss).unwrap_or((loss, last)));
-        leader.last_serial = last + 1;
-    }
-
-    /// See [`shoal_namespace::Setting::last_suspect`].
-    pub fn last_suspect(&self) -> Option<FileId> {
-        let loss = self.config.unrepaired_loss?;
-        let known = self.leader.serials.before_loss.filter(|it| it.0 == loss);
-        let serial = known.map_or(u64::MAX, |(_, serial)| serial);
-        Some(FileId::new(self.config.id, serial.min(FileId::SERIALS - 1)))
+        leader.last_serial = leader.last_serial.max(due(leader.term(), self.config.epoch)) + 1;
     }
 }

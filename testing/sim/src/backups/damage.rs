@@ -165,8 +165,7 @@ fn an_unlink_before_the_repair_destroys_no_file_under_its_other_name() {
         let clear_staging = async |client: &Client, _: &Operator| {
             let twice_named = twice_named(client).await;
             for [staged, _] in &twice_named {
-                let refusal = client.paths(&Caller::root()).unlink(staged).await;
-                assert_eq!(refusal, Err(Errno::NotPermitted));
+                client.paths(&Caller::root()).unlink(staged).await.unwrap();
             }
             sleep(2 * READER_GRACE).await;
             let problems = client.session().managers().status().await.unwrap().problems;
@@ -176,9 +175,6 @@ fn an_unlink_before_the_repair_destroys_no_file_under_its_other_name() {
         let twice_named = operate(cluster, clear_staging).unwrap();
         assert_eq!(repair(cluster).unwrap().1.removed, [].into());
         let check = async move |client: &Client, _: &Operator| {
-            for [staged, _] in &twice_named {
-                client.paths(&Caller::root()).unlink(staged).await.unwrap();
-            }
             sleep(2 * READER_GRACE).await;
             for [_, path] in &twice_named {
                 assert_eq!(client.paths(&Caller::root()).stat(path).await.unwrap().links, 1);
@@ -266,6 +262,28 @@ fn a_vouch_calls_for_no_repair_because_a_newcomer_is_empty() {
 }
 
 #[test]
+fn a_write_before_the_repair_spares_a_file_under_its_other_name() {
+    let cluster = &mut Cluster::boot(0);
+    undo_half_of_some_renames(cluster, false);
+    let stage_again = async |client: &Client, _: &Operator| {
+        let root = Caller::root();
+        let paths = client.paths(&root);
+        for [staged, done] in twice_named(client).await {
+            let Ok(file) = paths.open(staged, OpenFlags::WRITE).await else { continue };
+            file.write(0, b"next").await.unwrap();
+            file.close().await.unwrap();
+            if paths.stat(&done).await.unwrap().size > 0 {
+                return Err(format!("{done} was overwritten"));
+            }
+        }
+        Ok(())
+    };
+    shoal_testkit::known_bug::always("half-undone-rename-leaves-two-names", || {
+        operate(cluster, stage_again).unwrap()
+    });
+}
+
+#[test]
 fn a_write_to_a_name_that_has_come_back_spares_the_renamed_file() {
     let cluster = &mut Cluster::boot(0);
     undo_half_of_some_renames(cluster, false);
@@ -285,7 +303,6 @@ fn a_write_to_a_name_that_has_come_back_spares_the_renamed_file() {
         }
         paths.unlink("/0/new").await.unwrap();
     };
-    operate(cluster, stage_again).unwrap();
     let count = async |client: &Client, _: &Operator| twice_named(client).await.len();
     assert_eq!(repair(cluster).unwrap().1.overnamed_inodes.len(), operate(cluster, count).unwrap());
     operate(cluster, stage_again).unwrap();

@@ -61,8 +61,6 @@ pub struct Setting<'a> {
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
-    /// Present from a loss until its repair. Only files that were minted after it cannot have a stray name.
-    pub last_suspect: Option<FileId>,
     /// Whether a split directory may get more stripes now.
     pub may_widen: bool,
     /// A new directory gets this shard for its home.
@@ -149,8 +147,7 @@ impl Setting<'_> {
     ) -> Result<Plan, Halt> {
         let mut planner = Planner { setting: self, caller, steps: Vec::with_capacity(4) };
         let planned = rule(&mut planner).and_then(|outcome| {
-            let destroys =
-                |(_, step): &(_, Step)| self.view.may_destroy_unseen(step, self.last_suspect);
+            let destroys = |(_, step): &(_, Step)| self.view.may_destroy_unseen(step);
             require(!planner.steps.iter().any(destroys), Errno::NotPermitted).map(|()| outcome)
         });
         let outcome = match planned {

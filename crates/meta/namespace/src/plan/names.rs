@@ -321,7 +321,6 @@ mod tests {
                 attempts: 1,
                 now,
                 serial,
-                last_suspect: None,
                 may_widen: false,
                 keeps_new_directory: false,
                 longest_retention: Default::default(),

@@ -395,7 +395,6 @@ impl Turn<'_, '_> {
             attempts: op.attempts,
             now: self.cx.wall,
             serial: op.serial,
-            last_suspect: self.last_suspect(),
             may_widen: self.config.may_widen() && self.cx.now < op.began + WIDENING_TIME,
             keeps_new_directory: op.expects_crowd,
             longest_retention: self.namespace.ledger().longest_retention(),

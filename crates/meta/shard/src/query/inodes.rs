@@ -34,7 +34,7 @@ impl Turn<'_, '_> {
         if let Some(opened) =
             node.opened.as_mut().filter(|it| it.capability.rights.contains(Rights::WRITE))
         {
-            if self.view().may_have_stray_name(&node.attr, self.last_suspect()) {
+            if self.view().has_stray_name(&node.attr) {
                 return Err(Errno::NotPermitted.into());
             }
             self.refuse_if_running(id, &mut reader.holdings, file)??;
@@ -65,7 +65,7 @@ impl Turn<'_, '_> {
                 && !self.has_other_writers(&inode, session)
         };
         let is_run = || self.namespace.uses().sessions(file, UseMode::Run).next().is_some();
-        let is_guarded = || self.view().may_have_stray_name(&attr, self.last_suspect());
+        let is_guarded = || self.view().has_stray_name(&attr);
         let is_preview = matches!(intent, Intent::Preview { .. });
         let moves_atime = !reader.caller.leaves_atimes && !is_preview;
         let intent = match intent {

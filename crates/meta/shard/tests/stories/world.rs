@@ -151,7 +151,6 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         level: level::Levels::OURS.newest,
         epoch: 1,
         trusts_links: true,
-        unrepaired_loss: None,
         may_have_old_clients: true,
         full_disks: Default::default(),
         unavailable: Vec::new(),
