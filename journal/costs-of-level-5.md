@@ -22,6 +22,61 @@ Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. Later c
 | 1,000 writes, each under a lock file | 0.214 (0.212 to 0.225) | 1.282 (1.257 to 1.285) | **+499%** |
 | 1,000 stores, each with `msync` | 1.549 (1.490 to 1.688) | 1.688 (1.577 to 1.783) | +9% |
 
+## Later cures
+
+These came after the measured build. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
+
+### Waits and further work
+
+| cure | cost |
+|---|---|
+| [A mapping grows past 2 GiB](bugs/mapping-past-2-gib-dies.md) | Some opens take a log entry, and wait for a silent writer's eviction. |
+| [A lock's close commits first](bugs/closed-lock-waits-for-a-bystander.md) | The `close` waits for that commit. |
+| [A mapping catches up after a lock](bugs/lock-file-misses-an-untouched-mapping.md) | One request at a file's first page. |
+| [Rewrites spare the backup](bugs/sixth-server-spoils-the-backup.md) | At the bound of retained objects, rewrites wait for the next backup. Those for safety first fill the disks to two thirds. |
+| [A narrowing drain checks for room](bugs/narrowing-drain-fills-the-disks.md) | The drain waits for room, and `--wait` fails after 90 s without progress. |
+| [A misread log is not cut](bugs/long-misread-cuts-log.md) | On a full disk the start can wait for about 32 MiB of room. |
+| [A written-off replica is kept](bugs/written-off-replica-is-erased.md) | The server waits for room for `discarded/`, which an operator must delete. |
+| [Five replicas trust no clock](bugs/five-replicas-trust-clocks.md) | A rejoin takes one more round of questions, and perhaps an election. |
+| [A vouch hears all managers](bugs/managers-vouch-passes-a-member.md) | It waits for each that it does not name. |
+| [Damaged managers form nothing](bugs/damaged-managers-start-afresh.md) | They wait for their logs or for a vouch. |
+| [A late server is ignored](bugs/known-late-server-stops-restored-managers.md) | A server answers for a new shard only after the managers' word. |
+| [Level 4's kept files trust no clock](bugs/switch-clock.md) | They stay for up to twice their time. |
+| [A census spares held files](bugs/census-reaps-held-file.md) | They keep their room for 45 s after an unmount too. |
+| [A mount asks for a new pool](bugs/mount-misses-a-new-pool.md) | A misspelt pool is refused only after 6 s. |
+| [A missing copy is counted](bugs/healthy-misses-a-copy.md) | Health can come two heartbeats later. |
+| [`shoal rm` waits in the kernel](bugs/killed-rm.md) | One more call for each batch. In an outage a killed command ends late. |
+| [A purge records first](bugs/killed-purge.md) | One more change for each file, and a sync for each batch. |
+| [Scans read a snapshot](bugs/scan-misses-renamed-name.md) | A long directory takes memory, local disk, and a second request for each page. |
+| [No guess about appends](bugs/stat-makes-appends-overwrite.md) | A sole writer's write that is not at the file's end takes a look into `/proc`. |
+
+### Refusals
+
+| what is refused | cure |
+|---|---|
+| Writes to a file with more names than links, after a repair | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
+| Creates on a shard that has no inode numbers left, after over 500 leaps | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
+| `shoal local` in an open folder whose names may have changed | [local-trusts-renamed-files](bugs/local-trusts-renamed-files.md) |
+| `mount -t shoal` over a mount with other options | [mount-helper-ignores-options](bugs/mount-helper-ignores-options.md) |
+| `remount,rw` of a mount with `kernel_cache` | [remount-says-writable](bugs/remount-says-writable.md) |
+| `shoal rm file/` | [rm-ignores-a-slash](bugs/rm-ignores-a-slash.md) |
+| `shoal migrate` and `undelete` of 0.4 on a mount of 0.5 | [tools-fail-between-releases](bugs/tools-fail-between-releases.md) |
+
+### Formats
+
+[The list of level 5's encodings](../testing/encodings/level-5.txt) is complete. The later cures added these:
+
+| format | cure |
+|---|---|
+| `Filing::last_id`, the `unmoved` of `Answer::Forebears`, and a moved directory's mark in `Attr` | The order of deletions [after renames](bugs/undelete-prefers-a-live-directorys-older-file.md) and [in a remade tree](bugs/undelete-of-a-remade-tree-goes-by-clocks.md) |
+| `Repair::CountedLinks` and its table | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
+| `Record::SkipSerials`, and a count in the shard's header | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
+| `Step::Purged` and its table | [purge-spares-hard-links](bugs/purge-spares-hard-links.md) |
+| A time in the shard's header | [switch-clock](bugs/switch-clock.md) |
+| `CommitMode::Rewrite`, `Query::Rewritable` and `Answer::Files` | [sixth-server-spoils-the-backup](bugs/sixth-server-spoils-the-backup.md) |
+| `Query::RoomInPool`, and the pool in `Message::WriteRefused` | [refused-pool-drops-anothers-files](bugs/refused-pool-drops-anothers-files.md) |
+| The held positions in `ObjectReport`, and a flag in the managers' state | [managers-vouch-renumbers-groups](bugs/managers-vouch-renumbers-groups.md) |
+
 ## Method
 
 ```sh

@@ -9,11 +9,11 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 11 | 1 | 11 | 116 |
-| *new*: found later, some in fixes that no release had | 32 | 0 | 0 | 13 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 27 | 1 | 15 | 96 |
+| *new*: found later, some in fixes that no release had | 55 | 0 | 2 | 16 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 141 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 130 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -25,23 +25,22 @@ Loses confirmed data, or is a serious security hole.
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | **not reached**; a part is fixed | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| [five-replicas-trust-clocks](../five-replicas.md) | list | **not reached** | none |
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **not reached** | yes |
-| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | **not reached** | yes |
-| [local-trusts-renamed-files](local-trusts-moved-links.md) | list | **not reached** | none |
-| [long-misread-cuts-log](long-misread-cuts-log.md) | list | **not reached**; fixed except on a full disk | yes |
-| [lost-table-beside-old-disk](../second-reading.md) | list | **not reached** | none |
+| fsync-hides-a-refused-commit | new | **not reached** | none |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | none |
+| [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
-| [two-servers-rolled-back](two-servers-rolled-back.md) | list | **not reached** | yes |
+| [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
 | [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; one cure failed, and another is left to try | yes |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
+| [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
+| [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on, and its page names a case that is left |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
@@ -50,25 +49,35 @@ Loses confirmed data, or is a serious security hole.
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
-| [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; creates and `shoal rm` are left |  |
+| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed; its page names a case that is left |  |
+| [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; its page names a case that is left |  |
+| [killed-rm](killed-rm.md) | new | fixed |  |
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
+| [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed; its page names a case that is left |  |
+| [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed; its page names a case that is left |  |
+| [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
+| [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
 | [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left |  |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
 | [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |  |
 | [preload-passes-a-renamed-mount](preload-passes-a-renamed-mount.md) | new | fixed |  |
 | [read-error-at-start-erases-fragments](read-error-at-start-erases-fragments.md) | script | fixed |  |
+| [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |  |
 | [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
 | [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
+| [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
 | [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
 | [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |  |
 | [second-put-not-compared](second-put-not-compared.md) | list | fixed |  |
+| [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |  |
+| [switch-clock](switch-clock.md) | new | fixed |  |
 | [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
 | [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
 | [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
@@ -77,7 +86,8 @@ Loses confirmed data, or is a serious security hole.
 | [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
-| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
+| [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
+| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
 
 ### Rank 2
 
@@ -97,12 +107,11 @@ A wrong answer.
 | [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
 | [mapped-load-is-torn](../twins.md) | list | **not reached** | none |
 | [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
-| [mount-helper-ignores-options](mount-helper-false-success.md) | list | **not reached** | none |
 | [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
+| preloaded-copy-is-stale-at-the-descriptor-limit | new | **not reached** | none |
 | [preloaded-private-name](preloaded-create-fails-after-effect.md) | list | **not reached** | none |
 | [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
-| [scan-misses-renamed-name](../scan.md) | list | **not reached** | none |
 | [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
@@ -113,7 +122,8 @@ A wrong answer.
 | [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
 | [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
-| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **not reached**; a part is fixed | yes |
+| unclosed-flock-leaves-stores-behind | new | **not reached** | none |
+| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
 | [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
@@ -125,6 +135,7 @@ A wrong answer.
 | [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |  |
 | [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |  |
 | [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
+| [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
@@ -136,12 +147,15 @@ A wrong answer.
 | [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |  |
 | [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
 | [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |  |
+| [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed; its page names a case that is left |  |
 | [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
+| [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
 | [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
 | [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
+| [undelete-of-a-remade-tree-goes-by-clocks](undelete-of-a-remade-tree-goes-by-clocks.md) | new | fixed; from level 5 on |  |
 | [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
 | [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |  |
@@ -160,23 +174,24 @@ A crash, a hang, or a stall beyond a promise.
 | [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| exec-hangs-the-mount | new | **not reached** | none |
+| gateway-never-commits-a-file-again | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
-| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | **not reached** | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
-| [missed-move-waits-for-ever](../fault-runs.md) | list | **not reached** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
 | [outage-limits-overrun](long-writes-give-up-in-turn.md) | list | **not reached** | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
-| [read-starved-by-commits](torn-read-across-segments.md) | list | **not reached** | none |
+| [read-starved-by-commits](read-starved-by-commits.md) | list | **not reached** | yes |
 | [reads-wait-for-lost-map](../../testing/README.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [repeated-pauses-slow-failover](../leads.md) | list | **not reached** | none |
-| [restarted-object-servers-lack-detour](../leads.md) | list | **not reached** | none |
-| [seat-on-full-server](replacement-fills-the-disks.md) | list | **not reached** | none |
+| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
+| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | **not reached** | yes |
+| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | **not reached** | none |
+| [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | **not reached** | yes |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
@@ -184,6 +199,7 @@ A crash, a hang, or a stall beyond a promise.
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | none |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
+| uploaded-program-stays-busy | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
@@ -192,14 +208,18 @@ A crash, a hang, or a stall beyond a promise.
 | [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
+| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed; its page names a case that is left |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
 | [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
-| [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed; its page names a case that is left |  |
+| [missed-move-waits-for-ever](missed-move-waits-for-ever.md) | list | fixed |  |
+| [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |  |
 | [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
 | [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
+| [retired-holder](retired-holder.md) | new | fixed |  |
+| [seat-on-full-server](seat-on-full-server.md) | list | fixed |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
@@ -213,14 +233,11 @@ A wrong error, or another broken promise.
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
-| [census-reaps-held-file](census-misses-a-new-session.md) | list | **not reached** | none |
-| copied-cluster-shares-marks | list | **not reached** | none |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
 | [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
-| [healthy-misses-a-copy](../corner-cases.md) | list | **not reached** | none |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
@@ -234,36 +251,29 @@ A wrong error, or another broken promise.
 | [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
 | [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
 | [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
-| [marks-false-alarm](../host-marks.md) | list | **not reached** | none |
+| [marks-false-alarm](marks-false-alarm.md) | list | **given up** | none |
 | [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
 | [moved-directory-estale](moved-directory-parent.md) | list | **not reached** | none |
-| [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | **not reached** | none |
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
-| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
-| [purge-spares-hard-links](purge-spares-hard-links.md) | new | **not reached** | yes |
-| [quota-overshoot](paused-bystander-stalls-a-quota.md) | list | **not reached** | none |
+| preloaded-retry-fails-for-a-reported-loss | new | **not reached** | none |
+| [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | refused-start-fails-a-write | list | **not reached** | none |
-| remount-says-writable | list | **not reached** | none |
 | replaced-metadata-server-wakes | new | **not reached** | none |
-| [restart-forgets-kept-log](../catching-up.md) | list | **not reached** | none |
-| [rollback-panics-on-old-disk](../upgrades.md) | list | **not reached** | none |
-| [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | **not reached** | yes |
-| [seeds-catch-up-late](../rejoin.md) | list | **not reached** | none |
-| [setdirstripe-wrong-reason](../widening.md) | list | **not reached** | none |
+| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | **not reached** | yes |
+| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | **not reached** | none |
+| [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
-| [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | **not reached** | yes |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [sticky-bit-stale](stale-owner-and-acl.md) | list | **not reached** | none |
-| stopping-daemon-panics | list | **not reached** | none |
 | [store-over-fresh-write-gives-eio](../twins.md) | list | **not reached** | none |
 | [stores-refused](foreign-change-drops-every-page.md) | list | **not reached** | none |
 | [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
@@ -271,22 +281,40 @@ A wrong error, or another broken promise.
 | [unseen-write-eagain](append-by-flag.md) | list | **not reached** | none |
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
+| [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
+| [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
 | [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |  |
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
+| [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
+| [killed-purge](killed-purge.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
+| [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed; its page names a case that is left |  |
+| [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
+| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
 | [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
+| [purge-spares-hard-links](purge-spares-hard-links.md) | new | fixed; from level 5 on |  |
+| [record-says-removed-files-stay](record-says-removed-files-stay.md) | new | fixed |  |
+| [remount-says-writable](remount-says-writable.md) | list | fixed |  |
+| [restart-forgets-kept-log](restart-forgets-kept-log.md) | list | fixed |  |
 | [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
+| [rm-ignores-a-slash](rm-ignores-a-slash.md) | new | fixed |  |
 | [rotten-holders-keep-each-other-trying](rotten-holders-keep-each-other-trying.md) | new | fixed |  |
+| [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | fixed |  |
+| [scans-run-out-of-memory](scans-run-out-of-memory.md) | new | fixed |  |
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
 | [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
-| [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed; `SIGKILL` is left |  |
+| [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |  |
+| [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |  |
+| [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed |  |
+| [stopping-daemon-panics](stopping-daemon-panics.md) | list | fixed |  |
+| [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |  |
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
 
