@@ -1,14 +1,13 @@
 # An open that may create emptied a file that had been renamed away
 
-Rank 1. Breaks P2, P4, P13. Fixed for regular files.
+Rank 1. Breaks P2, P4, P13. Fixed.
 
 **How it showed.** An independent tester of the clients (a model) rewrote a file through a symlink from one Shoal mount into another, and got `ESTALE`. Another node then renamed the file. Seconds later the same thread's `open(O_CREAT | O_TRUNC)` of the old name emptied the renamed file: 5 of 5 times, with no fault. On one mount, a rename of the directory during the first open did the same in 47 of 600 tries.
 
 **Cause.** To save a request, the mount [took such a name for absent](../real-programs.md#guesses). If the create then met a file, the daemon noted that file, and had the kernel walk again. If that walk ended early, the note outlived its call, and answered a later lookup.
 The kernel walks again only once for all file systems on a path, so two wrong guesses gave `ESTALE`.
 
-**Fix.** The guess is gone: the name is looked up. No note ever holds a regular file. A note of a symlink or a special file, which only a race makes, is dropped when a lookup ends the walk.
-To drop those notes too would bring back [`ESTALE` for one open in a hundred](create-meets-symlink.md) in that race. So by reading a case is left: a create races with a new symlink, the kernel itself refuses the second walk, as after a racing `chmod`, and the thread's next call repeats the open after the symlink has gone. That open follows the old symlink. Nobody has staged it.
+**Fix.** The guess is gone: the name is looked up. The note is gone too, at first for regular files, and [then for symlinks](create-follows-a-removed-symlink.md).
 
 **Test.** `a_create_through_a_symlink_into_another_mount_succeeds_and_spares_what_was_renamed_away`, which failed without the fix. `only_the_first_of_a_directorys_new_files_is_looked_up` tested the guess, and went with it.
 

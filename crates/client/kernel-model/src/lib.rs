@@ -256,7 +256,7 @@ impl ModelMount {
             if let Some(rights) = rights
                 && dir.child(&name).is_some()
             {
-                call.kernel.task(|it| it.purpose = Purpose::Recheck(rights));
+                call.kernel.task(|it| it.purpose = Purpose::Open(rights));
                 if let Some(found) = call.find(&dir, &name).await? {
                     return open_existing(call, found, flags).await;
                 }
@@ -265,7 +265,7 @@ impl ModelMount {
             // No shortcut leaves this check out, as it tells the daemon that a create will follow.
             call.kernel.getattr(&dir, Purpose::Step).await?;
             if dir.child(&name).is_none() {
-                let purpose = rights.map_or(Purpose::ExclusiveCreate, Purpose::Create);
+                let purpose = rights.map_or(Purpose::ExclusiveCreate, Purpose::Open);
                 call.kernel.task(|it| it.purpose = purpose);
             }
             if let Some(found) = call.find(&dir, &name).await? {

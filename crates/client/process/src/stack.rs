@@ -65,11 +65,7 @@ pub fn purpose(thread: u32) -> Option<Purpose> {
         false if shows(" fuse_") && (shows("_sys_open") || shows("_sys_creat")) => {
             Some(match syscall::intent(thread)? {
                 Some(Intent::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
-                Some(Intent::Create(it)) if shows(" fuse_atomic_open") => Purpose::Create(it),
-                Some(Intent::Create(it)) if shows(" fuse_dentry_revalidate") => {
-                    Purpose::Recheck(it)
-                }
-                Some(Intent::Open(it)) => Purpose::Open(it),
+                Some(Intent::Open(it) | Intent::Create(it)) => Purpose::Open(it),
                 _ => Purpose::Stat,
             })
         }

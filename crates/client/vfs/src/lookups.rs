@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use shoal_proto::{Attr, Entry, Errno, FileId, Name};
+use shoal_proto::{Entry, Errno, FileId, Name};
 use tokio::time::Instant;
 
 use crate::types::Ino;
@@ -32,9 +32,6 @@ pub enum Retry {
     Moved,
     /// The directory of this name was not the one that the kernel was about to take for removed.
     Displace(Name),
-    /// A create found this in its way, which the kernel can be told only by a lookup. Never a regular file: nothing
-    /// proves that a lookup is of the same call, and a later call would write to a file that has lost the name.
-    Create(FileId, Name, Box<Attr>),
     Link(Box<Relink>),
 }
 

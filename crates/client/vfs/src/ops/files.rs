@@ -15,7 +15,6 @@ use tokio::time::{Instant, timeout};
 
 use super::locks;
 use crate::fence::Fence;
-use crate::lookups::Retry;
 use crate::open::{Half, OpenFile, Opening};
 use crate::ports::Activity;
 use crate::request::Request;
@@ -242,12 +241,10 @@ impl Files {
                 }
                 opened => return opened,
             };
-            if let Some(met) = met {
-                // The kernel makes no third try, so only a later call would be shown what this one has met.
-                if request.lookups.is_second_try() {
-                    return Err(Errno::Stale);
-                }
-                return Err(request.retry(Retry::Create(dir, name.clone(), met.into())));
+            // Only a lookup can show it to the kernel. Nothing is kept for that lookup, which may be a later call's.
+            if met.is_some() {
+                self.sb.lookups.retry_once(request.thread.id, &request.lookups)?;
+                return Err(Errno::Stale);
             }
         }
     }

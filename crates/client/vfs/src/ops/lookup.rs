@@ -35,7 +35,7 @@ pub(super) async fn lookup(
         Some(_) => request.caller = Caller::root(),
         None => {}
     }
-    let shown = find_and_show(sb, &mut request, &dentry).await;
+    let shown = find_and_show(sb, &request, &dentry).await;
     let found = shown.ok().map(|(entry, reply)| Found { entry, ino: reply.stat.ino });
     if let (Some(Retry::Link(relink)), Some(Found { entry, .. })) =
         (&mut request.lookups.retry, found)
@@ -47,12 +47,6 @@ pub(super) async fn lookup(
             false => relink.names.clear(),
         }
     }
-    // The second try of a create has ended short of its name.
-    if found.is_none_or(|it| !matches!(it.entry.kind, Kind::Directory | Kind::Symlink))
-        && !is_met(&request, dir, name)
-    {
-        request.lookups.retry.take_if(|it| matches!(it, Retry::Create(..)));
-    }
     request.lookups.extend(dir, name, found);
     request.pass_on();
     shown.map(|(_, reply)| reply)
@@ -60,7 +54,7 @@ pub(super) async fn lookup(
 
 async fn find_and_show(
     sb: &Superblock,
-    request: &mut Request<'_>,
+    request: &Request<'_>,
     dentry: &Dentry,
 ) -> Result<(Entry, InodeReply), Errno> {
     loop {
@@ -83,46 +77,27 @@ async fn find_and_show(
 /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
 async fn find(
     sb: &Superblock,
-    request: &mut Request<'_>,
+    request: &Request<'_>,
     dir: FileId,
     name: &Name,
 ) -> Result<Walked, Errno> {
-    let is_met = is_met(request, dir, name);
-    let purpose = match sb.client.is_walk_cached(dir, name) && !is_met {
+    let purpose = match sb.client.is_walk_cached(dir, name) {
         true => Purpose::Stat,
         false => request.purpose().await,
     };
-    match purpose {
-        Purpose::ExclusiveCreate if may_add(sb, request, dir).await => return Err(Errno::NotFound),
-        // The kernel then asks once more, and that is known to be the last time.
-        Purpose::Recheck(_) if is_met => return Err(Errno::NotFound),
-        _ => {}
-    }
     let rights = match purpose {
-        Purpose::Open(it) | Purpose::Create(it) | Purpose::Recheck(it) => Some(it),
+        Purpose::ExclusiveCreate if may_add(sb, request, dir).await => return Err(Errno::NotFound),
+        Purpose::Open(rights) => Some(rights),
         _ => None,
     };
-    let (met, caller) = (request.lookups.retry.take_if(|_| is_met), &request.caller);
-    if met.is_some() {
-        request.lookups.retry = Some(Retry::Plain);
-    }
-    match (sb.client.walk(caller, dir, name, rights).await, met) {
-        (Err(Errno::NotFound), Some(Retry::Create(.., met)))
-            if matches!(purpose, Purpose::Create(_)) =>
-        {
-            Ok((met.entry(), Some(*met)))
-        }
-        (Ok((_, None)), _) if request.lookups.is_second_try() => {
+    let caller = &request.caller;
+    match sb.client.walk(caller, dir, name, rights).await {
+        Ok((_, None)) if request.lookups.is_second_try() => {
             let attr = Box::pin(sb.client.stat_at(caller, dir, name)).await?;
             Ok((attr.entry(), Some(attr)))
         }
-        (found, _) => found,
+        found => found,
     }
-}
-
-/// Whether a create has sent the kernel back to look up this very name.
-fn is_met(request: &Request<'_>, dir: FileId, name: &Name) -> bool {
-    matches!(&request.lookups.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name))
 }
 
 /// Whether the kernel will send a create if this lookup is answered "absent". It shows that answer to nobody, and

@@ -188,10 +188,6 @@ pub enum Purpose {
     Open(Rights),
     /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
     ExclusiveCreate,
-    /// The same without `O_EXCL`.
-    Create(Rights),
-    /// In such an `open`, a lookup of a name that the kernel has cached.
-    Recheck(Rights),
 }
 
 /// What a thread may be seen to do in the kernel.

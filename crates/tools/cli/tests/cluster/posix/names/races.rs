@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Barrier, RwLock, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use std::time::Duration;
 use nix::fcntl::OFlag;
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
-use shoal_testkit::{chmod, cluster, known_bug};
+use shoal_testkit::{chmod, cluster};
 
 use super::{beside_rivals, exchange};
 use crate::posix::Daemon;
@@ -47,7 +46,8 @@ fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
     let move_away = |root: &Path, new: &str| {
         let (new, job) = (root.join("done").join(new), root.join("job"));
         fs::create_dir(&new).unwrap();
-        while exchange(&new, &job).is_err() {
+        while let Err(error) = exchange(&new, &job) {
+            assert!(matches!(error, nix::Error::ENOENT | nix::Error::ESTALE), "{error}");
             let _made_by_another = fs::create_dir(&job);
         }
     };
@@ -107,29 +107,9 @@ fn a_create_follows_no_symlink_that_an_earlier_call_of_its_thread_has_met() {
     });
 }
 
+/// That error is the open bug `create-meets-symlink`, which a story stages.
 #[test]
-fn an_open_that_may_create_succeeds_while_others_make_its_name_and_their_target_symlinks() {
-    let cluster = cluster!(mounts: 4);
-    known_bug::always("create-meets-symlink", || {
-        let (name, stale) = (cluster.mount(0).join("name"), AtomicUsize::new(0));
-        beside_rivals(&cluster, make_and_remove_chain, || {
-            // About one open in a hundred loses both races.
-            for _ in (0..50_000).take_while(|&turn| turn < 500 || stale.load(Relaxed) == 0) {
-                if let Err(error) = File::options().append(true).create(true).open(&name) {
-                    assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
-                    stale.fetch_add(1, Relaxed);
-                }
-            }
-        });
-        match stale.into_inner() {
-            0 => Ok(()),
-            stale => Err(format!("{stale} opens gave ESTALE")),
-        }
-    });
-}
-
-#[test]
-fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo() {
+fn a_create_gives_no_error_but_estale_while_others_make_its_name_a_symlink_or_a_fifo() {
     let cluster = cluster!(mounts: 4);
     fs::write(cluster.mount(0).join("target"), "").unwrap();
     let come_and_go = |root: &Path, _: &str| {
@@ -143,7 +123,9 @@ fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fi
     beside_rivals(&cluster, come_and_go, || {
         let name = cluster.mount(0).join("name");
         for _ in 0..2000 {
-            File::options().read(true).append(true).create(true).open(&name).unwrap();
+            if let Err(error) = File::options().read(true).append(true).create(true).open(&name) {
+                assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+            }
         }
     });
 }
