@@ -426,6 +426,9 @@ async fn open_existing(
     if flags & libc::O_EXCL != 0 {
         return Err(Errno::Exists);
     }
+    if inode.kind == Kind::Symlink && flags & libc::O_NOFOLLOW != 0 {
+        return Err(Errno::Loop);
+    }
     call.check(&inode).await?;
     let sent = flags & !(libc::O_CREAT | libc::O_TRUNC);
     let handle = Box::pin(call.vfs.files.open(call.kernel.thread, inode.ino, sent)).await?.handle;

@@ -106,3 +106,40 @@ fn a_file_whose_other_name_its_own_mount_removes_can_be_linked() {
         });
     });
 }
+
+#[test]
+fn an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink() {
+    let stale = Cell::new(0);
+    tell(|stage| {
+        let is_over = Rc::new(Cell::new(false));
+        let ends = is_over.clone();
+        let rival = stage.nodes[1].user.begin(async move |client| {
+            let root = shoal_proto::Caller::root();
+            let come_and_go = async || {
+                while !is_over.get() {
+                    let _taken = client.paths(&root).symlink("target", "/name").await;
+                    let _gone = client.paths(&root).unlink("/name").await;
+                }
+            };
+            tokio::join!(come_and_go(), come_and_go(), come_and_go());
+        });
+        let refusals = stage.run(async |mount| {
+            let (flags, mut refusals) = (libc::O_CREAT | libc::O_WRONLY | libc::O_NOFOLLOW, 0);
+            for _ in 0..150 {
+                match mount.open("name", flags, 0o644).await {
+                    Ok(file) => mount.close(file).await.unwrap(),
+                    Err(Errno::Stale) => refusals += 1,
+                    Err(errno) => assert_eq!(errno, Errno::Loop),
+                }
+            }
+            refusals
+        });
+        ends.set(true);
+        stage.finish(rival);
+        stale.set(stale.get() + refusals);
+    });
+    shoal_testkit::known_bug::always("create-meets-symlink", || match stale.get() {
+        0 => Ok(()),
+        stale => Err(format!("{stale} opens gave ESTALE")),
+    });
+}

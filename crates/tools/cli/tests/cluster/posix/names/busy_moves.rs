@@ -19,6 +19,15 @@ use crate::posix::Daemon;
 
 const RANKS: usize = 20;
 
+/// Stops the ranks when it is dropped, so also when an assertion fails.
+struct Ending<'a>(&'a AtomicBool);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 /// Each rank does `chore` over and over, given the first mount's root, its own number and the turn's.
 fn follow_moves_beside(chore: fn(&Path, usize, usize)) {
     let cluster = cluster!(mounts: 2);
@@ -37,6 +46,7 @@ fn follow_moves_beside(chore: fn(&Path, usize, usize)) {
                 turns.for_each(|turn| chore(here, rank, turn));
             });
         }
+        let _ends = Ending(is_over);
         all_at_work.wait();
         // Until the queue has formed.
         (0..3).for_each(|turn| chore(here, RANKS, turn));
@@ -44,7 +54,6 @@ fn follow_moves_beside(chore: fn(&Path, usize, usize)) {
             fs::rename(there.join("runs").join(name), there.join("done").join(name))?;
             fs::metadata(path_of(held).join("../marker")).map(drop)
         });
-        is_over.store(true, Relaxed);
         followed.unwrap();
     });
 }
@@ -149,6 +158,7 @@ fn rename_behind_a_queue(
                 }
             });
         }
+        let ends = Ending(is_over);
         all_at_work.wait();
         let has_begun = || fs::read_dir(there.join("runs")).unwrap().count() > 5;
         eventually("the queue has formed", Duration::from_secs(60), has_begun);
@@ -157,8 +167,7 @@ fn rename_behind_a_queue(
         let renamed = fs::rename(there.join("runs/job"), there.join("done/job"));
         let told = renamed.and_then(|()| fs::read_link(&link));
         let took = began.elapsed();
-        is_over.store(true, Relaxed);
-        drop(brakes);
+        drop((ends, brakes));
         (told, took)
     });
     (told.unwrap(), took)
