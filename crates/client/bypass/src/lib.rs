@@ -101,8 +101,8 @@ pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Opti
 /// What the kernel may leave undone of a `syncfs(2)` of `descriptor`, or with none of a `sync(2)`.
 pub fn sync(descriptor: Option<BorrowedFd>) -> Outcome<()> {
     let Some(descriptor) = descriptor else {
-        for mount in shoal_mounts::mounts().unwrap_or_default() {
-            let _nobody_to_tell = getxattr(mount.mountpoint, SYNC_XATTR, &mut [0; 0]);
+        for mount in places::read_mounts() {
+            let _nobody_to_tell = getxattr(&mount.mountpoint, SYNC_XATTR, &mut [0; 0]);
         }
         return Ok(());
     };
@@ -120,9 +120,10 @@ pub fn is_regular_file(descriptor: c_int) -> bool {
     found.is_some_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
 }
 
-/// Before a call that goes by the kernel's size and pages. A `stat` brings both up to date.
+/// Before a call that goes by the kernel's size and pages. A `stat` brings both up to date. It is made on any file
+/// system, as a process that is out of descriptors cannot read its table of mounts.
 pub fn catch_up(descriptor: c_int) {
-    if is_regular_file(descriptor) {
+    if descriptor >= 0 {
         // SAFETY: it is only asked about, which fails if it is not open.
         let _left_to_the_call = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
     }

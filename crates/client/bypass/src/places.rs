@@ -134,24 +134,34 @@ pub fn second() -> i64 {
 }
 
 /// The Shoal mounts as of a second ago at most.
-///
-/// It takes no lock, which a `fork` could leave held for ever. The price is that a table is never
-/// freed, once a mount or an unmount has replaced it.
 fn mounts() -> &'static [Mounted] {
-    static TABLE: AtomicPtr<Vec<Mounted>> = AtomicPtr::new(ptr::null_mut());
     static READ_IN: AtomicI64 = AtomicI64::new(-1);
 
-    // SAFETY: only leaked boxes are stored.
-    let known = unsafe { TABLE.load(Acquire).as_ref() };
     let now = second();
-    if let Some(known) = known.filter(|_| READ_IN.load(Relaxed) == now) {
+    if let Some(known) = last_mounts().filter(|_| READ_IN.load(Relaxed) == now) {
         return known;
     }
     READ_IN.store(now, Relaxed);
-    let read = shoal_mounts::mounts().unwrap_or_default();
-    known.filter(|known| **known == read).unwrap_or_else(|| {
-        let table = &*Box::leak(Box::new(read));
-        TABLE.store(ptr::from_ref(table).cast_mut(), Release);
-        table
-    })
+    read_mounts()
+}
+
+/// It takes no lock, which a `fork` could leave held for ever. The price is that a table is never
+/// freed, once a mount or an unmount has replaced it.
+static TABLE: AtomicPtr<Vec<Mounted>> = AtomicPtr::new(ptr::null_mut());
+
+fn last_mounts() -> Option<&'static [Mounted]> {
+    // SAFETY: only leaked boxes are stored.
+    unsafe { TABLE.load(Acquire).as_ref() }.map(Vec::as_slice)
+}
+
+/// A process that cannot read them, as when it is out of descriptors, still has those that it last read.
+pub fn read_mounts() -> &'static [Mounted] {
+    let read = match (shoal_mounts::mounts(), last_mounts()) {
+        (Err(_), Some(known)) => return known,
+        (Ok(read), Some(known)) if read == known => return known,
+        (read, _) => read.unwrap_or_default(),
+    };
+    let table = &*Box::leak(Box::new(read));
+    TABLE.store(ptr::from_ref(table).cast_mut(), Release);
+    table
 }

@@ -324,3 +324,10 @@ fn sendfile_and_its_like_reach_what_another_mount_has_appended() {
     let program = compile(&cluster, "cc", "sent.c");
     run(preloaded().command(program).args([cluster.mount(0), cluster.mount(1)]));
 }
+
+#[test]
+fn sendfile_reaches_what_another_mount_has_appended_though_no_descriptor_is_free() {
+    let cluster = cluster!(mounts: 2);
+    let program = compile(&cluster, "cc", "sent_at_limit.c");
+    run(preloaded().command(program).args([0, 1].map(|it| cluster.mount(it).join("file"))));
+}
