@@ -167,6 +167,8 @@ impl Planner<'_> {
         if let Expiry::Rehearse { .. } = expiry {
             require(self.glance(file)?.is_none_or(|it| !it.is_immutable), Errno::NotPermitted)?;
         }
+        // A rival's removal moves the change time too, which must not pass for a use.
+        self.here(Step::Expect(Probe::Name(dir, name.clone()), Fact::Name(place.entry)))?;
         self.steps.push(match expiry {
             Expiry::Watch => (file.shard(), Step::Watch(file)),
             Expiry::Rehearse { since } | Expiry::Remove { since } => {

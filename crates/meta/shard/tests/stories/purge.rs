@@ -157,3 +157,14 @@ fn the_removal_of_one_name_spares_no_other_unless_the_file_has_changed_since() {
         });
     }
 }
+
+#[test]
+fn the_later_of_two_purges_finds_the_name_gone_and_not_in_use() {
+    wherever_the_file_is(|world, file| {
+        let since = world.view(file.shard()).attr(file).unwrap().changed + READER_GRACE / 2;
+        world.pass(READER_GRACE);
+        let calls = [(); 2].map(|()| world.begin(expire(Expiry::Remove { since })));
+        let outcomes = calls.map(|call| world.finish(&call).0.map(drop));
+        assert_eq!(outcomes, [Ok(()), Err(Errno::NotFound.into())]);
+    });
+}
