@@ -92,13 +92,27 @@ impl Cluster {
             _ if !self.map.level.admits(release.levels) => {
                 Err(Refusal::OtherLevel(self.map.level.target))
             }
-            Some(node) if node.name == profile.name && node.role == profile.role => Ok(()),
+            Some(node)
+                if node.role == profile.role
+                    && (node.name == profile.name
+                        || node.name == displaced(&profile.name, *id)) =>
+            {
+                Ok(())
+            }
             None if profile.role == Role::Manager && !self.lacks_managers() => {
                 Err(Refusal::IsManager)
             }
-            None if !self.forgotten.contains(id) && self.find(&profile.name).is_none() => Ok(()),
+            None if !self.forgotten.contains(id) && self.may_take_name(profile) => Ok(()),
             _ => Err(Refusal::Impostor),
         }
+    }
+
+    /// A backup may give a name to a server that has been removed since, and whose successor holds the data.
+    fn may_take_name(&self, profile: &Profile) -> bool {
+        let is_just_restored = self.restore.is_some_and(|restore| !restore.is_collecting);
+        self.find(&profile.name).map(|id| &self.map.nodes[&id]).is_none_or(|bearer| {
+            is_just_restored && !bearer.up && [bearer.role, profile.role] == [Role::Object; 2]
+        })
     }
 
     /// Whether the managers are too few to survive as many losses as the shards do.
@@ -140,6 +154,10 @@ impl Cluster {
         if let Some(known) = self.map.nodes.get(&id) {
             (node.draining, node.in_maintenance) = (known.draining, known.in_maintenance);
             self.has_had_domains &= role != Role::Meta || known.domain == node.domain;
+            node.name.clone_from(&known.name);
+        } else if let Some(old) = self.find(&node.name) {
+            let bearer = self.map_mut().nodes.get_mut(&old).expect("it was just found");
+            bearer.name = displaced(&node.name, old);
         }
         self.map_mut().nodes.insert(id, node);
     }
@@ -291,6 +309,11 @@ impl Cluster {
     pub fn find(&self, name: &str) -> Option<NodeId> {
         self.map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
     }
+}
+
+/// What the map calls a server whose name another has taken after a restore.
+fn displaced(name: &str, id: NodeId) -> String {
+    format!("{name}.id{}", id.0)
 }
 
 #[test]

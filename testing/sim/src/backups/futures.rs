@@ -205,7 +205,8 @@ fn a_server_that_has_reused_a_name_since_the_backup_is_admitted_after_the_restor
         let dir = tempfile::tempdir().unwrap();
         add(cluster, Role::Object, 1);
         let backup = back_up(cluster, &dir, "backup");
-        remove(cluster, cluster.hosts_of(Some(Role::Object))[0]);
+        let old = cluster.hosts_of(Some(Role::Object))[0];
+        remove(cluster, old);
         let host = cluster.world.add_host("object0".into());
         cluster
             .servers
@@ -214,10 +215,13 @@ fn a_server_that_has_reused_a_name_since_the_backup_is_admitted_after_the_restor
         cluster.world.run_for(10_000);
         restore(cluster, |_| &backup);
         cluster.world.run_for(30_000);
-        let is_admitted = status(cluster).servers.iter().any(|it| it.id == NodeId(host.0 as u32));
-        shoal_testkit::known_bug::always("reused-names-are-refused-after-restore", || {
-            is_admitted.then_some(()).ok_or("the managers do not list it".into())
-        });
+        let servers = status(cluster).servers;
+        let seen = |host: Host| {
+            let node = &servers.iter().find(|it| it.id == NodeId(host.0 as u32))?.node;
+            Some((node.name.clone(), node.up))
+        };
+        assert_eq!(seen(host), Some(("object0".into(), true)));
+        assert_eq!(seen(old), Some((format!("object0.id{}", old.0), false)));
     });
 }
 
