@@ -167,8 +167,10 @@ impl Planner<'_> {
         if let Expiry::Rehearse { .. } = expiry {
             require(self.glance(file)?.is_none_or(|it| !it.is_immutable), Errno::NotPermitted)?;
         }
-        // A rival's removal moves the change time too, which must not pass for a use.
-        self.here(Step::Expect(Probe::Name(dir, name.clone()), Fact::Name(place.entry)))?;
+        // The name is checked first. A rival's removal moves the change time too, and must not pass for a use.
+        if let Expiry::Remove { .. } = expiry {
+            self.bind(&place, None);
+        }
         self.steps.push(match expiry {
             Expiry::Watch => (file.shard(), Step::Watch(file)),
             Expiry::Rehearse { since } | Expiry::Remove { since } => {
@@ -181,7 +183,6 @@ impl Planner<'_> {
             if self.setting.level >= Level::FIVE {
                 self.steps.push((file.shard(), Step::Purged { file, since }));
             }
-            self.bind(&place, None);
         }
         Ok(Outcome::Done)
     }
