@@ -124,17 +124,21 @@ impl Intruder {
     fn unlinks(&self, path: &str) -> bool {
         let (dir, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (dir, names) = (dir.as_bytes(), name.as_bytes());
-        let request = codec::encode(&Request::Remove { dir, names, how: Removal::Unlink });
+        let ask = |how| {
+            let request = codec::encode(&Request::Remove { dir, names, how });
+            net::send(&self.0, &request, SendFlags::NOSIGNAL).ok()?;
+            self.receive::<Reply>()
+        };
+        let is_done = |reply| matches!(reply, Some(Reply::Removed(it)) if it == [Some(Ok(()))]);
         let carry_out = || {
             let name = format!("{REMOVE_XATTR}{}", private_name(&self.2));
             codec::decode(&xattr::get_deref(&self.1, name).ok()??).ok()
         };
-        net::send(&self.0, &request, SendFlags::NOSIGNAL).is_ok()
-            && self
-                .receive::<Reply>()
-                .inspect(|it| assert!(matches!(it, Reply::Declined)))
-                .is_some()
-            && matches!(carry_out(), Some(Reply::Removed(it)) if it == [Some(Ok(()))])
+        // A purge's request has no second step, so only the socket's own checks can refuse it.
+        let may_purge = is_done(ask(Removal::Expire(shoal_proto::meta::Expiry::Watch)));
+        assert!(matches!(ask(Removal::Unlink), None | Some(Reply::Declined)));
+        assert_eq!(is_done(carry_out()), may_purge);
+        may_purge
     }
 }
 
