@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shoal_proto::group::Group;
 use shoal_proto::level::Level;
-use shoal_proto::map::ClusterMap;
+use shoal_proto::map::{ClusterMap, Node};
 use shoal_proto::pool::{PoolName, Pools};
 use shoal_proto::spread::{ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
 use shoal_proto::{HashMap, NodeId};
@@ -35,7 +35,14 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             true => room::drain_shortfall(map, &map.groups, pool, reports),
             false => 0,
         };
-        if shortfall > 0 {
+        let is_silent = |&(id, node): &(NodeId, &Node)| {
+            node.stays() && map.groups.pool_of_server(id) == pool && !reports.contains_key(&id)
+        };
+        if shortfall > 0
+            && let Some((_, silent)) = object_servers(map).find(is_silent)
+        {
+            say(&format!("is not being drained until {} has reported its room", silent.name));
+        } else if shortfall > 0 {
             say(&format!(
                 "is not being drained, as the other disks lack {} MiB for that; delete files, or \
                  add an object server",

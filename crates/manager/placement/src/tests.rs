@@ -413,6 +413,16 @@ fn drains_in_a_row_narrow_no_further_than_the_data_fits() {
 }
 
 #[test]
+fn a_drain_that_waits_for_a_silent_server_does_not_ask_to_delete_files() {
+    let mut cluster = Cluster::new(6, 6);
+    cluster.fill(1);
+    cluster.reports.remove(&NodeId(3));
+    cluster.node(0).draining = true;
+    let problems = cluster.problems().concat();
+    assert!(problems.contains("until object3 has") && !problems.contains("delete"), "{problems}");
+}
+
+#[test]
 fn a_drain_does_not_count_on_more_of_a_large_disk_than_one_fragment_of_each_object() {
     let mut cluster = Cluster::new(5, 5);
     cluster.add(5, 5, 10 * DISK);
