@@ -463,8 +463,8 @@ impl Filesystem for Requests {
         by: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let thread = request.pid();
-        serve!(self.names, reply, |vfs| vfs.files.flush(thread, Handle(handle.0), by.0).await);
+        let closer = (request.pid(), request.uid().unwrap_or(u32::MAX));
+        serve!(self.names, reply, |vfs| vfs.files.flush(closer, Handle(handle.0), by.0).await);
     }
 
     fn release(

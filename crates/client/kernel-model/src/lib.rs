@@ -349,7 +349,7 @@ impl ModelMount {
     }
 
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {
-        let flushed = self.node.vfs.files.flush(0, file.handle, 0).await;
+        let flushed = self.node.vfs.files.flush((0, 0), file.handle, 0).await;
         let _unheard = self.node.vfs.files.release(file.handle).await;
         flushed
     }

@@ -119,11 +119,17 @@ impl Processes for Procfs {
     }
 
     fn waits_in(&self, thread: u32, activity: Activity) -> BoxFuture<'_, bool> {
-        // A stack is cut short if its thread gets a processor during the look.
-        let look = move || stack::is_in(thread, activity);
-        Box::pin(stack::once_asleep(move || {
-            look().zip(look()).map(|(first, second)| first || second)
-        }))
+        Box::pin(stack::waits_in(thread, activity))
+    }
+
+    fn waits_in_close(&self, uid: u32, thread: u32) -> BoxFuture<'_, bool> {
+        // On some kernels an `execve` flushes under the lock that a look at its stack waits for.
+        const PATIENCE: Duration = Duration::from_millis(250);
+        let runtime = tokio::runtime::Handle::current();
+        let look = move || Some(runtime.block_on(stack::waits_in(thread, Activity::Close)));
+        Box::pin(
+            async move { self.workers.unless_blocked(PATIENCE, uid, look).await == Some(true) },
+        )
     }
 
     fn locks_open_file(&self, thread: u32) -> BoxFuture<'_, bool> {

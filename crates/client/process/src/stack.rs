@@ -114,6 +114,12 @@ pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
     (!stack.is_empty()).then(|| functions.iter().any(|it| stack.contains(it)))
 }
 
+/// A stack is cut short if its thread gets a processor during the look, so this looks twice.
+pub(crate) async fn waits_in(thread: u32, activity: Activity) -> bool {
+    let look = || is_in(thread, activity);
+    once_asleep(|| look().zip(look()).map(|(first, second)| first || second)).await
+}
+
 /// Not one that still waits for the inode's lock, which is the thread's next.
 pub(crate) fn shows_direct_write(frames: &str) -> bool {
     frames.contains(" fuse_direct_io") && WRITE_FRAMES.iter().any(|it| frames.contains(it))

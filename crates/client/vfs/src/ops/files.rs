@@ -110,20 +110,22 @@ impl Files {
     }
 
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
-    pub async fn flush(&self, thread: u32, handle: Handle, process: u64) -> Result<(), Errno> {
+    pub async fn flush(
+        &self,
+        (thread, uid): (u32, u32),
+        handle: Handle,
+        process: u64,
+    ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
         let flushed = open.flush().await;
         let unlocked = locks::end_all_of(&self.sb, &open, process).await;
-        let has_failed = flushed.is_err() && open.file().is_writable();
-        let guards_stores = open.file().holds_lock() && self.sb.paged.may_be_dirty();
-        // An exit flushes too. Nobody hears its error, and it releases its mappings by itself.
-        if (has_failed || guards_stores)
-            && self.sb.processes.waits_in(thread, Activity::Close).await
-        {
+        if open.file().holds_lock() && self.sb.paged.may_be_dirty() {
             open.file().commit_guarded_files().await;
-            if has_failed {
-                return open.file().tell_by_close(flushed).await;
-            }
+        }
+        let has_failed = flushed.is_err() && open.file().is_writable();
+        // An exit and an `execve` flush too, and nobody hears their error.
+        if has_failed && self.sb.processes.waits_in_close(uid, thread).await {
+            return open.file().tell_by_close(flushed).await;
         }
         flushed.and(unlocked)
     }

@@ -52,6 +52,11 @@ pub trait Processes: Send + Sync {
         self.is_in(thread, activity)
     }
 
+    /// Whether `thread`, which waits for a flush, is surely in `close`. User `uid` pays for the look.
+    fn waits_in_close(&self, _uid: u32, thread: u32) -> BoxFuture<'_, bool> {
+        self.is_in(thread, Activity::Close)
+    }
+
     /// Whether `thread` waits in `F_OFD_SETLK` or `F_OFD_SETLKW`, which the kernel passes on just as it does
     /// `F_SETLK` and `F_SETLKW`.
     fn locks_open_file(&self, _thread: u32) -> BoxFuture<'_, bool> {

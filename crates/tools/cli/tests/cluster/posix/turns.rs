@@ -224,6 +224,30 @@ fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
 }
 
 #[test]
+fn a_lock_that_ends_without_a_close_passes_on_the_stores_of_another_file() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&here, [0; PAGE]).unwrap();
+    with_own_descriptors(|| {
+        let (reader, lock) = (File::open(&there).unwrap(), open(here.with_extension("lock")));
+        lock.lock().unwrap();
+        let writer = open(&here);
+        let mut stored = map_page(&writer, 0);
+        stored[0] = 1;
+        let mut replaced = lock.into();
+        rustix::io::dup2(File::open("/dev/null").unwrap(), &mut replaced).unwrap();
+        let next = open(there.with_extension("lock"));
+        next.lock().unwrap();
+        // SAFETY: nobody changes the file any more.
+        let loaded = unsafe { MmapOptions::new().len(PAGE).map(&reader) }.unwrap();
+        assert_eq!(load(&loaded), 1);
+    });
+}
+
+#[test]
 fn an_unlock_passes_on_the_stores_of_a_mapping_that_has_just_gone() {
     if !can_map_shared() {
         return;
