@@ -15,6 +15,6 @@ A write-only open asks no writer, and so takes any earlier writer for silent.
 **Tried in vain.** A first form had the leader remember evicted sessions in memory, and failed only a sync that had waited. It missed a sync that began after the eviction, and any failover.
 
 **Test.** `a_sync_fails_if_a_writer_that_it_waits_for_is_evicted`, `a_sync_fails_if_another_writer_was_evicted_since_the_open_whatever_came_between`. Against false alarms, `a_sync_tells_of_no_writer_that_has_saved_and_left` and `a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over`.
-The judges of the simulator and of `shoal-check` took any `EIO` on a sound client for a fault. They now accept it from a sync if another client that has used the same file was struck. Neither judge requires proof of an eviction. An independent tester (a model) found their first form looser still.
+The judges of the simulator and of `shoal-check` took any `EIO` on a sound client for a fault. They now accept it from a sync if another client made or wrote the same file and was then struck. Neither judge requires proof of an eviction. An independent tester (a model) found their first form looser still.
 
 **Cost,** by counting. No request. The shard cannot know whether a dead holder had anything unflushed, so the `EIO` also comes if that holder had synced and kept the file open.

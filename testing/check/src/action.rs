@@ -170,6 +170,33 @@ impl Action {
         )
     }
 
+    /// To write, which makes the file if there is none.
+    pub fn opens_shared_file(&self) -> bool {
+        matches!(self, Self::Shared { op: shoal_shared_file::Op::Open { writes: true }, .. })
+    }
+
+    /// Whether it may leave its client with a write lock on the file, which is what a shard counts as a writer.
+    pub fn writes(&self) -> bool {
+        use shoal_shared_file::Op::{Append, Punch, Truncate, Write};
+        match self {
+            Self::Save { .. } | Self::Append { .. } => true,
+            Self::Cells { call: Call::Open { creates, truncates }, .. } => *creates || *truncates,
+            Self::Shared { op, .. } => {
+                matches!(op, Write { .. } | Append { .. } | Punch { .. } | Truncate { .. })
+            }
+            Self::Cells { call, .. } => matches!(
+                call,
+                Call::Write { .. }
+                    | Call::WriteRun { .. }
+                    | Call::Append { .. }
+                    | Call::Punch { .. }
+                    | Call::Truncate { .. }
+                    | Call::Map { .. }
+            ),
+            _ => false,
+        }
+    }
+
     pub fn path(&self) -> &str {
         match self {
             Self::Name(op) => op.path(),

@@ -216,16 +216,19 @@ impl History {
     /// A killed client's session ends an eviction's time after the fault, and twice that if the managers are away.
     fn may_have_awaited_an_evicted_writer(&self, record: &Record) -> bool {
         let span = record.start - 2 * nanos(EVICTION_TIMEOUT)..self.given_up(record);
-        let is_struck_sharer = |other: &Record| {
+        let on_file = || self.records.iter().filter(|it| it.action.path() == record.action.path());
+        // A file's creator gets its write lock.
+        let made_by =
+            on_file().filter(|it| it.action.opens_shared_file()).map(Record::acknowledged).min();
+        let may_create = |it: &Record| it.action.opens_shared_file() && Some(it.start) <= made_by;
+        let is_lost_write = |other: &Record| {
+            let since_write = span.start.max(other.start)..span.end;
             other.client != record.client
                 && other.start < span.end
-                && other.action.path() == record.action.path()
-                && self
-                    .disturbances
-                    .iter()
-                    .any(|it| it.excuse == Excuse::Client(other.client) && it.meets(&span))
+                && (other.action.writes() || may_create(other))
+                && self.may_have_evicted(other.client, &since_write)
         };
-        record.action.syncs() && self.records.iter().any(is_struck_sharer)
+        record.action.syncs() && on_file().any(is_lost_write)
     }
 
     pub fn subjects(&self) -> Vec<(Topic, Subject<'_>)> {

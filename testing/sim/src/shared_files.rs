@@ -171,20 +171,25 @@ impl SharedFiles {
         }
     }
 
-    /// Whether another client has opened the file to write, and has then been killed or met the long outage.
+    /// Whether another client has made or written the file, and has then been killed or met the long outage.
     fn is_excused(&self, sync: &FailedSync, calls: &[Call], blows: &[Blow]) -> bool {
-        let is_rival =
-            |it: &&Call| it.op == Op::Open { writes: true } && it.client != sync.host.0 as u32;
-        calls.iter().filter(is_rival).any(|open| {
-            let opened = (open.start / MILLISECOND) as Millis;
+        let made_by = calls.iter().map(|it| it.end).min();
+        let takes_lock = |it: &Call| match it.op {
+            Op::Write { .. } | Op::Append { .. } | Op::Punch { .. } | Op::Truncate { .. } => true,
+            Op::Open { writes } => writes && Some(it.start) <= made_by,
+            Op::Close | Op::Sync | Op::Size | Op::Read { .. } => false,
+        };
+        let is_rival = |it: &&Call| takes_lock(it) && it.client != sync.host.0 as u32;
+        calls.iter().filter(is_rival).any(|write| {
+            let written = (write.start / MILLISECOND) as Millis;
             let kills = |it: &Blow| {
                 matches!(it.fault, Fault::Kill | Fault::PowerLoss)
-                    && it.victim.0 as u32 == open.client
-                    && (opened..sync.at).contains(&it.during.start)
+                    && it.victim.0 as u32 == write.client
+                    && (written..sync.at).contains(&it.during.start)
             };
             let outage = self.workload.long_outage.get();
             blows.iter().any(kills)
-                || outage.is_some_and(|(from, until)| opened <= until && from < sync.at)
+                || outage.is_some_and(|(from, until)| written <= until && from < sync.at)
         })
     }
 

@@ -109,6 +109,29 @@ fn no_fault_excuses_a_read_that_misses_a_synced_write() {
 }
 
 #[test]
+fn a_failed_sync_is_excused_only_by_a_client_that_wrote_and_was_then_struck() {
+    let (lost, late) = (Excuse::Client(1), [[Call::Size; 11].as_slice(), &[write(0, 5)]].concat());
+    for (before, excuse, after, is_wrong) in [
+        (write(0, 5), lost, &[][..], false),
+        (write(0, 5), Excuse::SilentClient(1), &[], true),
+        (Call::Size, lost, &[], true),
+        (Call::Size, lost, &late, true),
+    ] {
+        let mut tale = Tale::of(Topic::PlainReaders);
+        tale.call(0, CREATE);
+        tale.calls(1, &[OPEN, before]);
+        tale.strike(excuse);
+        tale.calls(1, after);
+        tale.call(0, Call::Sync).outcome.result = "EIO".into();
+        assert_eq!(
+            tale.story.broken().contains(&Promise::Available),
+            is_wrong,
+            "{before:?}, {after:?}"
+        );
+    }
+}
+
+#[test]
 fn a_client_reads_its_own_unsynced_write_unless_it_was_evicted() {
     for (excuse, is_wrong) in [(Excuse::SilentClient(0), true), (Excuse::Client(0), false)] {
         let mut tale = Tale::of(Topic::PlainReaders);
