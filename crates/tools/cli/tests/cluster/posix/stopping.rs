@@ -41,7 +41,7 @@ fn next_daemon(cluster: &TestCluster, options: &str) -> Child {
 }
 
 /// Keeps a file open out of the reach of the programs that start `meanwhile`, which would flush it.
-fn while_open(open: impl FnOnce() -> File + Send, meanwhile: impl FnOnce()) {
+pub fn while_open(open: impl FnOnce() -> File + Send, meanwhile: impl FnOnce()) {
     let ((opened, is_open), (done, is_done)) = (mpsc::channel(), mpsc::channel::<()>());
     std::thread::scope(|threads| {
         let hold = move || {
