@@ -1,6 +1,6 @@
 # An open that may create gave `ESTALE`
 
-Rank 3. Breaks P2, P24. Open.
+Rank 3. Breaks P2, P24. Partly fixed.
 
 **How it showed.** While other mounts kept making the name a symlink or a FIFO and removing it, 1% of the opens failed.
 
@@ -8,10 +8,13 @@ Rank 3. Breaks P2, P24. Open.
 once.
 
 **Tried in vain.** Release 0.4 noted what the create had met, and showed that to the second try's lookup if the name was absent by then. Later calls were shown such notes too, and [emptied files](create-follows-a-removed-symlink.md).
-Two narrower rules did not stop that, so the note is gone. An open that loses the race on both tries gives `ESTALE`, and has changed nothing.
+Two narrower rules did not stop that, so the note is gone. That brought this bug back, in 2 of 31,624 opens.
 
-A cure seems possible, and is not built. The answer to a lookup may be of any kind, so the daemon would make the file already in the second try's lookup, and keep it for the create that follows.
+**Fix.** A create that meets such a file tries again for 2 s before it sends the kernel back. So `ESTALE` takes two lost races, against files that each stay that long. The open has then changed nothing.
+
+A cure for the rest seems possible, and is not built. The answer to a lookup may be of any kind, so the daemon would make the file already in the second try's lookup, and keep it for the create that follows.
 It would first have to make the checks that the kernel makes between the two.
 
-**Test.** The simulator's `an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink` is an expected failure. It replaces one on real mounts, which had to win a race.
-`a_create_gives_no_error_but_estale_while_others_make_its_name_a_symlink_or_a_fifo` allowed no error while the note existed. `benchmarks/create-meets-symlink.py` measures the bug.
+**Test.** The simulator's `an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink`, which failed without the wait, and `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`. What is left has no expected failure.
+
+**Cost.** A create that loses a race with a lasting symlink takes 2 s, and holds up its node's other changes in that directory.

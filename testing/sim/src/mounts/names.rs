@@ -109,7 +109,6 @@ fn a_file_whose_other_name_its_own_mount_removes_can_be_linked() {
 
 #[test]
 fn an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink() {
-    let stale = Cell::new(0);
     tell(|stage| {
         let is_over = Rc::new(Cell::new(false));
         let ends = is_over.clone();
@@ -136,10 +135,6 @@ fn an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_sy
         });
         ends.set(true);
         stage.finish(rival);
-        stale.set(stale.get() + refusals);
-    });
-    shoal_testkit::known_bug::always("create-meets-symlink", || match stale.get() {
-        0 => Ok(()),
-        stale => Err(format!("{stale} opens gave ESTALE")),
+        assert_eq!(refusals, 0);
     });
 }

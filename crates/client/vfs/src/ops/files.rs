@@ -11,7 +11,7 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::NewNode;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
 use shoal_proto::{Caller, Errno, FileId, Kind, Rights};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::locks;
 use crate::fence::Fence;
@@ -25,6 +25,10 @@ use crate::{prefetch, replies, sticky};
 
 /// Beyond so many unsaved files, only the log names them.
 const MOST_NAMED: usize = 100;
+/// How long a create waits for a new symlink or special file to leave its name. The kernel walks again only once,
+/// which is too seldom for one that comes and goes.
+const OBSTACLE_PATIENCE: Duration = Duration::from_secs(2);
+const OBSTACLE_PAUSE: Duration = Duration::from_millis(1);
 /// `O_LARGEFILE` as the kernel has it. In the C library of a 64-bit program it is zero.
 const LARGE_FILE: i32 = if cfg!(target_arch = "aarch64") { 0o400000 } else { 0o100000 };
 
@@ -221,6 +225,7 @@ impl Files {
             access => Some(access?).filter(|it| sticky::is_guarded(setting, it)),
         };
         let first = OpenFlags { truncate: how.truncate && guarded.is_none(), ..how };
+        let began = Instant::now();
         loop {
             let met = match client.open_at(caller, dir, name, first).await {
                 Ok(mut file) => {
@@ -243,8 +248,10 @@ impl Files {
                 }
                 opened => return opened,
             };
-            // Only a lookup can show it to the kernel. Nothing is kept for that lookup, which may be a later call's.
-            if met.is_some() {
+            if met.is_some() && began.elapsed() < OBSTACLE_PATIENCE {
+                sleep(OBSTACLE_PAUSE).await;
+            } else if met.is_some() {
+                // Only a lookup can show it to the kernel. Nothing is kept for that lookup, which may be a later call's.
                 self.sb.lookups.retry_once(request.thread.id, &request.lookups)?;
                 return Err(Errno::Stale);
             }

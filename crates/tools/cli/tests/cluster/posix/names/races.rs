@@ -107,9 +107,8 @@ fn a_create_follows_no_symlink_that_an_earlier_call_of_its_thread_has_met() {
     });
 }
 
-/// That error is the open bug `create-meets-symlink`, which a story stages.
 #[test]
-fn a_create_gives_no_error_but_estale_while_others_make_its_name_a_symlink_or_a_fifo() {
+fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo() {
     let cluster = cluster!(mounts: 4);
     fs::write(cluster.mount(0).join("target"), "").unwrap();
     let come_and_go = |root: &Path, _: &str| {
@@ -123,9 +122,7 @@ fn a_create_gives_no_error_but_estale_while_others_make_its_name_a_symlink_or_a_
     beside_rivals(&cluster, come_and_go, || {
         let name = cluster.mount(0).join("name");
         for _ in 0..2000 {
-            if let Err(error) = File::options().read(true).append(true).create(true).open(&name) {
-                assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
-            }
+            File::options().read(true).append(true).create(true).open(&name).unwrap();
         }
     });
 }
