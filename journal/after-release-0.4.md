@@ -34,3 +34,6 @@ Independent readers (models) compared the changed tests with the old ones. These
 | The judges in `testing/check/src/verdict.rs` and `testing/sim/src/shared_files.rs` | That a sync gives `EIO` only once, and only after a writer's eviction. They require a struck client that had made or written the file, but no proof of its eviction, and they excuse a repeat. |
 | `on_a_full_metadata_disk_a_create_waits_…` | That a shard's first `ENOSPC` comes as soon as nothing is left to free. The shard cannot see what others keep, and waits 80 s. Later creates must be refused at once. |
 | `a_scan_through_a_mount_…` | That a scan lists no directory. It asks that only of small ones, since [long ones are now read from a listing](bugs/scan-misses-renamed-name.md). |
+| `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |
+| `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
+| The test of [a migration through a read-only bind mount](bugs/migrate-through-read-only-bind.md) | That the daemon refuses the old request on purpose. It expects `EOPNOTSUPP`, which an unknown name gives too. |

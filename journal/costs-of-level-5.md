@@ -34,7 +34,7 @@ These came after the measured build. [The changelog](../CHANGELOG.md#changes-tha
 | [A lock's close commits first](bugs/closed-lock-waits-for-a-bystander.md) | The `close` waits for that commit. |
 | [A mapping catches up after a lock](bugs/lock-file-misses-an-untouched-mapping.md) | One request at a file's first page. |
 | [Rewrites spare the backup](bugs/sixth-server-spoils-the-backup.md) | At the bound of retained objects, rewrites wait for the next backup. Those for safety first fill the disks to two thirds. |
-| [A narrowing drain checks for room](bugs/narrowing-drain-fills-the-disks.md) | The drain waits for room, and `--wait` fails after 90 s without progress. |
+| [A narrowing drain checks for room](bugs/narrowing-drain-fills-the-disks.md) | The drain waits for room and for [a silent server](bugs/drain-asks-to-delete-files.md), and `--wait` fails after 90 s without progress. |
 | [A misread log is not cut](bugs/long-misread-cuts-log.md) | On a full disk the start can wait for about 32 MiB of room. |
 | [A written-off replica is kept](bugs/written-off-replica-is-erased.md) | The server waits for room for `discarded/`, which an operator must delete. |
 | [Five replicas trust no clock](bugs/five-replicas-trust-clocks.md) | A rejoin takes one more round of questions, and perhaps an election. |
@@ -49,6 +49,10 @@ These came after the measured build. [The changelog](../CHANGELOG.md#changes-tha
 | [A purge records first](bugs/killed-purge.md) | One more change for each file, and a sync for each batch. |
 | [Scans read a snapshot](bugs/scan-misses-renamed-name.md) | A long directory takes memory, local disk, and a second request for each page. |
 | [No guess about appends](bugs/stat-makes-appends-overwrite.md) | A sole writer's write that is not at the file's end takes a look into `/proc`. |
+| [Every flush commits guarded stores](bugs/unclosed-flock-leaves-stores-behind.md) | A lock holder's exit or `execve` waits for that commit. |
+| [No flush waits for an `execve`](bugs/exec-hangs-the-mount.md) | On Linux 6.1 the `execve` waits 250 ms for each descriptor that has lost writes. |
+| [A create waits for a passing symlink](bugs/create-meets-symlink.md) | Up to 2 s on each try, which holds up its node's other changes in that directory. |
+| [A write-only open asks the writers](bugs/write-only-rank-misses-a-dead-rank.md) | One more request and their commits, or 1.5 s beside a silent writer. |
 
 ### Refusals
 
@@ -59,6 +63,7 @@ These came after the measured build. [The changelog](../CHANGELOG.md#changes-tha
 | `shoal local` in an open folder whose names may have changed | [local-trusts-renamed-files](bugs/local-trusts-renamed-files.md) |
 | `mount -t shoal` over a mount with other options | [mount-helper-ignores-options](bugs/mount-helper-ignores-options.md) |
 | `remount,rw` of a mount with `kernel_cache` | [remount-says-writable](bugs/remount-says-writable.md) |
+| `open(O_CREAT)` that meets a new and lasting symlink or special file on both tries, with `ESTALE` | [create-follows-a-removed-symlink](bugs/create-follows-a-removed-symlink.md) |
 | `shoal rm file/` | [rm-ignores-a-slash](bugs/rm-ignores-a-slash.md) |
 | `shoal migrate` and `undelete` of 0.4 on a mount of 0.5 | [tools-fail-between-releases](bugs/tools-fail-between-releases.md) |
 

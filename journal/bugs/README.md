@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 27 | 1 | 15 | 96 |
-| *new*: found later, some in fixes that no release had | 55 | 0 | 2 | 16 |
+| *new*: found later, some in fixes that no release had | 62 | 0 | 2 | 14 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 130 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 128 open entries, 27 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -23,10 +23,9 @@ Loses confirmed data, or is a serious security hole.
 |---|---|---|---|
 | [async-write-truncates](failed-asynchronous-write-truncates.md) | list | **not reached**; a part is fixed | none |
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
-| [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | **not reached**; a part is fixed | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| fsync-hides-a-refused-commit | new | **not reached** | none |
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | none |
+| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | **not reached** | yes |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
@@ -35,14 +34,14 @@ Loses confirmed data, or is a serious security hole.
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
-| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; one cure failed, and another is left to try | yes |
+| [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
 | [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
 | [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
-| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
-| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on, and its page names a case that is left |  |
+| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
+| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
 | [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed; its page names a case that is left |  |
 | [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
@@ -86,6 +85,7 @@ Loses confirmed data, or is a serious security hole.
 | [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
+| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |  |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
 
@@ -109,7 +109,6 @@ A wrong answer.
 | [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
 | [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| preloaded-copy-is-stale-at-the-descriptor-limit | new | **not reached** | none |
 | [preloaded-private-name](preloaded-create-fails-after-effect.md) | list | **not reached** | none |
 | [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
 | [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
@@ -122,7 +121,6 @@ A wrong answer.
 | [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
 | [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
-| unclosed-flock-leaves-stores-behind | new | **not reached** | none |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
@@ -137,6 +135,7 @@ A wrong answer.
 | [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
 | [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
+| [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
 | [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
@@ -153,6 +152,7 @@ A wrong answer.
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
+| [unclosed-flock-leaves-stores-behind](unclosed-flock-leaves-stores-behind.md) | new | fixed |  |
 | [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
 | [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
 | [undelete-of-a-remade-tree-goes-by-clocks](undelete-of-a-remade-tree-goes-by-clocks.md) | new | fixed; from level 5 on |  |
@@ -174,8 +174,7 @@ A crash, a hang, or a stall beyond a promise.
 | [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
-| exec-hangs-the-mount | new | **not reached** | none |
-| gateway-never-commits-a-file-again | new | **not reached** | none |
+| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
@@ -191,7 +190,6 @@ A crash, a hang, or a stall beyond a promise.
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
 | [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | **not reached** | yes |
 | [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | **not reached** | none |
-| [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | **not reached** | yes |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
@@ -199,12 +197,13 @@ A crash, a hang, or a stall beyond a promise.
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | none |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
-| uploaded-program-stays-busy | new | **not reached** | none |
+| [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
 | [endless-drain](endless-drain.md) | list | fixed; from level 5 on |  |
+| [exec-hangs-the-mount](exec-hangs-the-mount.md) | new | fixed; it has no test |  |
 | [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
@@ -219,6 +218,7 @@ A crash, a hang, or a stall beyond a promise.
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
 | [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
 | [retired-holder](retired-holder.md) | new | fixed |  |
+| [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | fixed; its page names a case that is left |  |
 | [seat-on-full-server](seat-on-full-server.md) | list | fixed |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
@@ -231,12 +231,14 @@ A wrong error, or another broken promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **not reached** | none |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
-| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
+| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | none |
 | [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
+| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | **not reached** | none |
 | [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
@@ -262,11 +264,12 @@ A wrong error, or another broken promise.
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
-| preloaded-retry-fails-for-a-reported-loss | new | **not reached** | none |
+| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | **not reached** | none |
+| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | **not reached** | none |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
-| refused-start-fails-a-write | list | **not reached** | none |
-| replaced-metadata-server-wakes | new | **not reached** | none |
+| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | **not reached** | none |
+| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | **not reached** | none |
 | [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | **not reached** | yes |
 | [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | **not reached** | none |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
@@ -277,6 +280,7 @@ A wrong error, or another broken promise.
 | [store-over-fresh-write-gives-eio](../twins.md) | list | **not reached** | none |
 | [stores-refused](foreign-change-drops-every-page.md) | list | **not reached** | none |
 | [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
+| [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [unseen-write-eagain](append-by-flag.md) | list | **not reached** | none |
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
@@ -284,6 +288,7 @@ A wrong error, or another broken promise.
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
+| [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |
 | [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |  |
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |

@@ -2,7 +2,7 @@
 
 Rank 1. Breaks P96. Open.
 
-**How it showed.** An independent tester that kept a record (a model) had one node write and another call `fsync`. The writer's commit failed for full disks, a full quota or a cut link. The `fsync` succeeded in 17 of 17 such cases, without those bytes. The writer's own `fsync` does fail.
+**How it showed.** An independent tester that kept a record (a model) had one node write and another call `fsync`. The writer's commit failed for full disks, a full quota or a cut link. The `fsync` succeeded in 12 of 12 such cases, without those bytes. The writer's own `fsync` does fail.
 
 **Cause.** A sync learns of others' losses from the file's count of lost writers, which [only an eviction raises](fsync-hides-an-evicted-writer.md).
 
