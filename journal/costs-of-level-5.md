@@ -1,6 +1,6 @@
 # What the cures of release 0.5 cost
 
-Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. Later commits are not measured. No run isolates one cure, so the causes are by reading.
+Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. No run isolates one cure, so the causes are by reading.
 
 - **A write under a separate lock file takes six times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).
 - **Making small files one by one takes a third longer,** as [each is looked up first](bugs/create-truncates-a-renamed-file.md).
@@ -24,7 +24,24 @@ Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. Later c
 
 ## Later cures
 
-These came after the measured build. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
+The same measurement of 26317b20, three times in turn, on a noisier host. Only the small files and the lock file differ by more than the ranges.
+
+| seconds | release 0.4 | 26317b20 | change |
+|---|---|---|---|
+| Checkpoint, libraries | 0.513 (0.483 to 0.542) | 0.500 (0.483 to 0.515) | -3% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.828 (0.821 to 1.047) | 0.925 (0.845 to 1.087) | +12% |
+| The same, `fopen` | 0.959 (0.873 to 1.194) | 1.166 (0.946 to 1.218) | +22% |
+| The same, netCDF-4 | 1.269 (1.224 to 1.753) | 1.683 (1.531 to 1.707) | +33% |
+| List 50,400 names | 0.062 (0.053 to 0.163) | 0.085 (0.077 to 0.089) | +37% |
+| Make 1,000 files of 4 KiB, one by one | 3.656 (3.141 to 3.871) | 4.296 (4.283 to 4.756) | +18% |
+| Remove them by a preloaded `rm -r` | 1.314 (1.218 to 1.403) | 1.405 (1.347 to 1.507) | +7% |
+| Write 1 GiB | 1.585 (1.542 to 1.599) | 1.620 (1.557 to 1.654) | +2% |
+| Read it on another mount | 0.905 (0.897 to 0.940) | 0.922 (0.913 to 0.927) | +2% |
+| 1,000 writes, each with `fsync` | 1.279 (1.219 to 1.392) | 1.448 (1.311 to 1.540) | +13% |
+| 1,000 writes, each under a lock file | 0.253 (0.243 to 0.299) | 1.496 (1.363 to 1.637) | +491% |
+| 1,000 stores, each with `msync` | 1.873 (1.857 to 2.043) | 1.884 (1.782 to 2.126) | +1% |
+
+The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
 
 ### Waits and further work
 
