@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 27 | 1 | 15 | 96 |
-| *new*: found later, some in fixes that no release had | 62 | 0 | 2 | 14 |
+| *new*: found later, some in fixes that no release had | 63 | 0 | 2 | 15 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 128 open entries, 27 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 129 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -29,6 +29,7 @@ Loses confirmed data, or is a serious security hole.
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
+| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | **not reached** | yes |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
@@ -152,6 +153,7 @@ A wrong answer.
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
+| [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |  |
 | [unclosed-flock-leaves-stores-behind](unclosed-flock-leaves-stores-behind.md) | new | fixed |  |
 | [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
 | [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |

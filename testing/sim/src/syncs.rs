@@ -122,6 +122,44 @@ fn a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_
     }
 }
 
+async fn open_to_write(client: &Client) -> Rc<File> {
+    client.paths(&Caller::root()).open("/file", OpenFlags::WRITE).await.unwrap().into()
+}
+
+/// One of these opens is under way at the eviction.
+#[test]
+fn a_successors_sync_tells_of_no_writer_that_was_dead_before_its_open() {
+    for seconds in 27..34 {
+        tell(|cluster, writer, other| {
+            let _theirs = write(cluster, writer);
+            cluster.world.set_paused(writer.host, true);
+            cluster.world.run_for(seconds * 1000);
+            other.run(cluster, async |client| {
+                let ours = open_to_write(client).await;
+                ours.write(0, b"new").await.and(ours.sync().await).unwrap();
+            });
+        });
+    }
+}
+
+#[test]
+fn a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_much_later() {
+    tell(|cluster, writer, other| {
+        let ours = beside_a_paused_writer(cluster, (writer, other), open_to_write);
+        cluster.world.run_for(5000);
+        let _theirs = write(cluster, writer);
+        cluster.world.set_paused(writer.host, true);
+        cluster.world.run_for(45_000);
+        let synced = other.run(cluster, async move |_| {
+            ours.write(9, b"y").await.unwrap();
+            ours.sync().await
+        });
+        shoal_testkit::known_bug::always("pause-at-the-open-hides-a-later-death", || {
+            synced.map_or(Ok(()), |()| Err("the sync has succeeded".into()))
+        });
+    });
+}
+
 #[test]
 fn a_sync_tells_of_no_writer_that_has_saved_and_left() {
     tell(|cluster, writer, other| {

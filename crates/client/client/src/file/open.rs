@@ -192,6 +192,8 @@ impl Client {
         // The shard asks no writer for an open that cannot read. One that empties the file misses no earlier write.
         if has_unasked_writers && !flags.truncate {
             let node = Box::pin(self.ask_live_writers(caller, file.id())).await?;
+            // An eviction may have ended that wait.
+            file.learn_of_lost_writers(node.as_ref().map(|it| &it.attr));
             passed_over = node.map(|it| it.passed_over).unwrap_or_default();
         }
         file.is_behind_a_silent_writer.store(!passed_over.is_empty(), Relaxed);
