@@ -51,7 +51,10 @@ impl Program {
 
 /// Pauses mount 0, evicts it, and wakes it after `meanwhile`.
 fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
-    let witness = Program::shell(&cluster.mount(0), "exec 3>witness; flock 3");
+    // No process may exit with the locked file open, since that would save the mount's stores.
+    let mut witness = Command::new("flock");
+    witness.args(["--no-fork", "witness", "sh"]).current_dir(cluster.mount(0));
+    let witness = Program::start(&mut witness, "echo");
     let mut waiter = Command::new("flock");
     let mut waiter = waiter.arg(cluster.mount(1).join("witness")).arg("true").spawn().unwrap();
     let mut session = None;
