@@ -37,3 +37,4 @@ Independent readers (models) compared the changed tests with the old ones. These
 | `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |
 | `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
 | The test of [a migration through a read-only bind mount](bugs/migrate-through-read-only-bind.md) | That the daemon refuses the old request on purpose. It expects `EOPNOTSUPP`, which an unknown name gives too. |
+| `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |

@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 27 | 1 | 15 | 96 |
-| *new*: found later, some in fixes that no release had | 63 | 0 | 2 | 15 |
+| *new*: found later, some in fixes that no release had | 63 | 0 | 2 | 16 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 129 open entries, 28 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 130 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -201,6 +201,7 @@ A crash, a hang, or a stall beyond a promise.
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
+| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | **not reached** | yes |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |

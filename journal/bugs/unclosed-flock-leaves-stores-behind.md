@@ -11,3 +11,5 @@ Rank 2. Breaks P42. Fixed, and never released.
 **Test.** `a_lock_that_ends_without_a_close_passes_on_the_stores_of_another_file`.
 
 **Cost.** A holder's exit or `execve` waits for that commit.
+
+**A changed test.** The helper that stages evictions took a lock by a process that exited. That now saved the stores which one test must lose, so the process stays. No assertion changed.

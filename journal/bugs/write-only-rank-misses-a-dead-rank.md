@@ -10,6 +10,8 @@ Rank 1. Breaks P96. Fixed from level 5 on.
 
 **Fix.** A write-only open that meets other writers asks them to commit, as an `O_RDWR` open does. Only a writer that does not answer counts as silent. An open that empties the file asks nobody.
 
-**Test.** `a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_open`, which was an expected failure before the fix. The tester's script was not run again.
+**Test.** `a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_open`, which was an expected failure before the fix. The tester's script passes too.
 
-**Cost,** by counting. Such an open takes one more request and the other writers' commits, or 1.5 s beside a silent writer.
+**Cost,** by counting. Such an open takes one more request and the other writers' commits, or 1.5 s beside a silent writer. [A writer that cannot commit](write-only-open-waits-for-a-stuck-writer.md) holds it up for 120 s.
+
+**Left.** [A stall at the open](pause-at-the-open-hides-a-later-death.md) still hides a later death.
