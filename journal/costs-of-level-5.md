@@ -69,7 +69,6 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 | [Every flush commits guarded stores](bugs/unclosed-flock-leaves-stores-behind.md) | A lock holder's exit or `execve` waits for that commit. |
 | [No flush waits for an `execve`](bugs/exec-hangs-the-mount.md) | On Linux 6.1 the `execve` waits 250 ms for each descriptor that has lost writes. |
 | [A create waits for a passing symlink](bugs/create-meets-symlink.md) | Up to 2 s on each try, which holds up its node's other changes in that directory. |
-| [A write-only open asks the writers](bugs/write-only-rank-misses-a-dead-rank.md) | One more request and their commits, or 1.5 s beside a silent writer. |
 
 ### Refusals
 

@@ -86,7 +86,7 @@ Loses confirmed data, or is a serious security hole.
 | [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
-| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |  |
+| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; two cures failed, and another is left to try | yes |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
 
@@ -201,7 +201,7 @@ A crash, a hang, or a stall beyond a promise.
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
-| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | **not reached** | yes |
+| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out, and it has no test |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |

@@ -4,9 +4,9 @@ Rank 2. Breaks P11. Fixed. No release had it.
 
 **How it showed.** An independent tester of the new fixes (a model) opened a dead node's log with `O_WRONLY` just before its eviction. All 5 such successors got `EIO` from `fsync`, though the logs were whole.
 
-**Cause.** [That open now asks the writers](write-only-rank-misses-a-dead-rank.md). An eviction ended its wait, so it took no writer for silent, but had counted the lost ones before.
+**Cause.** [A cure had that open ask the writers](write-only-rank-misses-a-dead-rank.md). An eviction ended its wait, so it took no writer for silent, but had counted the lost ones before.
 
-**Fix.** It counts them after the wait.
+**Fix.** Counting them after the wait cured it. The whole question was then taken out.
 
 **Test.** `a_successors_sync_tells_of_no_writer_that_was_dead_before_its_open`, which failed without the fix.
 

@@ -1,11 +1,13 @@
-# A write-only open waits for a writer that cannot commit
+# A write-only open waited for a writer that could not commit
 
-Rank 3. Breaks P7. Open, and new in release 0.5.
+Rank 3. Breaks P7. Fixed. No release had it.
 
-**How it showed.** An independent tester of the new fixes (a model) cut one writer of a file off from the object servers. A sound node's `O_WRONLY` open took about 120 s in 3 of 3 runs, and twice ended in `ETIMEDOUT`. Release 0.4 takes 0.1 s.
+**How it showed.** An independent tester of the new fixes (a model) cut one writer of a file off from the object servers. A sound node's `O_WRONLY` open took about 120 s in 3 of 3 runs, and twice ended in `ETIMEDOUT`.
 
-**Cause.** [That open now has the other writers commit](write-only-rank-misses-a-dead-rank.md), though it needs only to know which are silent. That fix stays, since the bug that it cured lost data.
+**Cause.** [A cure of another bug](write-only-rank-misses-a-dead-rank.md) had that open make the other writers commit.
 
-**Left to try.** Probe the writers without recalling their locks, or limit the wait and then take nobody for silent. No cure has been tried.
+**Fix.** That cure was taken out.
 
-**Test.** `a_write_only_open_does_not_wait_for_a_writer_that_cannot_commit`, an expected failure.
+**Test.** None now. Commit 11774ebb has one that showed the wait.
+
+**Cost.** The other bug is open again.

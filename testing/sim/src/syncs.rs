@@ -161,20 +161,6 @@ fn a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_much_later() {
 }
 
 #[test]
-fn a_write_only_open_does_not_wait_for_a_writer_that_cannot_commit() {
-    tell(|cluster, writer, other| {
-        let theirs = write(cluster, writer);
-        cluster.part(&[writer.host], &cluster.hosts_of(Some(Role::Object)));
-        let _open = writer.run(cluster, async |_| (theirs.write(0, &[1; 1 << 20]).await, theirs));
-        let opened = other.begin(open_to_write);
-        let has_ended = cluster.world.run_until(60_000, || !opened.is_empty());
-        shoal_testkit::known_bug::always("write-only-open-waits-for-a-stuck-writer", || {
-            has_ended.then_some(()).ok_or("it still waits after 60 s".into())
-        });
-    });
-}
-
-#[test]
 fn a_sync_tells_of_no_writer_that_has_saved_and_left() {
     tell(|cluster, writer, other| {
         let ours = other.run(cluster, async |client| open(client, "/file").await);

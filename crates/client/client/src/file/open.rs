@@ -176,7 +176,7 @@ impl Client {
         &self,
         Start { session_state, censuses }: Start,
         caller: &Caller,
-        Node { mut attr, opened, mut passed_over, .. }: Node,
+        Node { mut attr, opened, passed_over, .. }: Node,
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
@@ -184,19 +184,14 @@ impl Client {
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
         }
-        let has_unasked_writers = flags.rights == Rights::WRITE && opened.has_writers;
+        // An open that cannot read asks no writer, so any may be silent.
+        let is_behind =
+            !passed_over.is_empty() || flags.rights == Rights::WRITE && opened.has_writers;
         let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
         let reopening = binding.permit.reopening();
         let file = File::new(self.clone(), binding, attr, flags, is_new);
-        // The shard asks no writer for an open that cannot read. One that empties the file misses no earlier write.
-        if has_unasked_writers && !flags.truncate {
-            let node = Box::pin(self.ask_live_writers(caller, file.id())).await?;
-            // An eviction may have ended that wait.
-            file.learn_of_lost_writers(node.as_ref().map(|it| &it.attr));
-            passed_over = node.map(|it| it.passed_over).unwrap_or_default();
-        }
-        file.is_behind_a_silent_writer.store(!passed_over.is_empty(), Relaxed);
+        file.is_behind_a_silent_writer.store(is_behind, Relaxed);
         // A census may have had it reaped since the shard answered, or since the answer was cached.
         if file.attr.links == 0 || self.censuses() != censuses {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;
