@@ -38,3 +38,8 @@ Independent readers (models) compared the changed tests with the old ones. These
 | `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
 | The test of [a migration through a read-only bind mount](bugs/migrate-through-read-only-bind.md) | That the daemon refuses the old request on purpose. It expects `EOPNOTSUPP`, which an unknown name gives too. |
 | `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |
+| `beyond_its_bound_…` | That a bound above zero leaves a backup not whole |
+| `…_gets_a_sixth_server` | That the backup stays whole for 120 s. It looks once. |
+| `the_good_blocks_of_written_off_objects_…` | That the objects written off are just the unreadable ones |
+| `the_names_of_queued_…` | That lookups run ahead where they share requests. Any 50 requests pass. |
+| `stores_into_a_mapping_are_dropped_…` | The loss of a store that was written back but not committed. Its store is now still in the kernel's page. |

@@ -8,7 +8,7 @@ Rank 3. Breaks P2, P24. Partly fixed.
 once.
 
 **Tried in vain.** Release 0.4 noted what the create had met, and showed that to the second try's lookup if the name was absent by then. Later calls were shown such notes too, and [emptied files](create-follows-a-removed-symlink.md).
-Two narrower rules did not stop that, so the note is gone. That brought this bug back, in 2 of 31,624 opens.
+Two narrower rules did not stop that, so the note is gone. Without it, 6 of 600 simulated opens gave `ESTALE`. With the narrowed note, 2 of 31,624 real ones had.
 
 **Fix.** A create that meets such a file tries again for 2 s before it sends the kernel back. So `ESTALE` takes two lost races, against files that each stay that long. The open has then changed nothing.
 
