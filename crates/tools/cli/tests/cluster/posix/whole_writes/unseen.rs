@@ -1,14 +1,16 @@
 //! Writes through io_uring, whose length and flags the daemon cannot see.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, fchown};
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use shoal_testkit::{TestCluster, cluster, known_bug, open, run};
+use rustix::fs::{FallocateFlags, fallocate, fgetxattr};
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open, run};
 
-use super::{LARGE, MIB, Ring, await_word_of_eviction, first_committed, on_both, race};
+use super::{LARGE, MIB, PATIENCE, Ring, await_word_of_eviction, first_committed, on_both, race};
 use crate::posix::eviction::with_eviction;
 use crate::posix::{errno, fixture, remount_from_a_container};
 
@@ -179,6 +181,50 @@ fn a_write_from_a_bad_address_outside_the_daemons_container_cuts_nothing_off() {
 }
 
 #[test]
+fn a_write_from_a_bad_address_outside_the_daemons_container_undoes_no_truncation() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let [here, there] = on_both(&cluster, "file");
+    let (file, size) = (open_direct(&here), || there.metadata().unwrap().len());
+    let fail_in_emptied_file = || {
+        fs::write(&there, "").unwrap();
+        fail_to_write(&ring, &file);
+        assert_eq!(size(), 0);
+    };
+    file.set_len(50).and_then(|()| fchown(&file, Some(0), None)).unwrap();
+    fail_in_emptied_file();
+    // A rank may size the file as before, after another has emptied it.
+    for _ in 0..2 {
+        fs::write(&there, "").and_then(|()| file.set_len(50)).unwrap();
+        assert_eq!(size(), 50);
+    }
+
+    fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap();
+    file.set_len(60).unwrap();
+    fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap();
+    fail_in_emptied_file();
+    eventually("the truncation passes", PATIENCE, || file.set_len(70).is_ok());
+    assert_eq!(size(), 70);
+}
+
+#[test]
+fn a_write_from_a_bad_address_undoes_no_truncation_after_a_look_at_the_files_capabilities() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open_direct(&here);
+    file.set_len(50).and_then(|()| fs::write(&there, "")).unwrap();
+    fgetxattr(&file, "security.capability", &mut [0_u8; 0]).unwrap_err();
+    fail_to_write(&ring, &file);
+    known_bug::always("async-write-truncates", || match there.metadata().unwrap().len() {
+        0 => Ok(()),
+        size => Err(format!("the emptied file has {size} bytes again")),
+    });
+}
+
+#[test]
 fn an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end() {
     let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
     let cluster = cluster!(mounts: 2);
@@ -209,17 +255,26 @@ fn size_after_append(cluster: &TestCluster, ring: &Ring, len: u64) -> u64 {
 fn write_from_a_bad_address(cluster: &TestCluster) {
     let Some(ring) = Ring::new() else { return };
     let [here, there] = on_both(cluster, "file");
-    let file = File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(here);
-    let (file, unreadable) = (file.unwrap(), memmap2::MmapMut::map_anon(4096).unwrap());
+    let file = open_direct(&here);
     fs::write(&there, "saved").unwrap();
+    fail_to_write(&ring, &file);
+    assert_eq!(fs::read_to_string(&there).unwrap(), "saved");
+    file.set_len(0).unwrap();
+    assert_eq!(fs::read_to_string(there).unwrap(), "");
+}
+
+fn open_direct(path: &Path) -> File {
+    File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
+}
+
+/// Writes from a bad address, past the end of a short file.
+fn fail_to_write(ring: &Ring, file: &File) {
+    let unreadable = memmap2::MmapMut::map_anon(4096).unwrap();
     // SAFETY: only the kernel looks at the mapping.
     let hidden =
         unsafe { libc::mprotect(unreadable.as_ptr().cast_mut().cast(), 4096, libc::PROT_NONE) };
     assert_eq!(hidden, 0);
-    assert_eq!(ring.write(0, &file, &unreadable, 100), -libc::EFAULT);
-    assert_eq!(fs::read_to_string(&there).unwrap(), "saved");
-    file.set_len(0).unwrap();
-    assert_eq!(fs::read_to_string(there).unwrap(), "");
+    assert_eq!(ring.write(0, file, &unreadable, 100), -libc::EFAULT);
 }
 
 #[test]
