@@ -595,6 +595,9 @@ impl Filesystem for Requests {
                 Ok((bypass?.remove(thread, &connection).await?, buffer))
             });
         }
+        if name == "security.capability" && buffer == 0 {
+            self.names.vfs().writes.note_privilege_check(Ino(inode.0));
+        }
         if let Err(unknown) = Xattrs::check_name(name.as_bytes()) {
             return reply.send(Err(unknown));
         }

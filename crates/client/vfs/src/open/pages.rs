@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::OpenInode;
 use super::size::Probe;
-use crate::cached::{Freshness, LOOK_PAUSE};
+use crate::cached::{Freshness, LOOK_PAUSE, Origin};
 use crate::twin::foreign;
 use crate::types::WHOLE_FILE;
 
@@ -142,6 +142,21 @@ impl OpenInode {
         }
         self.kernel.extend_size(self.ino(), end).await;
         Ok(())
+    }
+
+    /// Before a request is refused that went by the size `held`, has the kernel take `end` in its place.
+    pub async fn replace_size(self: &Arc<Self>, held: u64, end: u64) -> Result<(), Errno> {
+        if held < end {
+            return self.show_size(end).await;
+        }
+        // The kernel may take no smaller size before that request's call has ended.
+        let inode = self.clone();
+        tokio::spawn(async move { inode.correct_size(0, end).await });
+        Ok(())
+    }
+
+    pub fn origin_of_truncation(&self) -> Origin {
+        self.cached.with(|it| it.privileges.origin_of_truncation()).unwrap_or(Origin::Either)
     }
 
     /// Has the kernel hold `size` or a later one, and returns that. `None` if the daemon cannot reach the inode.

@@ -17,7 +17,8 @@ use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind};
 use tokio::time::Instant;
 
 use self::hot::HotDirectories;
-use super::writes::append::should_truncate;
+use super::writes::undo::should_truncate;
+use crate::cached::PrivilegeChecks;
 use crate::fence::Fence;
 use crate::moves::Moves;
 use crate::ports::{Activity, Capability, OwnCall, Purpose};
@@ -266,6 +267,7 @@ impl Attributes {
         {
             return Ok(sb.reply(&open.file().stat().await?));
         }
+        sb.inodes().note_privileges(ino, PrivilegeChecks::on_change);
         let (called, change) = (Instant::now(), set.clone());
         let change = Box::pin(async {
             match &open {
@@ -286,6 +288,9 @@ impl Attributes {
         mut set: SetAttr,
     ) -> Result<InodeReply, Errno> {
         let (sb, file) = (&*self.sb, self.sb.file(ino));
+        if set.uid.is_some() || set.gid.is_some() {
+            sb.inodes().note_privileges(ino, PrivilegeChecks::on_change);
+        }
         if set == SetAttr::default() {
             set.uid = self.owner_for_empty_change(request, file).await?;
         }

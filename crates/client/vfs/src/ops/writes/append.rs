@@ -4,9 +4,6 @@
 //! unseen write at that size is refused if it meets data, unless a hint shows that it has named its offset.
 //! One that meets none is refused if a hint shows an append, and the file ends elsewhere.
 //! The kernel is given the true size, so a second try lands right, whichever of the two it is.
-//!
-//! When an asynchronous write past that size fails, for any reason, `fuse_direct_IO` goes on to truncate the file
-//! to that size. That would cut other clients' bytes off, so it is refused too.
 
 use std::mem;
 use std::ops::Range;
@@ -15,46 +12,9 @@ use shoal_client::Sought;
 use shoal_proto::Errno;
 
 use crate::open::OpenFile;
-use crate::ports::{Activity, Placement};
+use crate::ports::Placement;
 use crate::superblock::Superblock;
 use crate::types::Thread;
-
-/// Whether to carry out `thread`'s truncation through `open`. If that may be the kernel's own, after a write
-/// that has failed, it succeeds only by changing nothing, and else gives `EAGAIN`.
-pub async fn should_truncate(
-    sb: &Superblock,
-    thread: u32,
-    open: &OpenFile,
-    size: u64,
-) -> Result<bool, Errno> {
-    let may_be_kernels = match thread {
-        0 => {
-            let held = open.appends().size_at_failure.take();
-            if held.is_none() {
-                Box::pin(refuse_blind_cut(open, size)).await?;
-            }
-            held.is_some_and(|held| held <= size || open.inode().kernel_size() == Some(size))
-        }
-        _ => sb.processes.waits_in(thread, Activity::Write).await,
-    };
-    if may_be_kernels && (thread != 0 || Box::pin(open.file().stat()).await?.size != size) {
-        return Err(Errno::WouldBlock);
-    }
-    Ok(!may_be_kernels)
-}
-
-/// A write from a bad address fails before any request, and a thread outside the daemon's namespace shows no stack.
-/// So its truncation to just the kernel's size may cut nothing off. A program's second try passes, as the kernel
-/// then has the true size.
-async fn refuse_blind_cut(open: &OpenFile, size: u64) -> Result<(), Errno> {
-    if open.file().own_end() == Some(size) || !open.inode().kernel_has_size(size).await {
-        return Ok(());
-    }
-    match open.file().stat().await?.size {
-        end if end > size => open.inode().show_size(end).await.and(Err(Errno::WouldBlock)),
-        _ => Ok(()),
-    }
-}
 
 /// One request of an unseen call.
 pub struct UnseenWrite<'a> {
@@ -105,14 +65,7 @@ impl UnseenWrite<'_> {
             return Ok(());
         }
         self.open.appends().suspected_at = Some(offset.min(end));
-        if end > offset {
-            inode.show_size(end).await?;
-        } else {
-            // The kernel may take no smaller size before this write has ended.
-            let inode = inode.clone();
-            tokio::spawn(async move { inode.correct_size(0, end).await });
-        }
-        Err(Errno::WouldBlock)
+        inode.replace_size(offset, end).await.and(Err(Errno::WouldBlock))
     }
 
     /// Before the reply to each request of a thread outside the daemon's namespace of process ids.

@@ -5,10 +5,11 @@
 //! not full, in a file that no other client has changed. Some calls stay *unseen*, such as those of io_uring and of
 //! 32-bit programs. For those a barrier finds the end, and `append` guards other clients' bytes.
 
-pub(super) mod append;
+mod append;
 mod author;
 mod calls;
 mod piece;
+pub(super) mod undo;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use self::author::author;
 use self::calls::{Call, Calls, Sequel};
 use self::piece::Piece;
+use crate::cached::PrivilegeChecks;
 use crate::fence::Fence;
 use crate::owners;
 use crate::ports::Capability;
@@ -110,12 +112,18 @@ impl Writes {
         mode: i32,
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
+        self.sb.inodes().note_privileges(open.file().id().into(), PrivilegeChecks::on_allocation);
         // This request does not say whether its caller may keep the setuid and setgid bits.
         let is_privileged =
             thread.uid == 0 && self.sb.processes.is_capable_root(thread.id, Capability::KeepSetuid);
         let (author, _) = author(&self.sb, thread, !is_privileged, open.file().id()).await?;
         let call = WriteCall { author, began: None };
         self.fence.unless_fenced(thread.id, Box::pin(open.allocate(&call, range, mode))).await
+    }
+
+    /// The kernel has asked whether the file has capabilities, which a coming change would remove.
+    pub fn note_privilege_check(&self, ino: Ino) {
+        self.sb.inodes().note_privileges(ino, PrivilegeChecks::on_check);
     }
 
     /// The kernel has the inode locked alone. A call has it locked from its first request to its last, so no write
