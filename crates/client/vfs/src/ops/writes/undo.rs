@@ -26,7 +26,11 @@ pub async fn should_truncate(
     Box::pin(should_truncate_blindly(sb, open, size)).await
 }
 
-async fn should_truncate_blindly(sb: &Superblock, open: &OpenFile, size: u64) -> Result<bool, Errno> {
+async fn should_truncate_blindly(
+    sb: &Superblock,
+    open: &OpenFile,
+    size: u64,
+) -> Result<bool, Errno> {
     let (inode, held) = (open.inode(), open.appends().size_at_failure.take());
     let follows_failure = held.is_some_and(|it| it <= size || inode.kernel_size() == Some(size));
     let origin = if follows_failure { Origin::Kernel } else { inode.origin_of_truncation() };

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
+use memmap2::MmapOptions;
 use rustix::fs::{FallocateFlags, fallocate, fgetxattr};
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open, run};
 
@@ -236,10 +237,75 @@ fn an_append_by_flag_from_outside_the_daemons_container_lands_in_no_hole() {
     let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);
     let _daemon = remount_from_a_container(&cluster);
-    known_bug::always("append-by-flag", || match size_after_append(&cluster, &ring, 100) {
+    known_bug::always("unseen-append", || match size_after_append(&cluster, &ring, 100) {
         101 => Ok(()),
         size => Err(format!("an append to 100 bytes has left {size}")),
     });
+}
+
+#[test]
+fn an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_beside_a_stat() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let ([here, there], source) = (on_both(&cluster, "log"), cluster.mount(1).join("record"));
+    let file = open(here);
+    fs::write(&there, "a").and_then(|()| fs::write(&source, "b")).unwrap();
+    // SAFETY: only the kernel looks at the mapping.
+    let record = unsafe { MmapOptions::new().map_copy_read_only(&File::open(source).unwrap()) };
+    // So the append takes its offset, and then waits for its bytes.
+    cluster.pause("mount1");
+    thread::scope(|threads| {
+        threads.spawn(|| append(&Ring::new().unwrap(), &file, &record.unwrap()));
+        eventually("the append has begun", PATIENCE, waits_for_bytes_to_write);
+        assert_eq!(file.metadata().unwrap().len(), 1);
+        cluster.resume("mount1");
+    });
+    known_bug::always("unseen-append", || match &*fs::read_to_string(there).unwrap() {
+        "ab" => Ok(()),
+        log => Err(format!("the log has {log:?}")),
+    });
+}
+
+/// Whether some thread's write is in a page fault.
+fn waits_for_bytes_to_write() -> bool {
+    let threads = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let mut stacks = threads.flat_map(|it| fs::read_to_string(it.path().join("stack")));
+    stacks.any(|it| it.contains("fuse_file_write_iter") && it.contains("handle_mm_fault"))
+}
+
+#[test]
+fn a_write_from_outside_the_daemons_container_that_names_an_outdated_size_is_not_refused() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open(here);
+    fs::write(&there, "aa").unwrap();
+    let first = ring.write(0, &file, b"b", 0);
+    write(&ring, &file, b"b", 0);
+    assert_eq!(fs::read_to_string(&there).unwrap(), "ba");
+    known_bug::always("unseen-write-eagain", || match -first {
+        libc::EAGAIN => Err("the first try gives EAGAIN".into()),
+        _ => Ok(()),
+    });
+}
+
+#[test]
+fn a_write_from_outside_the_daemons_container_may_fill_its_slice_or_overwrite_after_a_stat() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open(here);
+    open(&there).write_all_at(b"a", 1).unwrap();
+    write(&ring, &file, b"b", 0);
+    open(&there).write_all_at(b"a", 2).unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 3);
+    write(&ring, &file, b"c", 2);
+    assert_eq!(fs::read_to_string(there).unwrap(), "bac");
 }
 
 /// Appends a byte to an open file that another mount has just made `len` bytes long.
