@@ -1,0 +1,11 @@
+# An unseen write at an outdated size gives `EAGAIN`
+
+Rank 4. Breaks P27. Given up.
+
+**How it shows.** It is the cost of [an earlier fix](append-by-flag.md), which its developer (a model) recorded. Another mount fills a file that this one knows as empty. A program outside the daemon's namespace of process ids writes at offset 0 through io_uring, and its first try gives `EAGAIN`.
+
+**Cause.** Its request is the same to the byte as that of an append by `RWF_APPEND`, and nothing in `/proc` shows its thread. To serve it would let such appends overwrite saved bytes.
+
+**Tried in vain.** Only a second request tells the two apart, and no reply makes the kernel send one. To [answer with 0 bytes](unseen-append.md) gave the program the same `EAGAIN`.
+
+**Test.** `a_write_from_outside_the_daemons_container_that_names_an_outdated_size_is_not_refused`, an expected failure.
