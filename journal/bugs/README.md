@@ -21,7 +21,7 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [async-write-truncates](failed-asynchronous-write-truncates.md) | list | **not reached**; a part is fixed | none |
+| [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
 | [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | **not reached** | yes |
@@ -34,7 +34,7 @@ Loses confirmed data, or is a serious security hole.
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
-| [unseen-append](append-by-flag.md) | list | **not reached**; a part is fixed | yes |
+| [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
 | [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
@@ -285,7 +285,7 @@ A wrong error, or another broken promise.
 | [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
-| [unseen-write-eagain](append-by-flag.md) | list | **not reached** | none |
+| [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |

@@ -33,7 +33,7 @@ answered each refusal with [a truncation](failed-asynchronous-write-truncates.md
 **Holes and truncations.** Since release 0.5, a write that meets no data is refused too, if the rings show an append and the file ends elsewhere. That costs a look at the rings for each unseen write at the kernel's size of a shared file.
 To refuse without that proof would refuse ranks that write their own slices. The test is `an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end`.
 
-**What is left** shows in the expected failure `an_append_by_flag_from_outside_the_daemons_container_lands_in_no_hole`. An append that the rings do not show lands short of the end if the kernel's size lies in a hole, and past it after another node's truncation. Neither overwrites anything.
+**What is left** is [given up](unseen-append.md). An append that the rings do not show lands short of the end if the kernel's size lies in a hole, and past it after another node's truncation. Neither overwrites anything.
 A descriptor's first colliding append can still overwrite if a `stat` on its node races it, and the rings do not show it: before Linux 6.10 (by reading), in a 32-bit program, or after a positioned write through that descriptor.
 
 **Test.** `appends_by_flag_from_two_mounts_overwrite_nothing`, `an_asynchronous_append_by_flag_overwrites_nothing`, `a_write_that_declines_to_append_goes_to_its_offset`,

@@ -13,8 +13,7 @@ A thread outside the daemon's namespace of process ids shows no stack. There the
 It succeeds if the file has that size already, and else is refused.
 A bad address sends no request first, and in release 0.4 still truncated. Now any truncation by such a thread to exactly the kernel's size is refused if the file is longer. The kernel is given the true size, so a program's own `ftruncate` passes at its second try.
 
-**What is left.** If the file is shorter, the kernel's truncation still lengthens it. To refuse that would refuse a rank that sizes a file as before, after another rank has emptied it. By reading, the check also misses if the kernel's size changes while the request is on its way.
-To refuse such mounts would cure both, but a privileged container must work.
+**What this left** has [a page of its own](async-write-truncates.md).
 
 **An independent check** found that the first form refused each such truncation, so a program outside could not undo a failed write. Inside, 6,724 of 6,724 calls of `ftruncate` took effect beside 4,866 failing writes through the same descriptor, while servers were killed.
 
