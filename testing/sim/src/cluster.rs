@@ -242,7 +242,7 @@ impl Cluster {
             let server = Endpoint::server(guest.env().clone(), id, NodeId(host.0 as u32), keys);
             loop {
                 if let Ok(client) = Client::start(guest.clone(), options.clone()).await {
-                    let operator = Operator::new(id, client.session(), &server).unwrap();
+                    let operator = Operator::new(id, client.session(), &server);
                     main(&client, &operator).await;
                 }
             }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{
     Answer, Change, Expiry, Found, MOST_UNLINKS, NewNode, Node, Refusal, RenameMode, Scattered,
     SetAttr, XattrMode,
@@ -69,13 +68,12 @@ impl Client {
         dir: FileId,
         names: &[Name],
     ) -> Vec<Result<(), Errno>> {
-        let most = if self.map().has_level(Level::FOUR) { MOST_UNLINKS } else { 1 };
         let mut placed = self.peek(|cache, _| {
             Vec::from_iter(names.iter().zip(0..).map(|(it, at)| (cache.locate(dir, it).0, it, at)))
         });
         placed.sort_unstable();
         let mut batches = Vec::new();
-        for batch in placed.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(most)) {
+        for batch in placed.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(MOST_UNLINKS)) {
             let names = batch.iter().map(|(_, name, _)| (*name).clone()).collect();
             batches.push(self.unlink_together(caller, dir, names));
         }
@@ -197,9 +195,7 @@ impl Client {
             }
         };
         let answer = match &open {
-            Some(open) if set.size == Some(0) && self.map().has_level(Level::FOUR) => {
-                open.rewrite(send).await
-            }
+            Some(open) if set.size == Some(0) => open.rewrite(send).await,
             _ => send(None).await,
         };
         let (attr, compaction) = match answer? {

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Found, Intent, Node, Query, Refusal};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
@@ -40,7 +39,7 @@ impl Client {
     ) -> Result<(Entry, Option<Attr>), Errno> {
         let intent = match rights {
             Some(Rights::READ) => Intent::WalkToRead,
-            Some(rights) if self.map().has_level(Level::FOUR) => Intent::WalkToWrite(rights),
+            Some(rights) => Intent::WalkToWrite(rights),
             _ => Intent::Walk,
         };
         let node = match self.find(caller, dir, name, intent).await? {
@@ -466,9 +465,7 @@ impl Client {
         let is_stat = asked == Intent::Stat;
         // A mount's `stat` begins with a walk to its name.
         let may_preview = is_stat || matches!(question, Question::Name(.., Intent::Walk));
-        let is_preview = may_preview
-            && self.peek(|cache, _| cache.habits.opens_follow_stats())
-            && self.map().has_level(Level::FOUR);
+        let is_preview = may_preview && self.peek(|cache, _| cache.habits.opens_follow_stats());
         let intent = if is_preview { Intent::Preview { is_stat } } else { asked };
         let answer = match *question {
             Question::Name(dir, ref name, _) => {

@@ -8,7 +8,6 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, MOST_MISSES, Query, Refusal};
 use shoal_proto::{Caller, Errno, FileId, HashMap, Name, ShardId, Stripes};
 use tokio::sync::oneshot;
@@ -59,7 +58,7 @@ impl Client {
         let will_miss = self.peek(|cache, now| {
             cache.habits.expects_only_misses(now, dir) && !cache.was_present(dir, name)
         });
-        if !will_miss || !self.map().has_level(Level::FOUR) {
+        if !will_miss {
             return None;
         }
         // A redirect may be for another of the batch's names.

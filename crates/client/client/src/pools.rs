@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use shoal_file_data::Link;
 use shoal_proto::data::SEGMENT_BYTES;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Intent, Query};
 use shoal_proto::pool::{BytesByPool, PoolName, Pools};
 use shoal_proto::{Caller, Errno, FileId, Rights};
@@ -50,7 +49,7 @@ impl Client {
 
     /// Of the committed bytes. Those that live with the inode are in no pool.
     pub async fn bytes_by_pool(&self, caller: &Caller, file: FileId) -> Result<BytesByPool, Errno> {
-        let caller = &Caller { leaves_atimes: self.map().has_level(Level::FOUR), ..caller.clone() };
+        let caller = &Caller { leaves_atimes: true, ..caller.clone() };
         let open = Query::Inode { file, intent: Intent::Open(Rights::READ), silent: Vec::new() };
         let node = unpack!(self.query(file.shard(), caller, open).await?, Node(node) => node)?;
         let (mut sums, mut first) = (BytesByPool::new(), 0);
@@ -79,7 +78,6 @@ impl Client {
         first: u64,
         pool: PoolName,
     ) -> Result<Migrated, Errno> {
-        self.map().require_level(Level::FOUR)?;
         self.check_pool(pool).await?;
         let start = async || {
             let started = Self::start(self.0.endpoint.clone(), self.0.options.clone()).await;

@@ -5,7 +5,6 @@ use std::iter::zip;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Change, PAGE_ITEMS, Query};
 use shoal_proto::quota::{Account, Amount, Policy, QUOTA_MASTER, SetLimit, Usage, as_limit};
 use shoal_proto::timeouts::{CALL_TIMEOUT, RESEND_PERIOD};
@@ -16,11 +15,8 @@ use crate::Client;
 use crate::request::unpack;
 
 impl Client {
-    /// Returns once every shard keeps to the limit. Soft limits, grace times and defaults give `ENOTSUP` below level 4.
+    /// Returns once every shard keeps to the limit.
     pub async fn set_limit(&self, caller: &Caller, set: SetLimit) -> Result<(), Errno> {
-        if set.policy.is_some() && !self.map().has_level(Level::FOUR) {
-            return Err(Errno::Unsupported);
-        }
         let limit = |page: &Vec<Usage>| {
             let usage = page.first().filter(|usage| usage.account == set.account);
             usage.map_or(Amount::UNLIMITED, |usage| usage.limit)
@@ -52,7 +48,6 @@ impl Client {
         project: u32,
         time: Duration,
     ) -> Result<(), Errno> {
-        self.map().require_level(Level::FOUR)?;
         let same_limits = SetLimit::hard(Account::Project(project), None, None);
         let set = Change::SetLimit(SetLimit { retention: Some(time), ..same_limits });
         let spread = async {
@@ -76,9 +71,6 @@ impl Client {
         caller: &Caller,
         project: u32,
     ) -> Result<Duration, Errno> {
-        if !self.map().has_level(Level::FOUR) {
-            return Ok(Duration::ZERO);
-        }
         unpack!(self.query(shard, caller, Query::Retention(project)).await?, Retention(time) => time)
     }
 
@@ -106,7 +98,7 @@ impl Client {
 
     /// What a project uses, and the limit that it can count on. `None` if it has none.
     pub(crate) async fn project_room(&self, project: u32) -> Result<Option<Usage>, Errno> {
-        if project == 0 || !self.map().has_level(Level::FOUR) {
+        if project == 0 {
             return Ok(None);
         }
         // All ask in one name, so that a relay can ask once for all.
@@ -114,15 +106,11 @@ impl Client {
         unpack!(answer, Usage(mut usage) => usage.pop())
     }
 
-    /// None below level 4.
     async fn policies(
         &self,
         caller: &Caller,
         accounts: Vec<Account>,
     ) -> Result<Vec<Policy>, Errno> {
-        if !self.map().has_level(Level::FOUR) {
-            return Ok(Vec::new());
-        }
         let answer = self.query(QUOTA_MASTER, caller, Query::Policies(accounts)).await?;
         unpack!(answer, Policies(policies) => policies)
     }

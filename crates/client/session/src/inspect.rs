@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request, Status};
 use shoal_proto::meta::{Answer, Query, Report};
 use shoal_proto::recovery::Recovery;
@@ -22,7 +21,7 @@ impl Managers {
         }
     }
 
-    /// `None` if the managers do not answer. It takes level 4.
+    /// `None` if the managers do not answer.
     pub async fn recovery(&self) -> Option<Recovery> {
         match self.call_within(INSPECTION_TIMEOUT, &Request::Recovery).await {
             Ok(manager::Answer::Recovery(recovery)) => Some(recovery),
@@ -34,10 +33,7 @@ impl Managers {
 impl Session {
     /// `None` if the managers do not answer.
     pub async fn recovery(&self) -> Option<Recovery> {
-        match self.map().has_level(Level::FOUR) {
-            true => self.managers().recovery().await,
-            false => Some(Recovery::default()),
-        }
+        self.managers().recovery().await
     }
 
     /// The report of each shard that answers in time.

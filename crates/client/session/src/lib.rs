@@ -222,8 +222,6 @@ impl Session {
 
     /// Gives locks back. If this is lost, the shard calls for them again.
     pub fn release(&self, shard: ShardId, releases: Releases) {
-        let is_level_3 = !self.map().has_level(Level::FOUR);
-        let releases = if is_level_3 { level3::lower_releases(releases) } else { releases };
         self.0.shared.with(|retrier, _| retrier.release(shard, &releases));
     }
 

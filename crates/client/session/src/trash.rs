@@ -31,7 +31,7 @@ impl Session {
     async fn ask_about_trash(&self, query: Query) -> bool {
         let map = self.map();
         let shards = map.shards.len() as u64;
-        if !map.has_level(Level::FOUR) || shards == 0 {
+        if shards == 0 {
             return false;
         }
         let ask = |turn: u64| {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::data::{Fragment, Member, Object};
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, Part, Refusal, Reply, Request};
 use shoal_proto::timeouts::{DOWN_AFTER, READ_TIMEOUT, RETRY_PERIOD};
@@ -122,9 +121,6 @@ impl Server<'_> {
         part: Part,
         fragment: Fragment,
     ) -> Result<bool, Failure> {
-        if !self.map.has_level(Level::FOUR) {
-            return Box::pin(self.put(capability, part, fragment)).await.and(Ok(false));
-        }
         let write = Request::Write { capability, epoch: self.map.epoch, part, sums: fragment.sums };
         Ok(self.call(&write, fragment.bytes).await?.0 == Answer::Crowded)
     }
@@ -140,16 +136,13 @@ impl Server<'_> {
         checked(part, &blocks, self.call(&get, Bytes::new()).await?)
     }
 
-    /// As [`Self::get`], for a job. Only from level 4 on is a reader referred.
+    /// As [`Self::get`], for a job. The reader may be referred.
     pub async fn read(
         self,
         capability: Option<Capability>,
         part: Part,
         blocks: Range<u32>,
     ) -> Result<Read, Failure> {
-        if !self.map.has_level(Level::FOUR) {
-            return self.get(capability, part, blocks).await.map(Read::Blocks);
-        }
         let read = Request::Read { capability, part, blocks: blocks.clone() };
         match self.call(&read, Bytes::new()).await? {
             (Answer::Referral { lender }, _) => Ok(Read::Referral(lender)),

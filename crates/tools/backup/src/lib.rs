@@ -29,8 +29,6 @@ pub enum Error {
     Io { path: PathBuf, cause: io::Error },
     #[error("{0} exists already; a backup goes into a new folder")]
     Exists(PathBuf),
-    #[error("that takes level 4, which is not switched on; see `shoal upgrade --help`")]
-    NeedsLevel,
     #[error("shard {0} is out of reach; `shoal status` says why")]
     Silent(ShardId),
     #[error("shard {0} refused ({1:?})")]

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_config::ClusterId;
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query};
 use shoal_proto::recovery::Order;
@@ -29,17 +28,10 @@ pub struct Operator {
 
 impl Operator {
     /// `endpoint` must be a server's.
-    pub fn new(cluster: ClusterId, session: Session, endpoint: &Endpoint) -> Result<Self, Error> {
-        session.map().has_level(Level::FOUR).then_some(()).ok_or(Error::NeedsLevel)?;
+    pub fn new(cluster: ClusterId, session: Session, endpoint: &Endpoint) -> Self {
         let keys = endpoint.server_keys().expect("the endpoint is a server's");
         let managers = Managers::new(endpoint, session.map().managers(&[]));
-        Ok(Self {
-            cluster,
-            session,
-            endpoint: endpoint.clone(),
-            key: keys.capability_key(),
-            managers,
-        })
+        Self { cluster, session, endpoint: endpoint.clone(), key: keys.capability_key(), managers }
     }
 
     /// What an open for writing would give, whatever the file's mode.

@@ -50,7 +50,7 @@ impl Reach {
     /// Gives a client's session the powers of the servers' key.
     pub fn operator(&self, client: &Client) -> anyhow::Result<Operator> {
         let config = self.load()?;
-        Ok(Operator::new(config.cluster, client.session(), &as_server(&config)?)?)
+        Ok(Operator::new(config.cluster, client.session(), &as_server(&config)?))
     }
 
     /// Asks the managers with the servers' key.
@@ -150,16 +150,4 @@ pub fn read_attribute(path: &Path, attribute: &str) -> anyhow::Result<Vec<u8>> {
 /// As [`read_attribute`], for one that is encoded.
 pub fn ask_mount<T: DeserializeOwned>(path: &Path, attribute: &str) -> anyhow::Result<T> {
     Ok(codec::decode(&read_attribute(path, attribute)?)?)
-}
-
-/// As [`ask_mount`]. `None` if the mount is of release 0.3, and lacks the attribute.
-pub fn ask_new_mount<T: DeserializeOwned>(
-    path: &Path,
-    attribute: &str,
-) -> anyhow::Result<Option<T>> {
-    let is_unknown = |error: &io::Error| error.kind() == io::ErrorKind::Unsupported;
-    match ask_mount(path, attribute) {
-        Err(error) if error.downcast_ref().is_some_and(is_unknown) => Ok(None),
-        answer => answer.map(Some),
-    }
 }

@@ -52,7 +52,7 @@ pub enum Route {
 
 impl Authority {
     /// For a call that sets `lock`, while the session has so many `locks` on the file.
-    pub fn route(&self, now: Time, lock: FileLock, locks: usize, may_ask: bool) -> Route {
+    pub fn route(&self, now: Time, lock: FileLock, locks: usize) -> Route {
         match &self.held {
             Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
             Some(_) if lock.mode == LockMode::Unlocked => Route::Local,
@@ -60,8 +60,7 @@ impl Authority {
             Some(held) if held.delegation.mode() == lock.mode => Route::Local,
             Some(held) if held.delegation.is_exclusive => Route::HandBack,
             Some(held) => Route::Upgrade(held.delegation.generation),
-            None if may_ask
-                && lock.family == LockFamily::Flock
+            None if lock.family == LockFamily::Flock
                 && lock.mode != LockMode::Unlocked
                 && locks == 0
                 && self.asks_from <= now =>

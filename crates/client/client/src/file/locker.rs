@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockMode, Releases};
 use shoal_proto::meta::{Answer, Change, Query};
 use shoal_proto::timeouts::LEASE;
@@ -72,8 +71,7 @@ impl Locker {
         if session.is_ended() {
             return Route::Shard;
         }
-        let may_ask = session.map().has_level(Level::FOUR);
-        authority.route(self.connection.now(), lock, self.held.count(), may_ask)
+        authority.route(self.connection.now(), lock, self.held.count())
     }
 
     async fn set_here(

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use shoal_proto::level::Level;
 use shoal_proto::lock::Releases;
 use shoal_proto::meta::{Change, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
@@ -77,7 +76,6 @@ impl Client {
         node: NewNode,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
-        self.map().require_level(Level::FOUR)?;
         let create = Change::CreateUnnamed { dir, node, open: flags.rights };
         for _ in 0..RACES {
             let start = self.start_open().await?;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_file_data::{Snapshot, Sought};
 use shoal_proto::data::MAX_FILE_BYTES;
-use shoal_proto::level::Level;
 use shoal_proto::meta::Intent;
 use shoal_proto::{Attr, Errno, Rights};
 
@@ -170,11 +169,7 @@ impl File {
         let Binding { inode, permit, .. } = binding;
         let node = match binding.link().cached() {
             Some(node) => Ok(node),
-            None => {
-                let is_known = self.client.map().has_level(Level::FOUR);
-                let intent = if is_known { intent } else { Intent::Walk };
-                Box::pin(self.client.node(&permit.caller, self.id(), intent)).await
-            }
+            None => Box::pin(self.client.node(&permit.caller, self.id(), intent)).await,
         };
         match node {
             // A file that has been reaped takes no more commits.

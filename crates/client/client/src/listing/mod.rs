@@ -15,7 +15,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use shoal_proto::level::Level;
 use shoal_proto::meta::{CutId, Intent, Listed, PAGE_ITEMS, Page, Query};
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, Stripes};
 use tokio::sync::mpsc;
@@ -214,9 +213,7 @@ impl Lister {
             let with_attrs = self.wants_attrs();
             let list = match self.attributes {
                 Attributes::Barred => Query::OwnNames { dir, cut: None, after: None },
-                _ if attempt == 0 && self.client.map().has_level(Level::FOUR) => {
-                    Query::Names { dir, cut: None, after: None, with_attrs }
-                }
+                _ if attempt == 0 => Query::Names { dir, cut: None, after: None, with_attrs },
                 _ => Query::List { dir, with_attrs },
             };
             let home = self.page(dir.shard(), list).await?;
@@ -247,14 +244,10 @@ impl Lister {
         while !snapshot.unfinished.is_empty() {
             let _room = self.memory.room_to_fetch(snapshot.unfinished.len()).await;
             let (dir, with_attrs) = (self.dir, round == 0 && self.wants_attrs());
-            let is_level_4 = self.client.map().has_level(Level::FOUR);
             let pages = snapshot.unfinished.iter().map(|(&shard, after)| {
                 let after = after.clone();
-                let query = match cut {
-                    _ if self.attributes == Attributes::Barred => {
-                        Query::OwnNames { dir, cut, after }
-                    }
-                    Some(cut) if !is_level_4 => Query::Page { dir, cut, after, with_attrs },
+                let query = match self.attributes {
+                    Attributes::Barred => Query::OwnNames { dir, cut, after },
                     _ => Query::Names { dir, cut, after, with_attrs },
                 };
                 self.page(shard, query)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use shoal_proto::lock::UseMode;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
-use shoal_proto::{Caller, Errno, FileId, level3};
+use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::timeout;
 
 use super::{Hold, HoldId, Use};
@@ -27,9 +27,7 @@ impl Client {
     /// To be awaited before the first page is fetched. No page will be older than version `seen`.
     pub async fn hold_mapping(&self, file: FileId, seen: u64) -> Result<MappingHold, Errno> {
         let hold = MappingHold(Hold::new(self, (file, UseMode::Map), seen, Use::default));
-        if !self.log_use(hold.0.key).await? {
-            let _repeated = hold.acknowledger().report(seen).await;
-        }
+        self.log_use(hold.0.key).await?;
         Ok(hold)
     }
 
@@ -69,10 +67,8 @@ impl Acknowledger {
             holds.send_modify(|all| _ = all.entry(hold).and_modify(|it| *it = seen.max(*it)));
             version = holds.borrow().values().copied().fold(seen, u64::min);
         });
-        let query = match client.log_use(key).await? {
-            true => Query::Acknowledge { file, version },
-            false => level3::acknowledgement(file, version),
-        };
+        client.log_use(key).await?;
+        let query = Query::Acknowledge { file, version };
         client.query(file.shard(), &Caller::root(), query).await.map(drop)
     }
 }

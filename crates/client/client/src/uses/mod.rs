@@ -11,9 +11,8 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use mapping::{Acknowledger, MappingHold};
 pub use program::RunHold;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Query, Refusal};
-use shoal_proto::{Caller, Errno, FileId, level3};
+use shoal_proto::{Caller, Errno, FileId};
 use shoal_session::Session;
 pub use table::Uses;
 use table::{Beginning, HoldId, Key, Use};
@@ -47,13 +46,10 @@ impl Drop for Hold {
 }
 
 impl Client {
-    /// Returns once the shard has logged the use for the present session. `false` if level 4 is not active yet.
-    async fn log_use(&self, key @ (file, mode): Key) -> Result<bool, Errno> {
+    /// Returns once the shard has logged the use for the present session.
+    async fn log_use(&self, key @ (file, mode): Key) -> Result<(), Errno> {
         loop {
             let session = self.session_state().await?.session.clone();
-            if !session.map().has_level(Level::FOUR) {
-                return Ok(false);
-            }
             let beginning = self.update_use(key, |Use { beginning, .. }| {
                 let has_failed = |it: &Beginning| it.peek().is_some_and(Result::is_err);
                 beginning.take_if(|(sender, it)| *sender < session.id() || has_failed(it));
@@ -62,7 +58,7 @@ impl Client {
             });
             match beginning.ok_or(Errno::BadHandle)?.await {
                 Err(Refusal::Evicted) => {}
-                outcome => return outcome.map_err(errno).and(Ok(true)),
+                outcome => return outcome.map_err(errno),
             }
         }
     }
@@ -89,11 +85,7 @@ impl Client {
 
     fn send_end(&self, (file, mode): Key) {
         let (session, _runtime) = (self.session(), self.0.runtime.enter());
-        let end = match session.map().has_level(Level::FOUR) {
-            true => Some(Query::EndUse { file, mode }),
-            false => level3::end_of_use(file, mode),
-        };
-        let _seen_through = end.map(|end| send(&session, file, end));
+        let _seen_through = send(&session, file, Query::EndUse { file, mode });
     }
 }
 

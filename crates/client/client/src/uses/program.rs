@@ -73,13 +73,13 @@ impl Client {
         }
     }
 
-    /// A program runs on through an eviction, and through the switch to level 4.
+    /// A program runs on through an eviction.
     async fn log_in_each_session(&self, key: Key) {
         loop {
             let session = self.session();
             match self.log_use(key).await {
-                Ok(true) => session.ended().await,
-                Ok(false) | Err(_) => sleep(LEASE).await,
+                Ok(()) => session.ended().await,
+                Err(_) => sleep(LEASE).await,
             }
         }
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::data::Extent;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Commit, Committed, LastWrite, Scattered};
 use shoal_proto::{Attr, Errno};
 
@@ -144,14 +143,12 @@ impl FileData {
             bytes => self.data.0.objects.await_credit(bytes).await,
         };
         // Only now, so that the waits for objects, a pack and credit count toward the age.
-        let last_write = self.last_write().filter(|_| commit.writes());
+        let last_write = commit.writes().then(|| self.last_write());
         link.commit(Commit { last_write, ..commit.clone() }).await
     }
 
-    fn last_write(&self) -> Option<LastWrite> {
-        let objects = &self.data.0.objects;
-        let age = objects.env().now() - self.state.lock().last_write.0;
-        objects.map().has_level(Level::FOUR).then_some(LastWrite::Ago(age))
+    fn last_write(&self) -> LastWrite {
+        LastWrite::Ago(self.data.0.objects.env().now() - self.state.lock().last_write.0)
     }
 
     /// Moves a commit's inline bytes into an object.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_proto::Errno;
-use shoal_proto::level::Level;
 use shoal_proto::meta::SetAttr;
 
 use crate::fence::Fence;
@@ -52,7 +51,7 @@ impl Flags {
             _ => {
                 let flags = u32::from_ne_bytes(*argument.first_chunk().ok_or(Errno::Invalid)?);
                 if flags != shown(IMMUTABLE) {
-                    if flags & !IMMUTABLE != 0 || !client.map().has_level(Level::FOUR) {
+                    if flags & !IMMUTABLE != 0 {
                         return Err(Errno::Unsupported);
                     }
                     let set = SetAttr { is_immutable: Some(flags != 0), ..SetAttr::default() };

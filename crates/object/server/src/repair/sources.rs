@@ -9,7 +9,6 @@ use metrics::counter;
 use parking_lot::Mutex;
 use shoal_erasure::Failure;
 use shoal_proto::data::{Fragment, Object};
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Cursor, Depth, Part, Refusal, Request};
 use shoal_proto::{NodeId, mark};
@@ -137,7 +136,7 @@ impl<'a> Sources<'a> {
     async fn delegate(&self, part: Part) -> Option<Fragment> {
         let Self { server, map, .. } = *self;
         let (inputs, needed) = (self.inputs(part), part.object.placement.needed);
-        if needed == 1 || inputs.len() < needed.into() || !map.has_level(Level::FOUR) {
+        if needed == 1 || inputs.len() < needed.into() {
             return None;
         }
         let decoder = {

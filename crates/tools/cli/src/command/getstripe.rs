@@ -93,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false if args.stripe_size => args.output.print(&stripe.stripe_size),
         false if args.pool => args.output.print(&stripe.pool),
         _ => {
-            stripe.pools = reach::ask_new_mount(&stripe.path, shoal_vfs::BYTES_BY_POOL_XATTR)?;
+            stripe.pools = Some(reach::ask_mount(&stripe.path, shoal_vfs::BYTES_BY_POOL_XATTR)?);
             args.output.print(&stripe)
         }
     }

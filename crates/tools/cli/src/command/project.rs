@@ -110,7 +110,6 @@ fn set_retention(open: &Path, time: Duration) -> anyhow::Result<()> {
     xattr::set_deref(open, RETENTION_XATTR, seconds.to_string().as_bytes()).map_err(|error| {
         let why = match error.kind() {
             io::ErrorKind::PermissionDenied => "only root may have a project keep deleted files",
-            io::ErrorKind::Unsupported => super::undelete::TOO_OLD,
             _ => "cannot have the project keep deleted files",
         };
         anyhow::Error::new(error).context(why)

@@ -173,10 +173,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         _ if let Some(kind) = defaults => {
             let usage =
                 page_from(&path, kind.account(0), 1)?.pop().filter(|it| it.policy.is_some());
-            vec![Usage {
-                used: Amount::ZERO,
-                ..usage.context("defaults and grace times need level 4")?
-            }]
+            vec![Usage { used: Amount::ZERO, ..usage.context("the mount told of no defaults")? }]
         }
         _ if args.all => {
             every_account(&path)?.into_iter().filter(|it| is_chosen(it.account)).collect()

@@ -4,7 +4,6 @@ use anyhow::bail;
 use serde::Serialize;
 use shoal_config::ClientConfig;
 use shoal_proto::ReplicaCount;
-use shoal_proto::level::Level;
 use shoal_proto::manager::{Answer, Request};
 use shoal_proto::map::Role;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
@@ -41,13 +40,8 @@ struct Report {
 pub fn run(Args { count, reach, output }: Args) -> anyhow::Result<()> {
     let config = reach.load()?;
     let status = reach::block_on(reach::status(&config))?;
-    // A manager of the release before would not know these requests.
     let replicas = match count {
-        Some(_) if status.level.active < Level::FOUR => {
-            bail!("the count can change only at level 4; see `shoal upgrade --help`")
-        }
         Some(count) => reach.operate(&Request::SetReplicas(count)).map(|()| count)?,
-        None if status.level.active < Level::FOUR => ReplicaCount::Three,
         None => reach::block_on(ask(&config))?,
     };
     let staying = status.servers.iter().map(|server| &server.node).filter(|node| !node.draining);

@@ -1,4 +1,3 @@
-use shoal_proto::level::Level;
 use shoal_proto::manager::{Refusal, Request};
 
 use crate::output::Output;
@@ -22,8 +21,6 @@ Examples:
   shoal fsck --repair && shoal resume-collection";
 
 pub fn run(Args { reach, output }: Args) -> anyhow::Result<()> {
-    let level = reach::block_on(reach::status(&reach.load()?))?.level.active;
-    anyhow::ensure!(level >= Level::FOUR, Refusal::NeedsLevel(Level::FOUR));
     reach.operate(&Request::ResumeCollection)?;
     output.confirm("Collection is on.")
 }

@@ -62,9 +62,6 @@ Examples:
   shoal setquota -U -b 1T -B 2T /scratch
   shoal setquota -t -u -b 2w -i 3d /scratch";
 
-const TOO_NEW: &str =
-    "soft limits, grace times and defaults need level 4, and a mount of release 0.4";
-
 fn kibibytes(text: &str) -> anyhow::Result<u64> {
     let is_bare = text.ends_with(|last: char| last.is_ascii_digit());
     crate::size::parse(&format!("{text}{}", if is_bare { "k" } else { "" }))
@@ -121,23 +118,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let policy = (is_for_all || policy != SetPolicy::default()).then_some(policy);
     let set = SetLimit { account, bytes: hard[0], inodes: hard[1], policy, retention: None };
     reach::locate(path)?;
-    let ask = |set| xattr::set_deref(path, shoal_vfs::LIMIT_XATTR, &codec::encode(&set));
-    let is_too_new = |error: &io::Error| {
-        matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::InvalidInput)
-    };
-    let outcome = match ask(set) {
-        // Scripts for `lfs` name soft limits too, and release 0.3 took those with a note.
-        Err(error) if is_too_new(&error) && !is_for_all && !args.default => {
-            if policy.is_some_and(|it| it.soft.into_iter().any(|soft| soft > Some(0))) {
-                eprintln!("note: only -B and -I have an effect, as {TOO_NEW}");
-            }
-            ask(SetLimit { policy: None, ..set })
-        }
-        outcome => outcome,
-    };
-    outcome.map_err(|error| {
-        let why = if is_too_new(&error) { TOO_NEW } else { "only root may" };
-        anyhow::Error::new(error).context(format!("cannot set the quota of {whose}, as {why}"))
+    xattr::set_deref(path, shoal_vfs::LIMIT_XATTR, &codec::encode(&set)).map_err(|error| {
+        let is_denied = error.kind() == io::ErrorKind::PermissionDenied;
+        let why = if is_denied { ", as only root may" } else { "" };
+        anyhow::Error::new(error).context(format!("cannot set the quota of {whose}{why}"))
     })?;
     if args.output.json { args.output.confirm(format!("{whose} has its quota")) } else { Ok(()) }
 }

@@ -73,8 +73,8 @@ impl Args {
         }
         let path = std::path::absolute(&self.path)?;
         let mounted = path.ancestors().find(|it| it.exists()).unwrap_or(&path);
-        let known: Option<Vec<PoolName>> = reach::ask_new_mount(mounted, shoal_vfs::POOLS_XATTR)?;
-        if known.iter().flatten().all(PoolName::is_default) {
+        let known: Vec<PoolName> = reach::ask_mount(mounted, shoal_vfs::POOLS_XATTR)?;
+        if known.iter().all(PoolName::is_default) {
             note("-p has no effect: this mount knows of no pools");
             return Ok(layout);
         }

@@ -165,7 +165,7 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
         false => None,
     };
     let reasons = find_reasons(config, &status).await.unwrap_or_default();
-    let recovery = find_recovery(config, &status).await.unwrap_or_default();
+    let recovery = find_recovery(config).await.unwrap_or_default();
     Ok(Verdict {
         backup: recovery.backup.map(LastBackup::from),
         collection_is_off: !recovery.is_collecting(),
@@ -173,8 +173,7 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
     })
 }
 
-async fn find_recovery(config: &ClientConfig, status: &Status) -> Option<Recovery> {
-    (status.level.active >= Level::FOUR).then_some(())?;
+async fn find_recovery(config: &ClientConfig) -> Option<Recovery> {
     Managers::new(&Endpoint::for_client(config).ok()?, &config.managers).recovery().await
 }
 

@@ -42,8 +42,6 @@ Examples:
   shoal undelete --since 10m /scratch/ocean/run7
   shoal undelete --since 2d -v namelist.input";
 
-pub const TOO_OLD: &str = "undelete needs level 4, and a mount of release 0.4";
-
 #[derive(Default, Serialize)]
 struct Summary {
     restored: u64,
@@ -137,7 +135,6 @@ fn explain_failure(path: &[u8], errno: Errno) -> String {
 
 fn explain(error: io::Error) -> anyhow::Error {
     let why = match error.raw_os_error() {
-        Some(libc::ENOTTY | libc::EOPNOTSUPP) => TOO_OLD,
         Some(libc::EACCES) => {
             "undelete does not work where a part of the file system is mounted read-only"
         }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use shoal_proto::Errno;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{DEADLOCK_DETECTOR, FileLock, LockFamily, LockWait, WaitVerdict};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::{LOCK_WAIT_PERIOD, scale};
@@ -41,7 +40,7 @@ impl File {
         // Nobody waits for a process that holds no lock.
         let holds_any =
             || state.files.all().iter().any(|it| it.locks.held.has((lock.family, owner)));
-        if !state.session.map().has_level(Level::FOUR) || !holds_any() {
+        if !holds_any() {
             return Ok(WaitVerdict::Wait);
         }
         let Some(held) = self.test_lock(lock).await? else { return Ok(WaitVerdict::Wait) };
