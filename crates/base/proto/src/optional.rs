@@ -7,7 +7,6 @@
 
 mod replay;
 
-use std::cell::Cell;
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -24,10 +23,6 @@ const MARKER: [u8; 2] = [0x80, 0x00];
 /// The name under which such a struct asks a deserializer for a tuple. One that makes values up may
 /// give it a map instead, whose values are the required part and then each optional field.
 pub const NAME: &str = "OptionalFields";
-
-thread_local! {
-    static ARE_LEFT_OUT: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Names the optional fields of a struct, in the order in which it gained them. None may be removed.
 ///
@@ -117,29 +112,12 @@ pub struct Encoded {
 impl Encoded {
     #[inline]
     pub fn push<T: Serialize + Default + PartialEq>(&mut self, field: &T) {
-        if *field != T::default() && !ARE_LEFT_OUT.get() {
+        if *field != T::default() {
             let length = codec::encoded_len(field);
             codec::encode_into(&(self.next_number, length, field), &mut self.bytes);
         }
         self.next_number += 1;
     }
-}
-
-/// A value as a build has it that knows of no optional fields.
-pub struct Without<T>(pub T);
-
-impl<T: Serialize> Serialize for Without<T> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        // Serde has no way to pass an option down to the values within.
-        ARE_LEFT_OUT.set(true);
-        let serialized = self.0.serialize(to);
-        ARE_LEFT_OUT.set(false);
-        serialized
-    }
-}
-
-pub(crate) fn encode_without<T: Serialize>(value: &T) -> Vec<u8> {
-    codec::encode(&Without(value))
 }
 
 pub fn serialize<T: OptionalFields, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::HashMap;
-use shoal_proto::level::Level;
-use shoal_proto::optional::Without;
 use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -245,7 +243,6 @@ where
     Response: Serialize + Send + Sync,
     F: Future<Output = (Response, Bytes)> + Send + 'static,
 {
-    let knows_optional_fields = connection.dialer_level() >= Level::FOUR;
     loop {
         let mut frames = tokio::select! {
             biased;
@@ -263,11 +260,7 @@ where
             serving.spawn(async move {
                 let (response, payload) = response.await;
                 drop(memory);
-                let sent = match knows_optional_fields {
-                    true => outbox.send_when_ready(&(number, response), &payload).await,
-                    false => outbox.send_when_ready(&(number, Without(response)), &payload).await,
-                };
-                if sent.is_err() {
+                if outbox.send_when_ready(&(number, response), &payload).await.is_err() {
                     // The caller must not wait for a response that will never come.
                     outbox.close();
                 }

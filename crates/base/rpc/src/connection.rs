@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use shoal_proto::codec::Malformed;
-use shoal_proto::level::{Level, Levels};
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -55,7 +54,6 @@ impl From<io::Error> for Closed {
 /// [`Self::meanwhile`] is awaited. Both may be cancelled.
 pub struct Connection {
     peer: Identity,
-    dialer_level: Level,
     outbox: Outbox,
     wire: Arc<Mutex<Wire>>,
 }
@@ -126,12 +124,7 @@ impl Endpoint {
 
 impl Connection {
     fn new(peer: Identity, wire: Wire) -> Self {
-        Self {
-            peer,
-            dialer_level: Levels::OURS.newest,
-            outbox: wire.outbox.clone(),
-            wire: Arc::new(Mutex::new(wire)),
-        }
+        Self { peer, outbox: wire.outbox.clone(), wire: Arc::new(Mutex::new(wire)) }
     }
 
     fn let_senders_write(&self) {
@@ -141,25 +134,19 @@ impl Connection {
     pub(crate) fn accepted(
         stream: Box<dyn Stream>,
         peer: Identity,
-        dialer_level: Level,
         inbox: Inbox,
         seat: Seat,
         counted: Counted,
     ) -> Self {
         let outbox = seat.outbox().clone();
         let wire = Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted) };
-        let connection = Self { dialer_level, ..Self::new(peer, wire) };
+        let connection = Self::new(peer, wire);
         connection.let_senders_write();
         connection
     }
 
     pub fn peer(&self) -> Identity {
         self.peer
-    }
-
-    /// The newest level of the build that made the connection.
-    pub fn dialer_level(&self) -> Level {
-        self.dialer_level
     }
 
     pub fn outbox(&self) -> &Outbox {

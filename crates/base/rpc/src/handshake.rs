@@ -19,7 +19,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClusterId, Fingerprint, Key, SessionSecret};
-use shoal_proto::level::{Level, Levels};
+use shoal_proto::level::Levels;
 use shoal_proto::{NodeId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -127,7 +127,6 @@ pub(crate) struct Admitted {
     pub stream: Box<dyn Stream>,
     pub lane: Lane,
     pub identity: Identity,
-    pub level: Level,
     pub key: Fingerprint,
 }
 
@@ -283,8 +282,8 @@ pub(crate) async fn admit(
     if hello.lane.is_raft() {
         endpoint.pledge.raise(hello.levels.oldest).await?;
     }
-    let Hello { lane, identity, levels, .. } = hello;
-    Ok(Admitted { stream, lane, identity, level: levels.newest, key: fingerprint })
+    let Hello { lane, identity, .. } = hello;
+    Ok(Admitted { stream, lane, identity, key: fingerprint })
 }
 
 /// The key of this generation that `dialer` must hold.

@@ -122,7 +122,7 @@ async fn greet(
         () = seat.outbox().closed() => None,
         outcome = liveness::within(HANDSHAKE_TIMEOUT, handshake) => outcome,
     };
-    let Admitted { stream, lane, identity, level, key } = match outcome {
+    let Admitted { stream, lane, identity, key } = match outcome {
         Some(Ok(admitted)) => admitted,
         // Strangers must not be able to fill the log. An honest dialer is told, and reports it.
         Some(Err(error)) => return tracing::debug!(%error, "turned a connection away"),
@@ -131,7 +131,7 @@ async fn greet(
     seat.note_proven(identity, key);
     let door = lanes.lock()[&lane].clone();
     let inbox = Inbox::new(Some(door.memory));
-    let connection = Connection::accepted(stream, identity, level, inbox, seat, counted);
+    let connection = Connection::accepted(stream, identity, inbox, seat, counted);
     // If the lane's owner has gone, closing the connection is all there is to do.
     let _ = door.connections.send(connection).await;
 }

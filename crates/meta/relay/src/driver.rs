@@ -121,7 +121,6 @@ impl Driver {
         let _runtime = self.runtime.enter();
         self.turn(|router, now| {
             if router.set_map(now, map) {
-                router.wires.set_level(map.level.active);
                 router
                     .wires
                     .set_peers(&others, |server, address, lane| self.link(server, address, lane));
@@ -187,11 +186,7 @@ impl Driver {
             }
             Identity::Guest => unreachable!("none of a relay's lanes admits a guest"),
         };
-        self.router.lock().wires.attach(
-            port,
-            connection.outbox().clone(),
-            connection.dialer_level(),
-        );
+        self.router.lock().wires.attach(port, connection.outbox().clone());
         let closed = loop {
             let frames = connection.receive().await;
             if let Err(closed) = frames.and_then(|frames| Ok(self.take(port, frames)?)) {

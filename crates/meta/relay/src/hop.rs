@@ -52,7 +52,7 @@ pub enum Hop {
     StoodDown {
         epoch: u64,
     },
-    /// The sender relays for sessions of release 0.3. From level 4.
+    /// The sender, of release 0.4, relays for sessions of release 0.3.
     OldClients,
 }
 

@@ -45,9 +45,6 @@ pub enum Wire {
 pub trait Wires {
     fn is_connected(&self, session: SessionId) -> bool;
 
-    /// Whether any connected session is of release 0.3.
-    fn has_old_clients(&self) -> bool;
-
     fn send_client(
         &mut self,
         session: SessionId,
@@ -438,12 +435,8 @@ impl<W: Wires> Router<W> {
         if self.manager_contact.is_lost(now) {
             self.tell_all(now, Hop::ManagersLost, Bytes::new());
         }
-        match self.level() {
-            Some(level) if level < Level::FOUR => self.old_clients_until = now + EVICTION_TIMEOUT,
-            Some(_) if self.wires.has_old_clients() => {
-                self.tell_all(now, Hop::OldClients, Bytes::new())
-            }
-            _ => {}
+        if self.level().is_some_and(|level| level < Level::FOUR) {
+            self.old_clients_until = now + EVICTION_TIMEOUT;
         }
         self.has_stood_down = false;
         self.tell_stood_down(now);

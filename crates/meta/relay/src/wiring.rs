@@ -5,9 +5,8 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::Serialize;
-use shoal_proto::level::Level;
 use shoal_proto::relay::FromRelay;
-use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, Term, level3};
+use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Lane, Link, Outbox};
 
 use crate::hop::{Fate, Hop};
@@ -31,9 +30,6 @@ pub struct Wiring {
     leftovers: Leftovers,
     /// The last that each shard was announced with.
     terms: HashMap<ShardId, Term>,
-    /// Until level 4 is active, any server may be of release 0.3.
-    active_level: Level,
-    level_3_clients: HashSet<Port>,
 }
 
 /// What a turn leaves to be done once the router is unlocked.
@@ -50,10 +46,7 @@ pub struct Leftovers {
 
 impl Wiring {
     /// A peer that dials again has given up its earlier connection.
-    pub fn attach(&mut self, port: Port, outbox: Outbox, level: Level) {
-        if matches!(port, Port::Client(_)) && level < Level::FOUR {
-            self.level_3_clients.insert(port);
-        }
+    pub fn attach(&mut self, port: Port, outbox: Outbox) {
         if let Some(earlier) = self.outboxes.insert(port, outbox) {
             earlier.close();
         }
@@ -62,12 +55,7 @@ impl Wiring {
     pub fn detach(&mut self, port: Port, outbox: &Outbox) {
         if self.outboxes.get(&port).is_some_and(|current| current.is(outbox)) {
             self.outboxes.remove(&port);
-            self.level_3_clients.remove(&port);
         }
-    }
-
-    pub fn set_level(&mut self, active: Level) {
-        self.active_level = active;
     }
 
     pub fn clients(&self) -> usize {
@@ -150,10 +138,6 @@ impl Wires for Wiring {
         self.outboxes.contains_key(&Port::Client(session))
     }
 
-    fn has_old_clients(&self) -> bool {
-        !self.level_3_clients.is_empty()
-    }
-
     fn send_client(
         &mut self,
         session: SessionId,
@@ -161,15 +145,7 @@ impl Wires for Wiring {
         payload: &Bytes,
         linger: Option<Linger>,
     ) {
-        let port = Port::Client(session);
-        let lowered = match head {
-            _ if !self.level_3_clients.contains(&port) => None,
-            FromRelay::Reply { .. } => level3::lower_reply(payload),
-            FromRelay::Map => level3::lower_map(payload),
-            FromRelay::Recall { .. } => level3::lower_recall(payload),
-            _ => None,
-        };
-        self.queue(port, &head, lowered.as_ref().unwrap_or(payload), linger);
+        self.queue(Port::Client(session), &head, payload, linger);
     }
 
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {
@@ -181,15 +157,7 @@ impl Wires for Wiring {
     }
 
     fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, linger: Option<Linger>) {
-        let lowered = match head {
-            _ if self.active_level >= Level::FOUR => None,
-            Hop::Reply { fate: Fate::Answered, .. } | Hop::Shares { .. } => {
-                level3::lower_reply(payload)
-            }
-            Hop::Recall { .. } => level3::lower_recall(payload),
-            _ => None,
-        };
-        self.queue(Port::Server(wire), head, lowered.as_ref().unwrap_or(payload), linger);
+        self.queue(Port::Server(wire), head, payload, linger);
     }
 
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes) {

@@ -25,7 +25,6 @@ macro_rules! assert_may_begin_with {
             let both = vec![Sample { age: 300, ..unset.clone() }, unset];
             assert_eq!(decode::<Vec<Sample>>(&encode(&both)).unwrap(), both);
             assert_eq!(encoded_len(&both), encode(&both).len());
-            assert_eq!(super::encode_without(&both[0]), old);
         }
     })+};
 }
