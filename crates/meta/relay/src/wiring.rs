@@ -9,7 +9,7 @@ use shoal_proto::relay::FromRelay;
 use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Lane, Link, Outbox};
 
-use crate::hop::{Fate, Hop};
+use crate::hop::Hop;
 use crate::linger::Linger;
 use crate::router::{Sender, Wire, Wires};
 

@@ -1,7 +1,7 @@
-use shoal_proto::manager::{Refusal, Request};
+use shoal_proto::manager::Request;
 
 use crate::output::Output;
-use crate::reach::{self, Reach};
+use crate::reach::Reach;
 
 /// After a restore, let the object servers free space again.
 ///

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_config::ClientConfig;
-use shoal_proto::level::{Level, Release, Switch};
+use shoal_proto::level::{Release, Switch};
 use shoal_proto::manager::{Answer, ClientsAt, NextLevel, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
 use shoal_proto::recovery::{Recovery, Retention};
