@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,12 +12,23 @@ use crate::tree::{Item, escaped};
 
 /// Begins the line that takes back an earlier one. A path begins with a slash or a quote.
 const STAYS: &str = "# stays: ";
+/// Ends a line that a full disk or a crash has cut, which could pass for another file's path.
+const CUT_SHORT: &str = "\n# the line above was cut short, and is void\n";
 
 pub struct Record(Arc<File>);
 
 impl Record {
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self(File::options().append(true).create(true).open(path)?.into()))
+        let mut file = File::options().append(true).create(true).open(path)?;
+        // A pipe or a terminal has no length.
+        if let Some(last) = file.metadata()?.len().checked_sub(1) {
+            let mut byte = [0];
+            File::open(path)?.read_exact_at(&mut byte, last)?;
+            if byte != *b"\n" {
+                file.write_all(CUT_SHORT.as_bytes())?;
+            }
+        }
+        Ok(Self(file.into()))
     }
 
     pub async fn add(&self, items: &[Arc<Item>]) -> io::Result<()> {

@@ -183,3 +183,18 @@ fn a_purge_that_is_killed_has_recorded_every_file_that_it_removed() {
     let removed = &before - &files_below(&top);
     assert_eq!(removed.iter().filter(|name| !recorded.contains(*name)).count(), 0);
 }
+
+#[test]
+fn a_record_that_was_cut_short_names_just_the_removed_files_after_the_next_purge() {
+    let cluster = cluster!(mounts: 1);
+    let (top, record) = (cluster.mount(0), cluster.scratch("record"));
+    let file = top.join("results");
+    File::create(&file).unwrap();
+    let path = file.to_str().unwrap();
+    let part = &path[..path.len() - 1];
+    fs::write(&record, part).unwrap();
+
+    run(cluster.tool("purge --even-if-read --older-than 0s --record").args([&record, &top]));
+    let expected = format!("{part}\n# the line above was cut short, and is void\n{path}\n");
+    assert_eq!((fs::read_to_string(record).unwrap(), file.exists()), (expected, false));
+}
