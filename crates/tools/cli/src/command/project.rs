@@ -82,7 +82,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             reach::locate(top)?;
             set_retention(&open, time).context(shown.clone())?;
         }
-        let retention = retention(&open);
+        let retention = retention(&open)
+            .with_context(|| format!("cannot tell for how long {shown} keeps deleted files"))?;
         retentions.insert(shown, retention.as_secs().into());
         if !args.output.json && !is_setting && !retention.is_zero() {
             eprintln!("note: deleted files are kept for {}", humantime::format_duration(retention));
@@ -116,8 +117,7 @@ fn set_retention(open: &Path, time: Duration) -> anyhow::Result<()> {
     })
 }
 
-/// A mount of release 0.3 cannot tell, which is taken for zero.
-fn retention(open: &Path) -> Duration {
-    let text = xattr::get_deref(open, RETENTION_XATTR).ok().flatten().unwrap_or_default();
-    Duration::from_secs(String::from_utf8_lossy(&text).parse().unwrap_or(0))
+fn retention(open: &Path) -> anyhow::Result<Duration> {
+    let text = xattr::get_deref(open, RETENTION_XATTR)?.unwrap_or_default();
+    Ok(Duration::from_secs(str::from_utf8(&text)?.parse()?))
 }

@@ -168,3 +168,17 @@ fn a_tree_joins_a_project_but_for_its_immutable_files_which_are_named() {
     let said: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!([fixed, other].map(|it| said["projects"][it.to_str().unwrap()].clone()), [0, 7]);
 }
+
+#[test]
+fn a_retention_time_that_cannot_be_read_is_not_told_as_zero() {
+    let cluster = cluster!(mounts: 2);
+    let [project, _] = keeping_project(&cluster);
+    let mut show = cluster.tool("project --json");
+    assert!(run(show.arg(&project)).contains("3600"));
+    // The first reads the project's number.
+    let mut failing = Command::new("strace");
+    failing.args(["-o", "/dev/null", "--inject=getxattr:error=ETIMEDOUT:when=2+"]);
+    let output = failing.arg(show.get_program()).args(show.get_args()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("deleted files"), "{output:?}");
+}
