@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -119,12 +120,37 @@ fn the_daemon_neither_migrates_nor_undeletes_through_a_read_only_bind_mount() {
         assert!(complaint(cluster.tool("migrate -p default").arg(&bound)).contains("Read-only"));
         let name = shoal_vfs::migrate_xattr(Default::default(), 0);
         let wanted = Wanted { path: Vec::new(), since: Duration::from_secs(60) };
-        let outcomes = [
-            xattr::get(bound.join("file"), name).map(drop),
-            Frames::undelete(fs::File::open(&bound).unwrap(), &wanted).map(drop),
-        ];
-        let refused = Err(io::ErrorKind::Unsupported);
-        assert_eq!(outcomes.map(|it| it.map_err(|error| error.kind())), [refused; 2]);
+        let outcomes = |dir: &Path| {
+            let _may_be_refused = xattr::remove(dir.join("file"), shoal_vfs::WRITABLE_XATTR);
+            let migrated = xattr::get(dir.join("file"), &name).map(drop);
+            let _may_be_refused = xattr::remove(dir, shoal_vfs::WRITABLE_XATTR);
+            let undeleted = Frames::undelete(fs::File::open(dir).unwrap(), &wanted).map(drop);
+            [migrated, undeleted].map(|it| it.map_err(|error| error.kind()))
+        };
+        assert_eq!(outcomes(&dir), [Ok(()); 2]);
+        assert_eq!(outcomes(&bound), [Err(io::ErrorKind::Unsupported); 2]);
     };
     thread::scope(|scope| scope.spawn(in_own_namespace).join().unwrap());
+}
+
+#[test]
+fn a_migration_beyond_a_backups_bound_leaves_it_no_longer_whole() {
+    let cluster = cluster!(object: 3, mounts: 1);
+    run(cluster.tool("local up --object 6 --pools flash=3 --dir").arg(cluster.local().dir()));
+    let (small, large) = (cluster.mount(0).join("small"), cluster.mount(0).join("large"));
+    let migrate = |path| cluster.tool("migrate -p flash").arg(path).status().unwrap().success();
+    eventually("the mount knows the pool", super::TIMEOUT, || migrate(cluster.mount(0)));
+    fs::write(&small, vec![1; MIB]).and(fs::write(&large, vec![2; 16 * MIB])).unwrap();
+    let shards = cluster.json("status")["shards"].as_array().unwrap().len();
+    run(cluster.shoal(&format!("backup --retain {}M", 8 * shards)).arg(cluster.scratch("backup")));
+    let backup = || {
+        let status = cluster.shoal("status --json").output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&status).unwrap()["backup"].take()
+    };
+
+    assert!(migrate(small));
+    eventually("it is retained", super::TIMEOUT, || backup()["retained_bytes"].as_u64() > Some(0));
+    assert_eq!(backup()["whole"], true);
+    assert!(migrate(large));
+    eventually("the backup is not whole", super::TIMEOUT, || backup()["whole"] == false);
 }

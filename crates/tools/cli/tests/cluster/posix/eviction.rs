@@ -244,6 +244,28 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
     });
 }
 
+/// A `read` has the daemon take the stores from the kernel's page, and commits nothing.
+#[test]
+fn stores_that_the_daemon_has_taken_are_dropped_with_an_eviction_and_msync_says_so() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let file = open(here);
+        let mut mapping = map(&file);
+        mapping[..2].copy_from_slice(b"XX");
+        assert_eq!(std::io::read_to_string(&file).unwrap(), "XXder");
+        await_eviction();
+
+        assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
+        drop((mapping, file));
+        assert_eq!(fs::read(&there).unwrap(), b"newer");
+    });
+}
+
 /// Its descriptor fetches no page, so a fault would kill it.
 #[test]
 fn an_evicted_holder_keeps_its_pages_until_msync_has_told_it() {
