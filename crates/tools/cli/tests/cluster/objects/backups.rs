@@ -508,3 +508,34 @@ fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
     assert_eq!(cluster.json("fsck")["exposed_objects"], 0);
     Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap().down().unwrap();
 }
+
+#[test]
+fn a_backup_holds_up_no_step_of_an_upgrade_though_old_files_lack_their_second_parity() {
+    let previous = crate::previous_release();
+    let cluster = TestCluster::start(&previous, Shape { meta: 1, object: 5, mounts: 0 });
+    let (program, files) = (Path::new(env!("CARGO_BIN_EXE_shoal")), 0..12);
+    let shoal = |arguments: &str| {
+        run(Command::new(program).args(arguments.split(' ')).arg("--config").arg(cluster.config()))
+    };
+    let exposed =
+        || serde_json::from_str::<Value>(&shoal("fsck --json")).unwrap()["exposed_objects"].clone();
+    let user = User::of(&cluster);
+    files.clone().for_each(|it| user.write(it, it, 2 * MIB).unwrap());
+    drop(user);
+    local(&cluster, "up --object 6");
+    run(cluster.shoal("backup --retain 1M").arg(cluster.scratch("backup")));
+
+    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
+    for node in upgraded.nodes().iter().rev() {
+        upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
+        shoal("status --wait 60");
+    }
+    assert_eq!(exposed(), files.end);
+    assert_eq!(cluster.json("status")["backup"]["whole"], true);
+
+    shoal("upgrade --level 5");
+    shoal(&format!("backup --retain 10G {}", cluster.scratch("next").display()));
+    shoal("status --wait 120");
+    assert_eq!(exposed(), 0);
+    upgraded.down().unwrap();
+}
