@@ -227,16 +227,28 @@ fn a_server_that_has_reused_a_name_since_the_backup_is_admitted_after_the_restor
 
 #[test]
 fn a_backup_is_restored_on_metadata_servers_that_have_replaced_its_own() {
-    let (cluster, dir) = (&mut Cluster::boot_with(0, &[], Some(3)), tempfile::tempdir().unwrap());
-    let (backup, old) = (back_up(cluster, &dir, "backup"), cluster.hosts_of(Some(Role::Meta)));
-    add(cluster, Role::Meta, 2);
-    old[..2].iter().for_each(|server| remove(cluster, *server));
-    restore(cluster, |_| &backup);
-    cluster.world.run_for(10_000);
-    old[..2].iter().for_each(|server| cluster.operate(*server, Verb::Vouch));
-    cluster.world.run_for(60_000);
-    let sign = status(cluster).problems.into_iter().find(|it| it.contains("no leader"));
-    shoal_testkit::known_bug::always("restore-after-new-metadata-servers", || {
-        sign.map_or(Ok(()), Err)
-    });
+    // The vouches come before or after the managers have given the removed servers up.
+    for wait in [10_000, 80_000] {
+        let (cluster, dir) =
+            (&mut Cluster::boot_with(0, &[], Some(3)), tempfile::tempdir().unwrap());
+        let saved = fill(cluster);
+        let (backup, old) = (back_up(cluster, &dir, "backup"), cluster.hosts_of(Some(Role::Meta)));
+        add(cluster, Role::Meta, 2);
+        old[..2].iter().for_each(|server| remove(cluster, *server));
+        restore(cluster, |_| &backup);
+        cluster.world.run_for(wait);
+        crate::past::assert_status_says(cluster, "shoal server vouch");
+        old[..2].iter().for_each(|server| cluster.operate(*server, Verb::Vouch));
+        cluster.world.run_for(60_000);
+
+        let status = status(cluster);
+        assert!(status.shards.iter().all(|it| it.leader.is_some()), "{:?}", status.problems);
+        assert!(status.shards.iter().all(|shard| shard.members.len() == 3));
+        let (Findings { tree, .. }, repairs) = repair(cluster).unwrap();
+        assert_eq!(repairs, Repairs::default());
+        assert_eq!(tree.files + tree.directories, saved.len() as u64 + 1);
+        cluster.kill(old[2]);
+        let reached = operate(cluster, async |client, _| stories::walk(client).await).unwrap();
+        assert_eq!(reached, tree.files + tree.directories);
+    }
 }

@@ -10,6 +10,7 @@ use super::reshape::Change;
 use super::snapshot::Incoming;
 use super::{Consensus, follower, raft_id, timing};
 use crate::disk::{Applied, Membership, Position};
+use crate::group::quorum;
 use crate::message::{Body, Standing};
 use crate::{Vouch, Wait};
 
@@ -37,7 +38,12 @@ impl Consensus {
             && !self.applied.is_empty()
             && inquiry.are_empty(&verdict.membership, &vouch.lost);
         if is_stranded {
-            return self.skip_missed_moves(now, voters);
+            return self.take_voters(now, voters);
+        }
+        // A backup names servers that may have been removed since, and those that are left may be no majority.
+        let left = voters - &vouch.lost;
+        if self.is_as_restored(&verdict.membership) && left.len() < quorum(voters.len()) {
+            return self.take_voters(now, &left);
         }
         if let Some(floor) = inquiry.floor {
             verdict.floor = inquiry.best_log(voters - &vouch.lost);
@@ -53,15 +59,24 @@ impl Consensus {
         self.rejoin(now, Verdict { term, ..verdict });
     }
 
+    /// Whether the group, as far as anybody has told, is still the snapshot that a restore has given each member.
+    fn is_as_restored(&self, membership: &Membership) -> bool {
+        let best = self.inquiry.as_ref().map(|it| it.best_log(membership.voters.clone()));
+        let ends = [self.applied.position, self.raft.store().base(), self.last()];
+        membership.since > Position::FOUNDING
+            && ends == [membership.since; 3]
+            && best <= Some(membership.since)
+    }
+
     /// The last copy of a group would ask for the votes of members that have left. So it applies all its log, and
     /// then takes the present `voters` with no entry. As leader it logs a change that outdates
     /// the moves. Each step takes a repeat of the vouch.
-    fn skip_missed_moves(&mut self, now: Time, voters: &BTreeSet<NodeId>) {
+    fn take_voters(&mut self, now: Time, voters: &BTreeSet<NodeId>) {
         self.note_committed(self.last());
         if self.applied.position != self.last() {
             return;
         }
-        tracing::warn!(group = %self.group, "skipping missed moves on an operator's word");
+        tracing::warn!(group = %self.group, ?voters, "taking other voters on an operator's word");
         let leavers =
             Vec::from_iter(self.applied.membership.members().filter(|it| !voters.contains(it)));
         let changes = voters
