@@ -54,6 +54,9 @@ pub struct Fsck {
     pub files: u64,
     pub dangling_names: u64,
     pub missing_objects: u64,
+    /// Release 0.4 counts these as missing.
+    #[serde(default)]
+    pub unreached_objects: u64,
     pub orphan_objects: u64,
 }
 
@@ -266,7 +269,7 @@ impl Rig {
         let found: Fsck = self.json("fsck")?;
         self.require(
             Promise::Tidy,
-            found.dangling_names + found.missing_objects == 0,
+            found.dangling_names + found.missing_objects + found.unreached_objects == 0,
             format!("{found:?}"),
         );
         Ok(found)

@@ -80,9 +80,14 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// Whether nothing is wrong that the file system will not put right by itself.
+    /// Whether the check has shown that nothing is wrong which the file system will not put right by itself.
     pub fn is_sound(&self) -> bool {
-        self.tree.flaws.is_empty() && self.objects.missing_objects == 0
+        !self.is_damaged() && self.objects.unreached_objects == 0
+    }
+
+    /// Whether a repair has something to mend or to write off.
+    pub fn is_damaged(&self) -> bool {
+        !self.tree.flaws.is_empty() || self.objects.missing_objects > 0
     }
 }
 

@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -19,10 +20,11 @@ use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Cursor, Depth, Part, Request};
 use shoal_proto::pool::Pools;
 use shoal_proto::spread::Spread;
+use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::undelete::Orphan;
 use shoal_proto::{Attr, FileId, HashMap, NodeId};
 use shoal_session::Session;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::shards::Shards;
 use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
@@ -30,6 +32,8 @@ use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
 /// Few enough that a busy disk reads them all before it is taken to have hung.
 const INSPECTED_AT_ONCE: usize = 64;
 const MANIFESTS_AT_ONCE: usize = 64;
+/// For so long a server is asked again, which is ample for the managers to find that it has died.
+const PATIENCE: Duration = DOWN_AFTER.saturating_mul(5);
 /// The most damaged files that are named.
 const MOST_DAMAGED: usize = 1 << 20;
 
@@ -40,7 +44,10 @@ pub struct Objects {
     pub objects: u64,
     /// Those of which too few sound fragments were found to read them.
     pub missing_objects: u64,
-    /// The same, but a repair has written them off.
+    /// Those that are neither shown to be readable nor missing: a running server that may have their fragments
+    /// did not answer, or the fragments are where no reader looks.
+    pub unreached_objects: u64,
+    /// Missing ones, but a repair has written them off.
     pub written_off_objects: u64,
     /// Those that a repair has written off, and that can be read again. The next repair reinstates them.
     pub returned_objects: u64,
@@ -63,7 +70,7 @@ pub struct Objects {
     pub written_off_inodes: BTreeSet<FileId>,
     /// The inodes of some of the exposed objects.
     pub exposed_files: BTreeSet<FileId>,
-    /// Object servers that did not answer. What they hold counts as not found.
+    /// Object servers that did not answer. What they hold counts as missing only if the managers call them down.
     pub silent_servers: BTreeSet<String>,
     /// Those that were gone, and so were not asked.
     #[serde(skip)]
@@ -94,8 +101,11 @@ impl Objects {
     }
 
     /// Counts an object that lacked a fragment at the first look, and that is live under these `ids`.
-    fn count_suspect(&mut self, ids: &[ObjectId], tally: &Tally) {
-        if tally.is_whole() {
+    /// The `unknown` fragments may be on servers that did not answer.
+    fn count_suspect(&mut self, ids: &[ObjectId], tally: &Tally, unknown: u16) {
+        if !tally.suffice(tally.placed) && tally.suffice(tally.found | unknown) {
+            self.unreached_objects += 1;
+        } else if tally.is_whole() {
             self.mended_objects += 1;
         } else if tally.is_readable() {
             self.degraded_objects += 1;
@@ -126,6 +136,8 @@ fn name_files(files: &mut BTreeSet<FileId>, ids: &[ObjectId]) {
 struct Tally {
     object: Object,
     found: u16,
+    /// Those that were found on a server that a reader would ask.
+    placed: u16,
     /// The ids under which files refer to it: one, unless it is a pack.
     references: Vec<ObjectId>,
     /// Those of `references` that a repair has written off.
@@ -134,15 +146,19 @@ struct Tally {
 
 impl Tally {
     fn lacking(&self) -> impl Iterator<Item = Part> {
-        Part::all(self.object).filter(|part| self.found & (1 << part.index) == 0)
+        Part::all(self.object).filter(|part| self.placed & (1 << part.index) == 0)
     }
 
     fn is_whole(&self) -> bool {
-        self.lacking().next().is_none()
+        self.found.count_ones() == u32::from(self.object.placement.fragments())
     }
 
     fn is_readable(&self) -> bool {
-        self.found.count_ones() >= self.object.placement.needed.into()
+        self.suffice(self.found)
+    }
+
+    fn suffice(&self, fragments: u16) -> bool {
+        fragments.count_ones() >= self.object.placement.needed.into()
     }
 }
 
@@ -161,8 +177,8 @@ struct Slice {
 impl Slice {
     fn refer(&mut self, object: Object, is_written_off: bool) {
         if self.groups.contains(&object.placement.group.0) {
-            let (found, references, written_off) = Default::default();
-            let new = Tally { object: object.stored(), found, references, written_off };
+            let (found, placed, references, written_off) = Default::default();
+            let new = Tally { object: object.stored(), found, placed, references, written_off };
             let tally = self.referred.entry(new.object.id).or_insert(new);
             tally.references.push(object.id);
             tally.written_off.extend(is_written_off.then_some(object.id));
@@ -170,10 +186,16 @@ impl Slice {
         }
     }
 
-    fn find(&mut self, holder: NodeId, part: Part) {
+    fn find(&mut self, map: &ClusterMap, holder: NodeId, part: Part) {
         if self.groups.contains(&part.group().0) {
             match self.referred.get_mut(&part.object.id) {
-                Some(tally) => tally.found |= u16::from(tally.object == part.object) << part.index,
+                Some(tally) => {
+                    let fragment = u16::from(tally.object == part.object) << part.index;
+                    tally.found |= fragment;
+                    if map.groups.holders(part).any(|it| it == holder) {
+                        tally.placed |= fragment;
+                    }
+                }
                 None => _ = self.unreferred.insert(part.object.id, (holder, part)),
             }
         }
@@ -203,8 +225,13 @@ pub async fn check(
 ) -> Result<Objects, Error> {
     let watched = session.clone();
     let servers = Servers::following(session.endpoint(), move || Some(watched.map()));
-    let search =
-        Search { servers, progress, slice: RefCell::default(), silent: RefCell::default() };
+    let search = Search {
+        session,
+        servers,
+        progress,
+        slice: RefCell::default(),
+        silent: RefCell::default(),
+    };
     let (mut objects, mut first) = (Objects::default(), 0);
     while first < u32::MAX {
         search.slice.replace(Slice { groups: first..u32::MAX, room, ..Slice::default() });
@@ -241,7 +268,8 @@ async fn check_slice(
         let referred = &mut search.slice.borrow_mut().referred;
         objects.objects += referred.len() as u64;
         objects.count_exposed(&map, referred.values());
-        referred.retain(|_, tally| !tally.is_whole() || !tally.written_off.is_empty());
+        referred
+            .retain(|_, it| !it.is_whole() || !it.suffice(it.placed) || !it.written_off.is_empty());
     }
 
     for _ in 1..LOOKS {
@@ -267,7 +295,7 @@ async fn check_slice(
         let live = tally.references.iter().filter(|id| verdicts[id] == Verdict::Live);
         let (unwanted, live): (Vec<_>, Vec<_>) = live.partition(|id| deleted.contains(&id.file));
         if !live.is_empty() {
-            objects.count_suspect(&live, tally);
+            objects.count_suspect(&live, tally, search.unknown(&map, tally));
         }
         if !tally.is_readable() {
             objects.missing.extend(unwanted);
@@ -305,6 +333,7 @@ async fn deleted_before_restore(
 }
 
 struct Search<'a> {
+    session: &'a Session,
     servers: Servers,
     progress: Progress<'a>,
     slice: RefCell<Slice>,
@@ -321,7 +350,40 @@ impl Search<'_> {
         members.map(|it| ObjectId { file: it.file, ..object.id }).collect()
     }
 
-    /// A server that has failed once is not waited for again.
+    /// The lacking fragments that a server may have which is up, and has not answered.
+    fn unknown(&self, map: &ClusterMap, tally: &Tally) -> u16 {
+        let is_unheard = |holder| map.is_up(holder) && self.silent.borrow().contains_key(&holder);
+        let unknown = tally.lacking().filter(|&part| map.groups.holders(part).any(is_unheard));
+        unknown.fold(0, |mask, part| mask | 1 << part.index)
+    }
+
+    /// Notes the fragments that a server lists, and returns where it would go on from. A busy server may refuse a
+    /// request or lose its connection, so one that is up is asked again.
+    async fn list(
+        &self,
+        map: &ClusterMap,
+        id: NodeId,
+        request: &Request,
+    ) -> Result<Option<Cursor>, Failure> {
+        let mut deadline = None;
+        let (parts, next) = loop {
+            let failure = match self.servers.at(map, id).list(request).await {
+                Ok(listed) => break listed,
+                Err(failure) => failure,
+            };
+            let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
+            if is_late || !latest_map(self.session).await.is_up(id) {
+                return Err(failure);
+            }
+            sleep(PAUSE).await;
+        };
+        (self.progress)(parts.len());
+        let mut slice = self.slice.borrow_mut();
+        parts.into_iter().for_each(|part| slice.find(map, id, part));
+        Ok(next)
+    }
+
+    /// A server that has been given up once is not waited for again.
     async fn ask(
         &self,
         map: &ClusterMap,
@@ -335,12 +397,6 @@ impl Search<'_> {
         }
     }
 
-    fn note(&self, holder: NodeId, parts: Vec<Part>) {
-        (self.progress)(parts.len());
-        let mut slice = self.slice.borrow_mut();
-        parts.into_iter().for_each(|part| slice.find(holder, part));
-    }
-
     async fn take_inventory(
         &self,
         map: &ClusterMap,
@@ -351,8 +407,7 @@ impl Search<'_> {
         let mut after = groups().start.checked_sub(1).map(PlacementGroupId).map(Cursor::last_of);
         loop {
             let inventory = Request::Inventory { after, depth };
-            let (parts, next) = self.servers.at(map, id).list(&inventory).await?;
-            self.note(id, parts);
+            let next = self.list(map, id, &inventory).await?;
             self.slice.borrow_mut().fit();
             if next.is_none_or(|next| next.group.0 >= groups().end) {
                 return Ok(());
@@ -377,11 +432,27 @@ impl Search<'_> {
         let inspect = async |id, parts: Vec<Part>| {
             for parts in parts.chunks(INSPECTED_AT_ONCE) {
                 let inspect = Request::Inspect { parts: parts.to_vec(), depth };
-                self.note(id, self.servers.at(map, id).list(&inspect).await?.0);
+                self.list(map, id, &inspect).await?;
             }
             Ok(())
         };
         join_all(by_holder.into_iter().map(|(id, parts)| self.ask(map, id, inspect(id, parts))))
             .await;
     }
+}
+
+#[test]
+fn an_object_that_is_stored_where_no_reader_looks_is_neither_sound_nor_missing() {
+    use shoal_proto::data::Placement;
+    use shoal_proto::{NameKey, SessionId};
+
+    let id = ObjectId { file: FileId(7), session: SessionId(3), serial: 1 };
+    let placement = Placement { group: PlacementGroupId(0), positions: 0b111, needed: 2 };
+    let object = Object { id, len: 1 << 20, placement, members: 0 };
+    let (mut slice, mut objects) = (Slice { groups: 0..1, ..Slice::default() }, Objects::default());
+    slice.refer(object, false);
+    let map = ClusterMap::blank(1, NameKey(0));
+    Part::all(object).for_each(|part| slice.find(&map, NodeId(part.index.into()), part));
+    objects.count_suspect(&[id], &slice.referred[&id], 0);
+    assert_eq!((objects.unreached_objects, objects.missing_objects), (1, 0));
 }

@@ -50,9 +50,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     args.output.print(&report)?;
     anyhow::ensure!(
-        report.findings.is_sound(),
+        !report.findings.is_damaged(),
         "the file system is damaged; start any server that is down, check again, and then run \
          `shoal fsck --repair`"
+    );
+    anyhow::ensure!(
+        report.findings.is_sound(),
+        "some objects could not be reached, though none is known to be lost; see `shoal status`, \
+         and check again"
     );
     Ok(())
 }
@@ -148,6 +153,7 @@ impl fmt::Display for Report {
             (tree.miscounted_inodes, "miscounted inodes"),
             (objects.objects, "objects"),
             (objects.missing_objects, "missing objects"),
+            (objects.unreached_objects, "objects out of reach, and not known to be lost"),
             (objects.written_off_objects, "objects written off"),
             (
                 objects.returned_objects,
