@@ -5,6 +5,8 @@ mod damage;
 #[cfg(test)]
 mod futures;
 #[cfg(test)]
+mod reach;
+#[cfg(test)]
 mod stories;
 
 use std::cell::RefCell;

@@ -133,6 +133,11 @@ impl Group {
         self.catching_up & (1 << position) != 0
     }
 
+    /// Whether a server's fragments of this position belong elsewhere, so that no reader looks for them there.
+    pub fn is_stray(&self, position: u8, server: NodeId) -> bool {
+        self.owner(position).is_some() && self.holders(position).all(|holder| holder != server)
+    }
+
     /// Who may have the fragments of a position: its owner, then those before it.
     pub fn holders(&self, position: u8) -> impl Iterator<Item = NodeId> {
         let former = self.former.iter().filter(move |(held, _)| *held == position);

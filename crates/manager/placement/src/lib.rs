@@ -14,7 +14,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use health::{holdings, problems};
-pub use recall::recall;
+pub use recall::{recall, recall_holders};
 use seating::POSITIONS_PER_SERVER;
 use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};

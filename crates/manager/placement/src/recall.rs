@@ -48,6 +48,29 @@ pub fn recall(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
     Some(groups)
 }
 
+/// The groups for the next map, if a server that has just started holds positions that this one gives to others.
+///
+/// Such a server becomes a former owner, so readers ask it until the owner has caught up, which a full disk never does.
+pub fn recall_holders(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
+    let mut next = None;
+    for (&server, (_, report)) in reports.iter().filter(|(id, _)| map.is_up(**id)) {
+        let known = map.groups.servers.get(&server).and_then(|standing| standing.incarnation);
+        // Later it would be entered again whenever it has been released, and never drop its fragments.
+        if known == Some(report.incarnation) {
+            continue;
+        }
+        for &(id, position) in &report.held {
+            if map.groups.get(id).is_some_and(|group| group.is_stray(position, server)) {
+                let group = &mut next.get_or_insert_with(|| map.groups.clone()).list[id.0 as usize];
+                group.former.push((position, server));
+                group.catching_up |= 1 << position;
+                group.epoch = map.epoch + 1;
+            }
+        }
+    }
+    next
+}
+
 /// A group that the `holders` own where they can. The other `servers` fill the gaps, by `turn`.
 fn found(
     holders: &[(u8, NodeId)],

@@ -78,8 +78,14 @@ pub fn full_replicas_in_moves(cluster: &Cluster, survey: &Survey<'_>) -> Vec<(Sh
 
 /// Before the planner can give their numbers out again. What a restore has left behind is no file's.
 pub fn recall_groups(cluster: &mut Cluster, survey: &Survey<'_>) {
+    let is_just_restored = cluster.restore.is_some_and(|restore| !restore.is_collecting);
+    if (is_just_restored || cluster.has_lost_maps)
+        && let Some(groups) = shoal_placement::recall_holders(&cluster.map, &survey.objects)
+    {
+        cluster.map_mut().groups = groups;
+    }
     if cluster.has_lost_maps
-        && cluster.restore.is_none_or(|restore| restore.is_collecting)
+        && !is_just_restored
         && let Some(groups) = shoal_placement::recall(&cluster.map, &survey.objects)
     {
         cluster.map_mut().groups = groups;

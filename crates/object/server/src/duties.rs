@@ -370,9 +370,7 @@ impl Duties {
     /// Whether the fragments of this position belong elsewhere, and no reader looks for them here.
     pub fn is_stray(&self, group: PlacementGroupId, position: u8) -> bool {
         let group = self.map().and_then(|map| map.groups.get(group));
-        group.is_some_and(|group| {
-            group.owner(position).is_some() && group.holders(position).all(|held| held != self.me)
-        })
+        group.is_some_and(|group| group.is_stray(position, self.me))
     }
 
     /// All of the report that does not come from the store.
