@@ -53,7 +53,7 @@ pub trait Disk: Send + Sync {
     /// Keeps a copy of a group's log, which ends at `last`, and of its table. Says whether it could.
     fn keep_copy(&self, group: GroupId, last: Position) -> bool;
 
-    /// Its log or its table has been emptied because it was damaged.
+    /// Its log or its table has been emptied because it was damaged, and some group has not been whole since.
     fn has_replaced_damage(&self) -> bool {
         false
     }

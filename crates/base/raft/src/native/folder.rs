@@ -191,7 +191,7 @@ impl Folder {
     }
 
     pub fn has_replaced_damage(&self) -> bool {
-        self.dir.path().join(DAMAGED).exists()
+        self.dir.path().join(DAMAGED).exists() && !self.damaged(REPLACED).exists()
     }
 
     pub fn note_need(&self, group: GroupId, need: Need) {
@@ -204,8 +204,7 @@ impl Folder {
 
     /// The greatest of the groups' needs, if what is aside has yet to be replaced.
     pub fn need(&self) -> Option<Need> {
-        let is_open = self.has_replaced_damage() && !self.damaged(REPLACED).exists();
-        is_open.then(|| self.greatest_need())
+        self.has_replaced_damage().then(|| self.greatest_need())
     }
 
     /// Frees what is aside if its room is wanted, and no group may need it.
