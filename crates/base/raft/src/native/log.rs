@@ -5,10 +5,10 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Once};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -78,6 +78,7 @@ impl SharedLog {
         surge: Arc<Surge>,
         mark: Arc<dyn MarkStore>,
     ) -> Result<Self, OpenError> {
+        restart_for_the_engines_io_panics();
         let dir = folder.path(Part::Log);
         let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
@@ -171,6 +172,23 @@ impl SharedLog {
         };
         outcome.unwrap_or_else(|error| files.recover_from(&error));
     }
+}
+
+/// raft-engine panics if it cannot open or sync the folder of a new file, which it does past [`LogFiles`]. That
+/// would end the server, where any other failure of the log restarts it.
+fn restart_for_the_engines_io_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let earlier = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            let is_the_engines =
+                panic.location().is_some_and(|it| it.file().contains("raft-engine"));
+            if is_the_engines && panic.to_string().contains("Os { code") {
+                restart(panic);
+            }
+            earlier(panic);
+        }));
+    });
 }
 
 fn log_bytes(folder: &Folder) -> u64 {
