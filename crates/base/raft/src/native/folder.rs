@@ -39,6 +39,8 @@ const UNREADABLE: &str = "unreadable";
 const RESTORE: &str = "restore";
 /// They hold all that the present ones do, and are taking their place.
 const MERGED: &str = "merged";
+/// The folder in which they are merged with the present ones.
+const DRAFTS: &str = "drafts";
 /// How long a start waits for a file that the disk would not read.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -125,10 +127,26 @@ impl Folder {
         self.dir.path().join(DAMAGED).join(name)
     }
 
-    /// Where the part goes each time that it is set aside.
-    pub fn asides(&self, part: Part) -> impl Iterator<Item = PathBuf> {
-        let first = self.damaged(part.name());
-        [first.clone()].into_iter().chain((2..).map(move |it| first.with_extension(it.to_string())))
+    /// Where the part goes when it is first set aside, and from where it is put back.
+    pub fn first_aside(&self, part: Part) -> PathBuf {
+        self.damaged(part.name())
+    }
+
+    /// The first free place for the part, from the `nth` on.
+    pub fn next_aside(&self, part: Part, nth: u32) -> PathBuf {
+        let place = |nth: u32| match nth {
+            1 => self.first_aside(part),
+            _ => self.first_aside(part).with_extension(nth.to_string()),
+        };
+        (nth..).map(place).find(|path| !path.exists()).expect("they never end")
+    }
+
+    /// Each copy of the part that is aside, beginning with the [first](Self::first_aside).
+    pub fn asides(&self, part: Part) -> Vec<PathBuf> {
+        let is_one = |path: &PathBuf| path.file_stem() == Some(part.name().as_ref());
+        let mut asides = Vec::from_iter(files_in(&self.damaged("")).filter(is_one));
+        asides.sort();
+        asides
     }
 
     /// Restarts, to read the part again, or to come back without it if this was the second reading.
@@ -180,7 +198,7 @@ impl Folder {
         if is_unreadable(reason) {
             File::create(self.damaged(UNREADABLE))?;
         }
-        let aside = self.asides(part).find(|path| !path.exists()).expect("they never end");
+        let aside = self.next_aside(part, 1);
         let shown = self.dir.configured_path().join(DAMAGED);
         let shown = shown.join(aside.file_name().unwrap_or_default());
         tracing::error!(reason, ?part, aside = %shown.display(), "damaged; starting without it");
@@ -239,17 +257,23 @@ impl Folder {
     }
 
     fn has_room_to_restore(&self) -> bool {
-        let parts = Part::ALL.into_iter().filter(|part| self.damaged(part.name()).exists());
+        let parts = Part::ALL.into_iter().filter(|&part| !self.asides(part).is_empty());
         self.room.can_flush(parts.map(|part| bytes_in(&self.path(part))).sum(), 0)
     }
 
     /// See [`super::restore`]. It is asked once, so no failure in `merge` is met at every start.
-    pub fn restore_if_asked(&self, merge: impl Fn() -> Result<(), OpenError>) -> io::Result<()> {
+    pub fn restore_if_asked(
+        &self,
+        merge: impl Fn(&Path) -> Result<(), OpenError>,
+    ) -> io::Result<()> {
+        let drafts = self.damaged(DRAFTS);
+        unless_missing(fs::remove_dir_all(&drafts))?;
         if fs::remove_file(self.damaged(RESTORE)).is_err() {
             return Ok(());
         }
         let no_room = io::Error::from(ErrorKind::StorageFull);
-        let merged = if self.has_room_to_restore() { merge() } else { Err(no_room.into()) };
+        let merged = if self.has_room_to_restore() { merge(&drafts) } else { Err(no_room.into()) };
+        unless_missing(fs::remove_dir_all(&drafts))?;
         let Err(error) = merged else {
             File::create(self.damaged(MERGED))?;
             File::open(self.damaged(""))?.sync_all()?;
@@ -272,7 +296,7 @@ impl Folder {
         for mark in [UNREADABLE, REPLACED, MERGED] {
             unless_missing(fs::remove_file(self.damaged(mark)))?;
         }
-        // Unless a part was set aside twice.
+        // Unless a part stays aside.
         let _ = fs::remove_dir(self.damaged(""));
         Ok(())
     }

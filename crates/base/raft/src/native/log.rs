@@ -19,6 +19,7 @@ use shoal_proto::codec;
 
 use super::files::{APPENDED, Cut, Cuts, LAST_READ, LogFiles, MOVED, files_of};
 use super::folder::{Folder, OpenError, Part, files_in, is_unreadable, restart};
+use super::restore::Merged;
 use super::surge::Surge;
 
 use crate::GroupId;
@@ -82,7 +83,7 @@ impl SharedLog {
         let dir = folder.path(Part::Log);
         let reload = |path| shoal_datadir::reload(&fs::File::open(path)?);
         files_in(&dir).try_for_each(reload).map_err(Error::Io)?;
-        let engine = open_engine(&folder, &surge, &dir, Some(&*mark))?;
+        let (engine, _) = open_engine(&folder, &surge, &dir, Some(&*mark))?;
         let mark = Mark::open(mark, progress(&engine), |_| true);
         super::uncut::settle(&folder, &mark)?;
         let files = Arc::new(Files {
@@ -123,23 +124,10 @@ impl SharedLog {
         Ok(())
     }
 
-    /// Nothing is written meanwhile. Only the newest files ever are again, so the others are linked.
+    /// Nothing is written meanwhile.
     pub fn copy_to(&self, dir: &Path) -> io::Result<()> {
         let (_purging, _writing) = (self.files.purging.lock(), self.files.engine.write());
-        for queue in [APPENDED, MOVED] {
-            let mut is_newest = true;
-            for file in files_of(&self.files.folder.path(Part::Log), queue)?.values().rev() {
-                let copy = dir.join(file.file_name().unwrap_or_default());
-                if is_newest {
-                    // See [`drop_unborn_files`].
-                    is_newest = fs::copy(file, &copy)? == 0;
-                    fs::File::open(copy)?.sync_all()?;
-                } else {
-                    fs::hard_link(file, copy)?;
-                }
-            }
-        }
-        Ok(())
+        copy_files(&self.files.folder.path(Part::Log), dir)
     }
 
     pub fn note_caught_up(&self) {
@@ -191,16 +179,35 @@ fn restart_for_the_engines_io_panics() {
     });
 }
 
+/// Only the newest files are ever written again, so the others are linked.
+pub fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    for queue in [APPENDED, MOVED] {
+        let mut is_newest = true;
+        for file in files_of(from, queue)?.values().rev() {
+            let copy = to.join(file.file_name().unwrap_or_default());
+            if is_newest {
+                // See [`drop_unborn_files`].
+                is_newest = fs::copy(file, &copy)? == 0;
+                fs::File::open(copy)?.sync_all()?;
+            } else {
+                fs::hard_link(file, copy)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 fn log_bytes(folder: &Folder) -> u64 {
     (folder.room.total_bytes() / 8).clamp(1 << 20, MOST_LOG_BYTES)
 }
 
+/// Also says whether the end failed its checksum, and so may have been cut off.
 fn open_engine(
     folder: &Arc<Folder>,
     surge: &Arc<Surge>,
     dir: &Path,
     mark: Option<&dyn MarkStore>,
-) -> Result<Engine<LogFiles>, OpenError> {
+) -> Result<(Engine<LogFiles>, bool), OpenError> {
     let file_bytes = ReadableSize(log_bytes(folder) / 8);
     let config = Config {
         dir: dir.to_string_lossy().into_owned(),
@@ -221,6 +228,7 @@ fn open_engine(
     };
     // A cut may take an operator to undo, so the end is read again first: for a while, if no crash explains it.
     let (mut opened, deadline) = (open(Cut::Zeros), Instant::now() + MISREAD_TIMEOUT);
+    let is_cut = has_failed(&opened, ErrorKind::Interrupted);
     while has_failed(&opened, ErrorKind::Interrupted) {
         std::thread::sleep(Duration::from_millis(250));
         opened = open(if Instant::now() < deadline { Cut::LastBatch } else { Cut::Anything });
@@ -239,7 +247,7 @@ fn open_engine(
     }
     let engine = opened?;
     check_for_holes(&engine, &strays_in(dir)?)?;
-    Ok(engine)
+    Ok((engine, is_cut))
 }
 
 fn has_failed<T>(outcome: &Result<T, Error>, kind: ErrorKind) -> bool {
@@ -320,8 +328,8 @@ pub fn merge(
     surge: &Arc<Surge>,
     from: &Path,
     into: &Path,
-) -> Result<(), OpenError> {
-    let (from, into) =
+) -> Result<Merged, OpenError> {
+    let ((from, _), (into, is_cut)) =
         (open_engine(folder, surge, from, None)?, open_engine(folder, surge, into, None)?);
     // All is read first, so that nothing is given up for what turns out to be damaged.
     let ends = |engine: &Engine<LogFiles>| {
@@ -340,8 +348,14 @@ pub fn merge(
         })
     };
     Ok(on_a_new_thread(|| {
-        let later = ends(&from)?.into_iter().filter(|(group, end)| Some(end) > held.get(group));
-        later.map(|(group, _)| copy(group)).try_for_each(|end| end.map(drop))
+        let mut merged = if is_cut { Merged::GaveUpSome } else { Merged::KeptAll };
+        for (group, end) in ends(&from)? {
+            if Some(&end) > held.get(&group) {
+                copy(group)?;
+                merged.note_replacement(held.get(&group).copied().unwrap_or_default(), end);
+            }
+        }
+        Ok::<_, Error>(merged)
     })?)
 }
 
@@ -458,7 +472,7 @@ impl Files {
             let reopened = dead.iter().try_for_each(fs::remove_file).map_err(OpenError::from);
             let reopened =
                 reopened.and_then(|()| open_engine(&self.folder, &self.surge, &dir, None));
-            *slot = Some(reopened.unwrap_or_else(|error| restart(error)));
+            *slot = Some(reopened.unwrap_or_else(|error| restart(error)).0);
         }
         self.is_cut.store(false, Relaxed);
         Ok(())

@@ -36,6 +36,7 @@ use super::folder::{
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
 use super::prefetch::Prefetcher;
+use super::restore::Merged;
 use super::surge::{Logged, Surge};
 use super::tuning::{BlobCollector, options, property};
 use crate::GroupId;
@@ -271,7 +272,7 @@ fn groups(db: &DB) -> impl Iterator<Item = GroupId> {
 }
 
 /// Gives one table each group of which another knows more. See [`super::restore`].
-pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<(), OpenError> {
+pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<Merged, OpenError> {
     let (from, into) = (open(folder, from)?, open(folder, into)?);
     // All is read first, so that nothing is given up for what turns out to be damaged.
     for db in [&from, &into] {
@@ -285,8 +286,11 @@ pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<(), OpenError>
     };
     let mut unlogged = WriteOptions::default();
     unlogged.disable_wal(true);
+    let mut merged = Merged::KeptAll;
     for group in groups(&from) {
-        if reach(&from, group)? > reach(&into, group)? {
+        let (later, held) = (reach(&from, group)?, reach(&into, group)?);
+        if later > held {
+            merged.note_replacement(held, later);
             let (first, end) = (key(group, 0, &[]), key(group, RECORD + 1, &[]));
             let (mut batch, mut range) = (WriteBatch::default(), ReadOptions::default());
             batch.delete_range(&first, &end);
@@ -298,7 +302,8 @@ pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<(), OpenError>
             }
         }
     }
-    Ok(into.flush()?)
+    into.flush()?;
+    Ok(merged)
 }
 
 /// Deletes what RocksDB has written only for people to read, which is room enough to open it.

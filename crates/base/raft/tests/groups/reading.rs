@@ -193,6 +193,64 @@ fn a_log_that_is_misread_for_long_is_kept_whole_and_can_be_put_back() {
     tell("a_log_that_is_misread_for_long", prepare, story);
 }
 
+fn restart_to_put_back(root: &Path) -> Arc<dyn Disk> {
+    wait_until_closed(&root.join("data"));
+    fs::write(root.join("data/damaged/restore"), []).expect("something is still aside");
+    disk(root)
+}
+
+#[test]
+fn a_log_that_is_put_back_while_it_is_misread_can_be_put_back_again() {
+    use std::os::unix::fs::FileExt;
+
+    let small = SmallDisk::mount();
+    save(small.path());
+    // The descriptor follows the file wherever it is moved.
+    let newest = shoal_testkit::open(files(small.path(), "log", "raftlog").pop().unwrap());
+    let (offset, mut byte) = (newest.metadata().unwrap().len() - 20_000, [0]);
+    newest.read_exact_at(&mut byte, offset).unwrap();
+    newest.write_all_at(&[!byte[0]], offset).unwrap();
+    assert_eq!(log(&*disk(small.path()), GROUP).recover().1, 1..40);
+    assert_eq!(log(&*restart_to_put_back(small.path()), GROUP).recover().1, 1..40);
+
+    newest.write_all_at(&byte, offset).unwrap();
+    assert_eq!(log(&*restart_to_put_back(small.path()), GROUP).recover().1, 1..41);
+}
+
+#[test]
+fn a_log_that_is_put_back_stays_aside_if_its_group_has_gone_on_without_its_entries() {
+    let small = SmallDisk::mount();
+    let data = small.path().join("data");
+    save(small.path());
+    fs::write(data.join("log.condemned"), "a checksum has failed").unwrap();
+    // As after a vouch.
+    let base = Position { term: 1000, index: 2 };
+    let head = LogHead { term: base.term, base, ..LogHead::default() };
+    let mut later = log(&*disk(small.path()), GROUP);
+    later.write(LogWrite { head, discard: Discard::Everything, entries: Vec::new() });
+    eventually(|| (later.synced() > 0).then_some(()));
+    drop(later);
+    assert_eq!(log(&*restart_to_put_back(small.path()), GROUP).recover().0.base, base);
+
+    wait_until_closed(&data);
+    fs::remove_dir_all(data.join("log")).unwrap();
+    assert_whole(&*restart_to_put_back(small.path()));
+}
+
+/// Members that have all lost a disk found no new group.
+#[test]
+fn damage_no_longer_counts_once_every_group_is_whole_again() {
+    let small = SmallDisk::mount();
+    let data = small.path().join("data");
+    save(small.path());
+    fs::write(data.join("table.condemned"), "a checksum has failed").unwrap();
+    let disk = disk(small.path());
+    assert!(disk.has_replaced_damage());
+    disk.note_need(GROUP, Need::Nothing);
+    eventually(|| data.join("damaged/replaced").exists().then_some(()));
+    assert!(!disk.has_replaced_damage());
+}
+
 /// Starts on a log whose last batch fails its checksum, and says whether the uncut log is kept.
 fn keeps_the_uncut_log(prepare: impl FnOnce(&Path)) -> bool {
     let small = SmallDisk::mount();
@@ -513,12 +571,18 @@ fn a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them() {
 
 /// While this is set, the first sync of the log's second file takes all descriptors, as another thread might.
 static IS_GREEDY: AtomicBool = AtomicBool::new(false);
+/// Also those that the log is about to close for the engine.
+static TAKES_THE_SPARES: AtomicBool = AtomicBool::new(false);
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: i32) -> i32 {
     let path = || fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
     if IS_GREEDY.load(Relaxed) && path().to_string_lossy().ends_with("2.raftlog") {
         std::iter::from_fn(|| fs::File::open("/").ok()).for_each(std::mem::forget);
+        if TAKES_THE_SPARES.load(Relaxed) {
+            // The spares have higher numbers than the file, so their closing frees none.
+            setrlimit(Resource::RLIMIT_NOFILE, file as u64, 256).unwrap();
+        }
         IS_GREEDY.store(false, Relaxed);
     }
     // SAFETY: the argument is the caller's, for the same call.
@@ -543,6 +607,29 @@ fn a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file() {
         std::mem::forget(disk);
     };
     assert_eq!(tell("a_log_outlasts_the_loss", |_| {}, story), 1, "the server has ended");
+}
+
+#[test]
+fn a_log_that_loses_even_its_spare_descriptors_restarts_its_server() {
+    let story = |root: &Path, start| {
+        // As in a release build.
+        std::panic::set_hook(Box::new(|_| std::process::abort()));
+        let disk = disk(root);
+        let mut log = log(&*disk, GROUP);
+        let next = log.recover().1.end.max(1);
+        assert_eq!(next > 1, start > 1);
+        // The restart frees these.
+        let mut taken = Vec::new();
+        if start == 1 {
+            setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
+            taken.extend((0..100).map(|_| fs::File::open(root).unwrap()));
+            [&TAKES_THE_SPARES, &IS_GREEDY].iter().for_each(|it| it.store(true, Relaxed));
+        }
+        (next..=20).for_each(|it| append(&mut *log, it, 100_000, 20));
+        assert_eq!(log.read(1..21, usize::MAX).len(), 20);
+        assert!(!disk.has_replaced_damage());
+    };
+    assert_eq!(tell("a_log_that_loses_even", |_| {}, story), 2);
 }
 
 /// Ext4 in a sparse file, whose writes fail while the file system beneath it is full.
