@@ -34,7 +34,7 @@ pub struct Census {
     returns_until: Time,
     /// Whether the files of this census are only refunded, for the sake of such a client.
     spares: bool,
-    /// For each reader that this leader has served, the serials of the files that it may hold.
+    /// For each reader, the serials of the files that it may hold.
     served: HashMap<SessionId, RangeInclusive<u64>>,
     /// Earlier leaders have shown their readers no file after this one.
     first_serial: u64,
@@ -50,8 +50,13 @@ pub struct Census {
 
 impl Census {
     pub fn new(now: Time, namespace: &Namespace) -> Self {
+        let first_serial = namespace.last_serial();
+        // The log does not tell when a session has ended.
+        let has_any_ended = namespace.fences().ended != Default::default();
         Self {
-            first_serial: namespace.last_serial(),
+            first_serial,
+            served: namespace.readers().iter().map(|&reader| (reader, 0..=first_serial)).collect(),
+            returns_until: if has_any_ended { now + READER_GRACE } else { now },
             knows_all_from: (!namespace.knows_all_readers()).then_some(now + READER_GRACE),
             ..Self::default()
         }

@@ -459,6 +459,26 @@ fn a_census_frees_the_quota_but_keeps_the_file_of_a_client_that_is_between_two_s
 }
 
 #[test]
+fn so_does_the_census_of_a_leader_that_has_never_served_that_client() {
+    for is_evicted_first in [true, false] {
+        let (mut world, dir, file, next) = opened_by_another_session(1);
+        if !is_evicted_first {
+            world.fail_over(file.shard());
+            world.pass(2 * timeouts::READER_GRACE);
+        }
+        let ended = std::iter::once(READER.0..READER.0 + 1).collect();
+        let fences = shoal_proto::map::Fences { version: 2, ended, ..Default::default() };
+        world.input(file.shard(), shoal_shard::Input::Fences(fences.into()));
+        world.change(unlink(dir, "read")).unwrap();
+        if is_evicted_first {
+            world.fail_over(file.shard());
+        }
+        world.change(write(&next, 0, 600)).unwrap();
+        assert_eq!(open_as(&mut world, SessionId(3), file), Ok(()), "{is_evicted_first}");
+    }
+}
+
+#[test]
 fn an_unlinked_file_that_is_opened_during_a_census_is_kept() {
     let (mut world, dir, file, next) = opened_by_another_session(1);
     world.change(unlink(dir, "read")).unwrap();
