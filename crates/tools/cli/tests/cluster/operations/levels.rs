@@ -48,6 +48,32 @@ fn a_disk_of_level_3_catches_up_in_a_cluster_that_has_gone_on() {
     }
 }
 
+#[test]
+fn an_old_disk_that_takes_entries_of_level_5_without_the_managers_bars_the_release_before() {
+    let cluster =
+        TestCluster::start(&crate::previous_release(), Shape { meta: 3, ..Shape::SMALLEST });
+    let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
+    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
+    let (node, old) = (cluster.node("meta0"), cluster.scratch("old"));
+    let (disk, pledge) = (node.place.path(), node.place.path().join("shoal.level-5"));
+    upgraded.down().unwrap();
+    run(Command::new("cp").arg("-a").args([disk, &old]));
+    upgraded.up().unwrap();
+    run(Command::new(program).args(["upgrade", "--level", "5", "--config"]).arg(cluster.config()));
+
+    cluster.names(Role::Manager).into_iter().for_each(|name| cluster.kill(name));
+    cluster.wipe("meta0");
+    fs::rename(old, disk).unwrap();
+    assert!(!pledge.exists());
+    upgraded.start("meta0").unwrap();
+    shoal_testkit::eventually("its peers have pledged it", super::TIMEOUT, || pledge.exists());
+    cluster.kill("meta0");
+
+    let rolled_back = cluster.tool("meta --config").arg(&node.config).output().unwrap();
+    let said = String::from_utf8_lossy(&rolled_back.stderr);
+    assert!(rolled_back.status.code() == Some(1) && said.contains("level 5"), "{said}");
+}
+
 /// Inline, packed, coded and sparse files, with links, modes, times and labels.
 fn fill(root: &Path, random: &mut fastrand::Rng) {
     fs::create_dir_all(root).unwrap();
