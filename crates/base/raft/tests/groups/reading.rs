@@ -525,7 +525,10 @@ fn a_table_that_stays_stopped_after_a_full_disk_is_opened_again() {
         }
         eventually(|| installing.is_finished().then_some(()));
     };
-    tell("a_table_that_stays_stopped", |_| {}, story);
+    let starts = tell("a_table_that_stays_stopped", |_| {}, story);
+    shoal_testkit::known_bug::always("table-stays-stopped", || {
+        (starts == 1).then_some(()).ok_or("the table went on only after a restart".into())
+    });
 }
 
 #[test]
@@ -578,10 +581,10 @@ static TAKES_THE_SPARES: AtomicBool = AtomicBool::new(false);
 extern "C" fn fdatasync(file: i32) -> i32 {
     let path = || fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
     if IS_GREEDY.load(Relaxed) && path().to_string_lossy().ends_with("2.raftlog") {
-        std::iter::from_fn(|| fs::File::open("/").ok()).for_each(std::mem::forget);
         if TAKES_THE_SPARES.load(Relaxed) {
-            // The spares have higher numbers than the file, so their closing frees none.
-            setrlimit(Resource::RLIMIT_NOFILE, file as u64, 256).unwrap();
+            setrlimit(Resource::RLIMIT_NOFILE, 0, 256).unwrap();
+        } else {
+            std::iter::from_fn(|| fs::File::open("/").ok()).for_each(std::mem::forget);
         }
         IS_GREEDY.store(false, Relaxed);
     }
@@ -613,16 +616,21 @@ fn a_log_outlasts_the_loss_of_the_last_descriptor_as_it_begins_a_file() {
 fn a_log_that_loses_even_its_spare_descriptors_restarts_its_server() {
     let story = |root: &Path, start| {
         // As in a release build.
-        std::panic::set_hook(Box::new(|_| std::process::abort()));
+        std::panic::set_hook(Box::new(|panic| {
+            eprintln!("{panic}");
+            std::process::abort()
+        }));
         let disk = disk(root);
         let mut log = log(&*disk, GROUP);
         let next = log.recover().1.end.max(1);
         assert_eq!(next > 1, start > 1);
-        // The restart frees these.
-        let mut taken = Vec::new();
         if start == 1 {
-            setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
-            taken.extend((0..100).map(|_| fs::File::open(root).unwrap()));
+            // A restart closes what other threads have taken.
+            let servers_hook = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
+                servers_hook(panic);
+            }));
             [&TAKES_THE_SPARES, &IS_GREEDY].iter().for_each(|it| it.store(true, Relaxed));
         }
         (next..=20).for_each(|it| append(&mut *log, it, 100_000, 20));
