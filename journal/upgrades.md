@@ -59,7 +59,5 @@ Two refusals were missing from the changelog: a soft limit above its hard limit,
 
 ## Left
 
-- A server of the new release that is started on a disk from before the switch can be sent entries before its first heartbeat is answered. If it is rolled back
-  in that moment, the old release may panic on the disk instead of refusing it. Its peers turn it away in any case.
 - No build has dropped a level yet. The first that does must also have its clients refuse a cluster whose active level is one that it has dropped.
 - The simulator runs one build, so upgrades meet no random faults.

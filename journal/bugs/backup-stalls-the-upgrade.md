@@ -1,11 +1,15 @@
-# With a backup, the upgrade from 0.4 can stop at the first object server
+# With a backup, the upgrade from 0.4 stopped at the first object server
 
-Rank 4. Breaks P71. Open.
+Rank 4. Breaks P71. Fixed, and in no release.
 
 **How it showed.** An independent tester of the latest fixes (a model) upgraded a cluster that had a backup, and files with one parity in a pool that had grown to six servers. After the first object server's restart, `shoal status --wait` failed in 2 of 2 runs. No data was lost.
 
-**Cause,** by reading. Below level 5 [a server rewrites only a small share for each backup](sixth-server-spoils-the-backup.md), and `status` counts the objects that wait as a problem.
+**Cause.** Below level 5 [a server rewrites only a small share for each backup](sixth-server-spoils-the-backup.md), and `status` counted the objects that waited. So the upgrade waited for health, and health for the upgrade. By reading, disks with no room for the rewrites had the same effect.
 
-**Fix.** None is in this release. The changelog says to go on without `--wait`. Below level 5 those objects could be a mere remark.
+**Fix.** Below level 5, an object that lacks only its second parity does not count while its rewrite cannot begin. Release 0.4 called such an object healthy too. It counts again from the switch on, and `fsck` lists it throughout.
 
-**Test.** None.
+**Not chosen.** Beginning these rewrites only at level 5 would be simpler, but a cluster that stays at level 4 would keep files that two lost servers destroy.
+
+**Test.** `a_backup_holds_up_no_step_of_an_upgrade_though_old_files_lack_their_second_parity`.
+
+**Cost.** At level 4 such a cluster is healthy, though its oldest files survive the loss of only one server.

@@ -18,6 +18,6 @@ A member with less waits for room. A wedged member that its group needs takes en
 A server could only go on by deleting its log and table outright, and so forgetting its votes. That is an empty disk, and is left to the operator.
 Nothing is lost, and the member's groups go on if their other members have room.
 
-**Test.** `a_full_disks_log_takes_no_more_room_than_it_writes` and `a_member_with_less_than_a_step_free_comes_to_replace_its_table`. `a_member_with_nothing_free_waits_for_a_few_pages_and_then_replaces_its_table` has the rest.
+**Test.** `a_full_disks_log_takes_no_more_room_than_it_writes` and `a_member_with_less_than_a_step_free_comes_to_replace_its_table`. `a_member_with_nothing_free_waits_for_a_few_pages_and_then_replaces_its_table` has the rest, and the wait is its expected failure.
 
 **Cost.** On a full disk each sync of the log also syncs the file's size.

@@ -13,6 +13,4 @@ A disk with no room for the copy frees none before its log is open. There the st
 
 **Cost.** A start after a torn write copies the newest files, of about 32 MiB at most, and takes 0.25 s more. On a full disk, a server with a rotten end, or with a torn end and no mark, waits until an operator frees that much.
 
-**Left.** A restore while the reads are still wrong cuts the original.
-
 **Not chosen.** Setting the whole log aside would cost a lone server all its metadata for one rotten bit near the end.

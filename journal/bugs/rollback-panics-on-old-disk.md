@@ -1,9 +1,9 @@
-# The release before may panic on a disk that it should refuse
+# The release before does not panic on a disk that it should refuse
 
-Rank 4. Breaks P69. Open.
+Rank 4. Bears on P69. No bug.
 
-**How it showed.** A model found it [by reading](../upgrades.md). It has not been staged.
+**The suspicion.** A model read in [the journal](../upgrades.md) that a server on a disk from before a switch of level can take new entries before the managers have told it of that level. If it were rolled back just then, nothing on the disk would bar the old release.
 
-**Cause.** A server on a disk from before a switch of level can take entries of the new level before the managers have told it of that level. If it is rolled back to the old release just then, nothing on the disk bars that release. Its peers turn it away in any case.
+**Why it is none.** That remark is older than [the pledge in the handshake](entries-before-pledge.md). A server marks its disk with a peer's level before it takes any Raft message of that peer.
 
-**Fix.** None was tried. Taking no entries before the managers answer would not do while they are away, so the leader would have to tell its level.
+**Test.** `an_old_disk_that_takes_entries_of_level_5_without_the_managers_bars_the_release_before`. All managers are dead, so only the peers can have made the mark. Release 0.4 then exits with its advice.

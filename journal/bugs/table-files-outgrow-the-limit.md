@@ -11,7 +11,7 @@ After the same 300 flushes the tables had 36 to 48 files.
 raft-engine panics if it gets a descriptor for a new file and none for the folder. It opens the folder itself (`SinglePipe::sync_dir`), right after the new file's first sync. So a new file now comes with eight spare descriptors, or the log waits, and they are closed as that sync returns.
 A first fix only looked for a second descriptor, and left other threads the whole sync in which to take it.
 
-A server at its limit whose other threads open eight files between that `close` and the engine's `open` would still abort, and lose nothing. Only a patched copy of raft-engine rules that out.
+A server at its limit whose other threads open eight files between that `close` and the engine's `open` [restarts itself](descriptor-limit-abort.md), and loses nothing. Only a patched copy of raft-engine rules that out.
 Giving the writing thread its own table of descriptors was thought through and not built: the files that a purge makes and closes would be in the wrong table.
 
 **Test.** `a_table_keeps_few_files_open_and_merges_the_small_ones` and `a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them`, in `crates/base/raft/tests/groups/reading.rs`.

@@ -11,3 +11,5 @@ Rank 2. Breaks P62, P67. Fixed.
 **Test.** `a_table_that_stays_stopped_after_a_full_disk_is_opened_again`, in `crates/base/raft/tests/groups/reading.rs`.
 
 **Cost.** One restart, where there was no way on.
+
+**Left.** The 30 s and the restart, for which the test is an expected failure. RocksDB could be told to go on by `DB::Resume`, but its C interface, on which the Rust binding is built, lacks that call.

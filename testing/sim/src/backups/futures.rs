@@ -252,3 +252,103 @@ fn a_backup_is_restored_on_metadata_servers_that_have_replaced_its_own() {
         assert_eq!(reached, tree.files + tree.directories);
     }
 }
+
+#[test]
+fn restored_servers_that_start_after_their_vouch_form_no_second_group() {
+    for (seed, wait) in (0..).zip([300, 1500, 4000, 20_000]) {
+        let (cluster, dir) =
+            (&mut Cluster::boot_with(seed, &[], Some(3)), tempfile::tempdir().unwrap());
+        let mut saved = fill(cluster);
+        let (backup, old) = (back_up(cluster, &dir, "backup"), cluster.hosts_of(Some(Role::Meta)));
+        restore(cluster, |_| &backup);
+        old[..2].iter().for_each(|&server| cluster.world.kill(server));
+        cluster.world.run_for(10_000);
+        old[..2].iter().for_each(|&server| cluster.operate(server, Verb::Vouch));
+        cluster.world.run_for(wait);
+        if wait > 10_000 {
+            saved.insert(as_new_client(cluster, async |client| {
+                client.paths(&Caller::root()).mkdir("/alone", 0o755).await.unwrap().file
+            }));
+        }
+        old[..2].iter().for_each(|&server| cluster.start(server));
+        let (Findings { tree, .. }, repairs) = repair(cluster).unwrap();
+        assert_eq!(repairs, Repairs::default());
+        assert_eq!(tree.files + tree.directories, saved.len() as u64 + 1);
+    }
+}
+
+#[test]
+fn a_backup_is_restored_though_all_its_metadata_servers_have_been_replaced() {
+    let (cluster, dir) = (&mut Cluster::boot_with(0, &[], Some(3)), tempfile::tempdir().unwrap());
+    let (backup, old) = (back_up(cluster, &dir, "backup"), cluster.hosts_of(Some(Role::Meta)));
+    add(cluster, Role::Meta, 3);
+    old.iter().for_each(|server| remove(cluster, *server));
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(10_000);
+    old.iter().for_each(|server| cluster.operate(*server, Verb::Vouch));
+    cluster.world.run_for(60_000);
+    let sign = status(cluster).problems.into_iter().find(|it| it.contains("no leader"));
+    shoal_testkit::known_bug::always("restore-after-new-metadata-servers", || {
+        sign.map_or(Ok(()), Err)
+    });
+}
+
+#[test]
+fn a_metadata_server_that_wakes_after_it_was_replaced_changes_nothing() {
+    for (seed, is_forgotten) in [(0, false), (1, true)] {
+        let cluster = &mut Cluster::boot_with(seed, &[], Some(4));
+        let mut saved = fill(cluster);
+        let id = status(cluster).shards[0].leader.unwrap();
+        let sleeper = Host(id.0 as usize);
+        cluster.world.set_paused(sleeper, true);
+        cluster.world.run_for(100_000);
+        let servers = status(cluster).servers;
+        assert!(servers.iter().any(|it| it.id == id && it.node.gone && it.holds == 0));
+        if is_forgotten {
+            cluster.operate(sleeper, Verb::Forget);
+        }
+        saved.extend(fill(cluster));
+
+        cluster.world.set_paused(sleeper, false);
+        for _ in 0..2 {
+            let reached = operate(cluster, async |client, _| stories::walk(client).await).unwrap();
+            assert_eq!(reached, saved.len() as u64 + 1);
+            assert_eq!(repair(cluster).unwrap().1, Repairs::default());
+        }
+    }
+}
+
+/// Managers that have been vouched for go on recalling positions for good, since a server may return at any time.
+#[test]
+fn an_earlier_vouch_for_the_managers_holds_up_neither_a_narrowing_nor_a_restore() {
+    let domains = Vec::from_iter("ABCDEFG".chars().map(String::from));
+    let (cluster, dir) = (&mut Cluster::boot_in(0, &domains), tempfile::tempdir().unwrap());
+    await_health(cluster, 60_000);
+    let (managers, all) = (cluster.hosts_of(Some(Role::Manager)), cluster.hosts_of(None));
+    let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
+    let old = Vec::from_iter(managers.iter().map(copy));
+    fill(cluster);
+    swap(cluster, &managers, old);
+    cluster.world.run_for(15_000);
+    crate::past::assert_status_says(cluster, "shoal server vouch manager");
+    cluster.operate(managers[0], Verb::Vouch);
+    cluster.world.run_for(15_000);
+    crate::slips::restart(cluster, &all);
+    await_health(cluster, 60_000);
+
+    let leavers = &cluster.hosts_of(Some(Role::Object))[..2];
+    leavers.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+    cluster.world.run_for(5000);
+    crate::past::assert_status_says(cluster, "narrowing");
+    await_health(cluster, 200_000);
+
+    let backup = back_up(cluster, &dir, "backup");
+    add(cluster, Role::Object, 5);
+    fill(cluster);
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(30_000);
+    cluster.order(Request::ResumeCollection);
+    cluster.world.run_for(60_000);
+    let (Findings { objects, .. }, repairs) = repair(cluster).unwrap();
+    assert_eq!((objects.orphan_objects, repairs), (0, Repairs::default()));
+}

@@ -42,7 +42,8 @@ impl Consensus {
         }
         // A backup names servers that may have been removed since, and those that are left may be no majority.
         let left = voters - &vouch.lost;
-        if self.is_as_restored(&verdict.membership) && left.len() < quorum(voters.len()) {
+        let are_too_few = left.contains(&self.me) && left.len() < quorum(voters.len());
+        if are_too_few && self.is_as_restored(&verdict.membership) {
             return self.take_voters(now, &left);
         }
         if let Some(floor) = inquiry.floor {

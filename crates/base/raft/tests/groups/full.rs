@@ -340,7 +340,9 @@ fn a_member_with_nothing_free_waits_for_a_few_pages_and_then_replaces_its_table(
         let staging = disk.is_full().then(|| table.ask_to_stage(false));
         staging.filter(|_| small.free_bytes() == 0)
     });
-    assert_eq!(without_room, Staging::Later);
+    shoal_testkit::known_bug::always("log-takes-the-last-room", || {
+        (without_room != Staging::Later).then_some(()).ok_or("it waits for an operator".into())
+    });
     ballast.set_len(ballast.metadata().unwrap().len() - (56 << 10)).unwrap();
     eventually(|| (table.ask_to_stage(false) != Staging::Later).then_some(()));
 }
