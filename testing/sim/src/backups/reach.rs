@@ -2,11 +2,13 @@
 
 use shoal_client::OpenFlags;
 use shoal_proto::Caller;
+use shoal_proto::manager::Verb;
 
 use super::stories::back_up;
 use super::*;
-use crate::outages::{as_new_client, await_health};
+use crate::outages::{as_new_client, await_health, status};
 use crate::perform::DIRECT_READ;
+use crate::slips::{copy, empty, restart, swap};
 
 const FILE_BYTES: usize = 1 << 20;
 
@@ -89,4 +91,79 @@ fn fsck_calls_nothing_missing_that_running_servers_may_have() {
 fn fsck_asks_again_a_running_server_that_has_not_answered() {
     let found = check_while_parted(12_000);
     assert!(found.is_sound() && found.objects.silent_servers.is_empty(), "{found:?}");
+}
+
+#[test]
+fn later_servers_that_start_without_their_disks_after_a_restore_take_nothing() {
+    for are_lost in [false, true] {
+        let (cluster, dir) = (&mut boot(6), tempfile::tempdir().unwrap());
+        cluster.keeps_marks = true;
+        let backup = back_up(cluster, dir.path(), LIMIT);
+        (0..4).for_each(|_| cluster.add_server(Role::Object));
+        cluster.world.run_for(30_000);
+        let late = &cluster.hosts_of(Some(Role::Object))[6..];
+        restore(cluster, |_| &backup);
+        let real = swap(cluster, late, empty(late));
+        cluster.world.run_for(30_000);
+        save(cluster, 0..20);
+        let problems = status(cluster).problems.concat();
+        if are_lost {
+            cluster.operate(late[0], Verb::Vouch);
+        } else {
+            swap(cluster, late, real);
+        }
+        cluster.world.run_for(15_000);
+        assert_eq!(unreadable(cluster, 0..20), [0; 0]);
+        assert!(late.iter().all(|&it| problems.contains(cluster.world.name(it))), "{problems}");
+        await_health(cluster, 60_000);
+    }
+}
+
+/// Saves files and a backup, and then goes on from metadata disks that are older than both.
+fn vouch_for_disks_from_before_the_backup(cluster: &mut Cluster, dir: &TempDir) -> Backup {
+    let shards = status(cluster).shards;
+    let members = Vec::from_iter(shards[0].members.iter().map(|id| Host(id.0 as usize)));
+    let old = copy(cluster, &members);
+    save(cluster, 0..10);
+    let backup = back_up(cluster, dir.path(), LIMIT);
+    swap(cluster, &members, old);
+    restart(cluster, &cluster.hosts_of(Some(Role::Object)));
+    cluster.world.run_for(20_000);
+    for &member in &members {
+        if status(cluster).shards.iter().any(|shard| shard.leader.is_none()) {
+            cluster.operate(member, Verb::Vouch);
+            cluster.world.run_for(20_000);
+        }
+    }
+    assert!(status(cluster).shards.iter().all(|shard| shard.leader.is_some()));
+    cluster.world.run_for(60_000);
+    backup
+}
+
+#[test]
+fn a_vouch_erases_no_object_so_a_later_backup_can_still_be_restored() {
+    let (cluster, dir) = (&mut boot(3), tempfile::tempdir().unwrap());
+    let backup = vouch_for_disks_from_before_the_backup(cluster, &dir);
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(15_000);
+    assert_eq!(unreadable(cluster, 0..10), [0; 0]);
+}
+
+#[test]
+fn the_repair_after_such_a_vouch_frees_the_objects_and_the_backup_is_no_longer_whole() {
+    let (cluster, dir) = (&mut Cluster::boot_with(0, &[], Some(6)), tempfile::tempdir().unwrap());
+    await_health(cluster, 60_000);
+    vouch_for_disks_from_before_the_backup(cluster, &dir);
+    let is_whole = |cluster: &mut Cluster| {
+        let recovery = as_new_client(cluster, async |client| client.session().recovery().await);
+        recovery.unwrap().backup.unwrap().is_whole
+    };
+    assert!(is_whole(cluster));
+    repair(cluster).unwrap();
+    cluster.world.run_for(30_000);
+    assert_eq!(repair(cluster).unwrap().0.objects.orphan_objects, 0);
+    assert!(!is_whole(cluster));
+    back_up(cluster, &dir.path().join("next"), LIMIT);
+    cluster.world.run_for(5000);
+    assert!(is_whole(cluster));
 }
