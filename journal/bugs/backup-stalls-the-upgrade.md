@@ -8,6 +8,8 @@ Rank 4. Breaks P71. Fixed, and in no release.
 
 **Fix.** Below level 5, an object that lacks only its second parity does not count while its rewrite cannot begin. Release 0.4 called such an object healthy too. It counts again from the switch on, and `fsck` lists it throughout.
 
+In two runs the test found one file rewritten, or the backup no longer whole. By reading, the managers tell of no backup while they hear no shard's leader, and the servers took that as leave to rewrite. A server that has heard of a backup now waits instead.
+
 **Not chosen.** Beginning these rewrites only at level 5 would be simpler, but a cluster that stays at level 4 would keep files that two lost servers destroy.
 
 **Test.** `a_backup_holds_up_no_step_of_an_upgrade_though_old_files_lack_their_second_parity`.

@@ -9,7 +9,7 @@ Rank 1. Breaks P6, P121, P141. Fixed from level 5 on. Found by an independent te
 **Fix.** Each object server reports the positions of which it has fragments. Managers that have been vouched for found the forgotten groups again from those reports, in their pools, before they plan.
 A position that an existing group lacks becomes a [retired](../narrowing.md) one. Readers find it there until the group widens, or its objects are rewritten.
 
-**Test.** `files_outlive_a_vouch_for_managers_that_have_forgotten_their_pools`.
+**Test.** `files_outlive_a_vouch_for_managers_that_have_forgotten_their_pools`. The managers go on recalling for good, since a server may return at any time. `an_earlier_vouch_for_the_managers_holds_up_neither_a_narrowing_nor_a_restore` looks for harm in that, and finds none.
 
 **Cost.** About 70 bytes in an object server's heartbeat. If a whole pool is down at the vouch, its numbers can still go to another pool. Its files are then readable, but move into that pool.
 Managers whose old disks are from before level 5 recall nothing.

@@ -227,6 +227,12 @@ impl Mark {
         self.contents.lock().in_use().verdict
     }
 
+    /// Whether the disk is old or empty, and its server has been in a file system with another.
+    pub fn is_behind_a_members_disk(&self) -> bool {
+        self.verdict() == Verdict::Old
+            && self.contents.lock().disks.iter().rev().skip(1).any(|it| it.formation.is_some())
+    }
+
     /// As last noted. A new lineage has no syncs.
     pub fn progress(&self) -> Progress {
         self.contents.lock().in_use().progress

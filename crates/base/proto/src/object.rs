@@ -212,9 +212,12 @@ pub struct ObjectReport {
     /// From level 5 on. The positions of which it has fragments, for managers that have forgotten some.
     #[serde(skip)]
     pub held: Vec<(PlacementGroupId, u8)>,
+    /// Its host knows that it has served on a later disk, which the managers may have forgotten. Release 0.4 skips this.
+    #[serde(skip)]
+    pub has_later_disk: bool,
 }
 
-crate::optional_fields!(ObjectReport { pool, held });
+crate::optional_fields!(ObjectReport { pool, held, has_later_disk });
 
 /// A narrower code takes more room. The servers' rewrites leave one part in so many of a disk to the jobs.
 pub const LEFT_FREE_BY_REWRITES: u64 = 20;

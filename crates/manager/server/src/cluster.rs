@@ -8,7 +8,7 @@ use shoal_proto::level::Level;
 use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Space, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::recovery::Restore;
-use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId, spread};
+use shoal_proto::{HashMap, NameKey, NodeId, ReplicaCount, ShardId, Timestamp, spread};
 
 use crate::damage::Damage;
 use crate::shards::{Planner, Seats};
@@ -40,6 +40,9 @@ pub struct Cluster {
     /// From level 5 on. The managers have gone on from old disks, so files may name groups that the map lacks.
     #[serde(skip)]
     pub has_lost_maps: bool,
+    /// From level 5 on. A backup that some shard had forgotten when a repair let it free objects again.
+    #[serde(skip)]
+    pub spoiled_backup: Option<Timestamp>,
 }
 
 shoal_proto::optional_fields!(Cluster {
@@ -47,7 +50,8 @@ shoal_proto::optional_fields!(Cluster {
     restore,
     damage,
     has_had_domains,
-    has_lost_maps
+    has_lost_maps,
+    spoiled_backup
 });
 
 impl Cluster {
@@ -63,6 +67,7 @@ impl Cluster {
             damage: Damage::default(),
             has_had_domains: false,
             has_lost_maps: false,
+            spoiled_backup: None,
         };
         founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::NodeId;
 use shoal_proto::level::Level;
+use shoal_proto::recovery::Retention;
 
 use crate::cluster::Cluster;
 use crate::survey::Survey;
@@ -59,9 +60,19 @@ impl Cluster {
     }
 
     /// The repair's check began under the map of the epoch `began`, so it says nothing of a later loss.
-    pub fn note_repair(&mut self, began: u64) {
+    pub fn note_repair(&mut self, began: u64, survey: &Survey<'_>) {
         if self.damage.suspected_at.is_some_and(|loss| loss < began) {
             self.damage = Damage { suspected_at: None, repaired_at: self.map.epoch };
+            if survey.retentions().count() < self.born() {
+                self.spoiled_backup = survey.retention().map(|backup| backup.began);
+            }
         }
+    }
+
+    /// How the shards stand with the last backup.
+    pub fn last_backup(&self, survey: &Survey<'_>) -> Option<Retention> {
+        let backup = survey.retention()?;
+        let is_whole = backup.is_whole && self.spoiled_backup != Some(backup.began);
+        Some(Retention { is_whole, ..backup })
     }
 }

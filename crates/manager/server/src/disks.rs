@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::group::{Group, Incarnation};
 use shoal_proto::manager::Ages;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::object::ObjectReport;
 use shoal_proto::spread::Promise;
 use shoal_proto::timeouts::GONE_AFTER;
 use shoal_proto::{NodeId, Time};
@@ -46,12 +47,13 @@ impl Disks {
         &mut self,
         now: Time,
         map: &ClusterMap,
-        (server, run): (NodeId, Incarnation),
+        (server, report): (NodeId, &ObjectReport),
         age: u64,
         heard_at: impl Fn(NodeId) -> Option<Time>,
     ) -> bool {
         let standing = map.groups.servers.get(&server);
-        let is_in = standing.is_some_and(|standing| standing.incarnation == Some(run));
+        let is_in =
+            standing.is_some_and(|standing| standing.incarnation == Some(report.incarnation));
         let known =
             self.records.get(&server).copied().unwrap_or(Disk { age: 0, is_stand_in: false });
         // Heartbeats of one run may overtake each other.
@@ -71,7 +73,10 @@ impl Disks {
             let lost = BTreeSet::from_iter(owners.chain(displaced));
             lost.contains(&server) && !can_be_lost(map, group, &lost)
         };
-        if is_stand_in && map.groups.list.iter().any(loses_objects) {
+        // Managers that have gone back cannot tell what its disk holds, nor how many such disks an object can lose.
+        let is_forgotten =
+            report.has_later_disk && !self.records.contains_key(&server) && !map.shards.is_empty();
+        if is_forgotten || is_stand_in && map.groups.list.iter().any(loses_objects) {
             self.barred.insert(server, since..now);
             return false;
         }

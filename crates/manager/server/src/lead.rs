@@ -334,7 +334,7 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::Recovery, _) => {
                 let metas = self.watch.heartbeats(now).filter(|it| it.profile.role == Role::Meta);
-                let backup = Survey::from_iter(metas).retention();
+                let backup = cluster.last_backup(&metas.collect());
                 Ok(Answer::Recovery(Recovery { backup, restore: cluster.restore }))
             }
             (Request::Backup, Identity::Server(_)) => {
@@ -527,7 +527,7 @@ impl<Ticket> Lead<Ticket> {
                 Ok(Answer::Done)
             }
             Wish::Repaired(began) => {
-                cluster.note_repair(began);
+                cluster.note_repair(began, &roll.watch.heartbeats(now).collect());
                 Ok(Answer::Done)
             }
             Wish::SwitchOn(level) => {

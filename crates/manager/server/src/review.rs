@@ -21,6 +21,13 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
             cluster.admit(*id, profile);
         }
     }
+    // They are entered as down, so that a status and a vouch can name them.
+    for heartbeat @ Heartbeat { id, profile, .. } in watch.barred_newcomers.values() {
+        if cluster.vet(heartbeat).is_ok() {
+            cluster.admit(*id, profile);
+            cluster.map_mut().nodes.entry(*id).and_modify(|node| node.up = false);
+        }
+    }
     for (&id, node) in &mut cluster.map_mut().nodes {
         match watch.presence(now, id, node.role) {
             Presence::Up | Presence::Unknown => {}

@@ -48,6 +48,8 @@ pub struct Watch {
     pub disks: Disks,
     /// The servers that have lately been refused for a disk from before the last restore, and when.
     pub left_over: BTreeMap<NodeId, (Time, Profile)>,
+    /// The object servers that are barred for their disks, and that the map has yet to name.
+    pub barred_newcomers: BTreeMap<NodeId, Heartbeat>,
 }
 
 /// What a server has seen, and the managers have no record of.
@@ -114,6 +116,7 @@ impl Watch {
             objections: BTreeMap::new(),
             disks: Disks::new(disks),
             left_over: BTreeMap::new(),
+            barred_newcomers: BTreeMap::new(),
         }
     }
 
@@ -128,6 +131,7 @@ impl Watch {
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
         self.steady_since.retain(|id, _| self.servers.contains_key(id));
         self.left_over.retain(|_, (at, _)| now - *at < DOWN_AFTER);
+        self.barred_newcomers.retain(|id, _| !map.nodes.contains_key(id));
         self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
         let (metas, objects) =
             (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
@@ -175,7 +179,11 @@ impl Watch {
         let Report::Object(report) = &beat.report else { return true };
         let age = age + u64::from(beat.pledged.is_some());
         let heard_at = |id| Some(last_run(&self.servers, now, id)?.0);
-        self.disks.admit(now, map, (beat.id, report.incarnation), age, heard_at)
+        let is_admitted = self.disks.admit(now, map, (beat.id, report), age, heard_at);
+        if !is_admitted && !map.nodes.contains_key(&beat.id) {
+            self.barred_newcomers.insert(beat.id, beat.clone());
+        }
+        is_admitted
     }
 
     /// How far the managers have been, if they have gone back.

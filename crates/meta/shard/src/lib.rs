@@ -91,7 +91,7 @@ pub struct Config {
     /// The object servers that lack room, as far as is known.
     pub full_disks: Arc<FullDisks>,
     /// Whether the managers are heard, and ask for no repair. Otherwise a count of links may be too low, so no
-    /// inode is removed.
+    /// inode is removed. Nor is an object: the shard may have forgotten files that a backup or a later disk has.
     pub trusts_links: bool,
     /// The active one, as far as is known.
     pub level: Level,

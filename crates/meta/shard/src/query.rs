@@ -6,7 +6,7 @@ mod names;
 use std::time::Duration;
 
 use shoal_namespace::Ticket;
-use shoal_proto::data::ObjectId;
+use shoal_proto::data::{ObjectId, Verdict};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{
     Answer, CutId, Intent, PAGE_ITEMS, Query, Refusal, Reply, Rider, Share, Table,
@@ -348,6 +348,7 @@ impl Turn<'_, '_> {
                 Answer::Attrs(self.hold(id, reader, open, closed)?)
             }
             Query::Judge(ref objects) => self.judge(objects)?,
+            Query::Garbage if !self.config.trusts_links => Answer::Objects(Vec::new()),
             Query::Garbage => Answer::Objects(self.leader.collector.offer(self.cx.now)),
             Query::Scan { .. } if !reader.caller.is_root() => {
                 return Err(Errno::NotPermitted.into());
@@ -427,6 +428,7 @@ impl Turn<'_, '_> {
             return Err(Errno::Invalid.into());
         }
         let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
-        Ok(Answer::Verdicts(verdicts.collect()))
+        let worst = if self.config.trusts_links { Verdict::Dead } else { Verdict::Pending };
+        Ok(Answer::Verdicts(verdicts.map(|verdict| verdict.min(worst)).collect()))
     }
 }

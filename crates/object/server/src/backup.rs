@@ -29,8 +29,9 @@ impl Allowance {
         }
         match session.recovery().await.map(|it| it.backup) {
             Some(Some(backup)) => self.estimate(session, backup, costs),
-            Some(None) => costs.into_keys().collect(),
-            None => BTreeSet::new(),
+            // The managers also know of no backup while they hear no shard's leader.
+            Some(None) if self.spent.lock().0.is_none() => costs.into_keys().collect(),
+            _ => BTreeSet::new(),
         }
     }
 

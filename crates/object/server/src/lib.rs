@@ -242,7 +242,8 @@ async fn report(
             true => server.store.index().positions().keys().copied().collect(),
             false => Vec::new(),
         };
-        let report = Report::Object(ObjectReport { pool, held, ..server.report() });
+        let has_later_disk = server.store.mark().is_behind_a_members_disk();
+        let report = Report::Object(ObjectReport { pool, held, has_later_disk, ..server.report() });
         server.duties.lock().note_reported();
         let answer = reporter.report(space, report, wrap).await;
         server.duties.lock().note_answer(answer.as_ref().err().copied());

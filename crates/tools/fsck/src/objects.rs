@@ -17,7 +17,7 @@ use shoal_erasure::{Failure, Servers};
 use shoal_proto::data::{Object, ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::meta::{Row, Table};
-use shoal_proto::object::{Cursor, Depth, Part, Request};
+use shoal_proto::object::{Cursor, Depth, Part, Refusal, Request};
 use shoal_proto::pool::Pools;
 use shoal_proto::spread::Spread;
 use shoal_proto::timeouts::DOWN_AFTER;
@@ -369,6 +369,9 @@ impl Search<'_> {
         let (parts, next) = loop {
             let failure = match self.servers.at(map, id).list(request).await {
                 Ok(listed) => break listed,
+                Err(Failure::Refused(refusal)) if refusal != Refusal::Overloaded => {
+                    return Err(refusal.into());
+                }
                 Err(failure) => failure,
             };
             let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
