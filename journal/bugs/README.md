@@ -55,7 +55,10 @@ Loses confirmed data, or is a serious security hole.
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
 | [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed; its page names a case that is left |  |
-| [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed; its page names a case that is left |  |
+| [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
+| [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |  |
+| [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
+| [vouch-erases-the-backups-objects](vouch-erases-the-backups-objects.md) | new | fixed; from level 5 on |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
 | [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
 | [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left |  |
@@ -173,12 +176,12 @@ A crash, a hang, or a stall beyond a promise.
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
 | [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
 | [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
-| [descriptor-limit-abort](table-files-outgrow-the-limit.md) | list | **not reached** | none |
+| [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
-| [last-40-kib](log-takes-the-last-room.md) | list | **not reached** | none |
+| [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
 | [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
@@ -191,12 +194,12 @@ A crash, a hang, or a stall beyond a promise.
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
 | [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | **not reached** | yes |
-| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | **not reached** | none |
+| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | fixed; from level 5 on |  |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
 | [small-third-domain](old-objects-stay-crowded.md) | list | **not reached** | none |
-| [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | none |
+| [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
 | [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
@@ -234,14 +237,14 @@ A wrong error, or another broken promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
-| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **not reached** | none |
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | fixed |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | none |
 | [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
-| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | **not reached** | none |
+| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
@@ -272,9 +275,9 @@ A wrong error, or another broken promise.
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | **not reached** | none |
-| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | **not reached** | none |
-| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | **not reached** | yes |
-| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | **not reached** | none |
+| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
+| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
+| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
@@ -289,6 +292,7 @@ A wrong error, or another broken promise.
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
+| [replaced-damage-counts-for-ever](replaced-damage-counts-for-ever.md) | new | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
 | [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |
@@ -359,7 +363,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | bug | breaks | state |
 |---|---|---|
 | [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | **partly fixed** |
-| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | **partly fixed** |
+| [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | fixed |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
 | [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) | P13, P27 | fixed |
 | [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) | P13 | fixed |
