@@ -53,6 +53,8 @@ pub enum Order {
     SetParent(Link),
     /// Moves a directory that is its own ancestor into the directory `lost`.
     BreakCycle { link: Link, lost: FileId },
+    /// From level 5 on, to the home of a directory. Gives its owners, mode, lists, layout and flags to the other stripes.
+    MatchStripes(FileId),
 }
 
 impl Order {
@@ -62,6 +64,7 @@ impl Order {
             Self::WriteOff { .. }
             | Self::MoveName(_)
             | Self::SetParent(_)
+            | Self::MatchStripes(_)
             | Self::BreakCycle { .. } => Level::FIVE,
             _ => Level::FOUR,
         }

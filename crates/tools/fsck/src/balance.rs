@@ -9,7 +9,9 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use shoal_proto::meta::Row;
-use shoal_proto::{Attr, Entry, FileId, HashMap, Kind, NameKey, ShardId, Stripes, Timestamp};
+use shoal_proto::{
+    Attr, Entry, FileId, HashMap, Kind, NameKey, ShardId, Stripes, Timestamp, codec,
+};
 
 const BUCKETS: u64 = 1 << 21;
 /// A shard's inodes share a bucket in runs of so many, so that one job's changes upset few buckets.
@@ -24,13 +26,23 @@ impl Bucket {
     }
 }
 
+/// A hash of what each stripe of a directory judges by, and passes on to new inodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Settings(u64);
+
+impl Settings {
+    pub fn of(Attr { access, layout, is_immutable, .. }: &Attr) -> Self {
+        Self(FixedState::default().hash_one(codec::encode(&(access, layout, is_immutable))))
+    }
+}
+
 #[derive(Hash)]
 enum Claim {
     Name(Kind),
     Entry,
     Subdirectory,
-    /// One of so many.
-    Stripe(u16, ShardId),
+    /// One of so many, with these [`Settings`].
+    Stripe(u16, ShardId, Settings),
     Parent(FileId),
     /// No inode claims a name on the wrong stripe.
     Misplaced,
@@ -90,16 +102,17 @@ impl Balance {
             self.add(file, Claim::Name(kind), links.into()).inodes += 1;
             return;
         }
+        let settings = Settings::of(attr);
         // Of a directory's stripes only its home has a parent. The root has no name.
         if let Some(parent) = parent {
             self.directories += 1;
             self.add(file, Claim::Name(kind), (file != FileId::ROOT).into()).inodes += 1;
             self.add(file, Claim::Parent(parent), (file != FileId::ROOT).into());
             for shard in stripes.shards(file) {
-                self.add(file, Claim::Stripe(stripes.count(), shard), 1);
+                self.add(file, Claim::Stripe(stripes.count(), shard, settings), 1);
             }
         }
-        self.add(file, Claim::Stripe(stripes.count(), shard), -1);
+        self.add(file, Claim::Stripe(stripes.count(), shard, settings), -1);
         if stripes.is_split() {
             self.split.insert(file, stripes);
         }

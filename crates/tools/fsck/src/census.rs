@@ -8,7 +8,7 @@ use shoal_proto::{
     Attr, Entry, FileId, HashMap, HashSet, Kind, Name, NameKey, ShardId, Stripes, Timestamp,
 };
 
-use crate::balance::{Bucket, Cyclic};
+use crate::balance::{Bucket, Cyclic, Settings};
 
 /// Two looks give equal flaws only if the inode did not change in between: linking, unlinking and
 /// renaming all set `changed`.
@@ -39,6 +39,8 @@ pub enum Flaw {
     SecondName { link: Link, changed: Timestamp, kept: (FileId, Name) },
     #[error("directory {dir} has stripes that are missing or outdated")]
     LacksStripes { dir: FileId, holder: ShardId, parent: FileId },
+    #[error("the stripes of directory {dir} differ in owner, mode, project or layout")]
+    StripesDiffer { dir: FileId, settings: BTreeMap<ShardId, Settings> },
 }
 
 impl Flaw {
@@ -67,6 +69,7 @@ struct Directory {
     changed: Timestamp,
     /// The map that each stripe has.
     stripes: BTreeMap<ShardId, Stripes>,
+    settings: BTreeMap<ShardId, Settings>,
     parent: Option<FileId>,
     names: Vec<(FileId, Name)>,
 }
@@ -85,6 +88,9 @@ impl Directory {
         {
             let parent = self.names.first().map_or(FileId::ROOT, |(dir, _)| *dir);
             flaws.insert(Flaw::LacksStripes { dir: file, holder, parent });
+        }
+        if self.settings.values().min() != self.settings.values().max() {
+            flaws.insert(Flaw::StripesDiffer { dir: file, settings: self.settings });
         }
         for (dir, name) in self.names.iter().skip(1).cloned() {
             let kept = self.names[0].clone();
@@ -154,6 +160,7 @@ impl<'a> Census<'a> {
             directory.claimed_entries += attr.size;
             directory.changed = directory.changed.max(changed);
             directory.stripes.insert(shard, attr.stripes);
+            directory.settings.insert(shard, Settings::of(attr));
             if attr.parent.is_some() {
                 (inode.changed, directory.parent) = (changed, attr.parent);
             }

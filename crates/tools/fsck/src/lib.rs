@@ -8,6 +8,7 @@ mod census;
 mod objects;
 mod paths;
 mod repair;
+mod retention;
 mod shards;
 mod tree;
 
@@ -66,6 +67,8 @@ pub enum Error {
     NeedsLevel,
     #[error("/lost+found is not a directory that only root may enter; rename it, and repair again")]
     Exposed,
+    #[error("cannot compare for how long the shards keep deleted files: {0}; repair again")]
+    Retention(shoal_proto::Errno),
     #[error(transparent)]
     Order(#[from] shoal_backup::Error),
 }

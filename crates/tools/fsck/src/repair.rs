@@ -26,7 +26,7 @@ use tokio::sync::OnceCell;
 use crate::census::Flaw;
 use crate::paths::Ways;
 use crate::shards::Shards;
-use crate::{Error, Findings, Objects, Progress, Tree, tree};
+use crate::{Error, Findings, Objects, Progress, Tree, retention, tree};
 
 /// One repair can bring the next flaw to light: a name that is moved to its stripe may be a second one.
 const MOST_PASSES: usize = 16;
@@ -100,6 +100,7 @@ pub async fn repair(
     }
     mender.mend_objects(&findings.objects, repairs).await?;
     repairs.corrected_quotas = mender.correct_quotas().await?;
+    retention::match_times(client).await.map_err(Error::Retention)?;
     if tree.flaws.is_empty() {
         tree.undercounted.first().map_or(Ok(()), |file| Err(Error::Restless(*file)))?;
         operator.ask_managers(&manager::Request::Repaired(began.epoch)).await?;
@@ -246,6 +247,7 @@ impl Mender<'_> {
             Flaw::LacksStripes { dir, holder, parent, .. } => {
                 (holder, Order::AddStripes { dir, parent })
             }
+            Flaw::StripesDiffer { dir, .. } => (dir.shard(), Order::MatchStripes(dir)),
             Flaw::Unreachable { file, changed } => {
                 (file.shard(), Order::Adopt { file, changed, lost: self.lost_and_found().await? })
             }

@@ -118,6 +118,7 @@ impl Tree {
             Flaw::Miscounted { .. }
             | Flaw::SecondName { .. }
             | Flaw::WrongParent { .. }
+            | Flaw::StripesDiffer { .. }
             | Flaw::LacksStripes { .. } => &mut self.miscounted_inodes,
         };
         *count += 1;

@@ -1,5 +1,7 @@
 //! Trees whose shards are of different times, used and then repaired.
 
+mod settings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -8,7 +10,7 @@ use shoal_proto::manager::Verb;
 use shoal_proto::meta::{Change, RenameMode, SetAttr};
 use shoal_proto::quota::{Account, QUOTA_MASTER, SetLimit};
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Caller, Errno, FileId, Kind};
+use shoal_proto::{Caller, Errno, FileId, Kind, ShardId};
 use tokio::time::timeout;
 
 use super::stories::{back_up, delete_and_wait, walk, write};

@@ -9,7 +9,7 @@ use shoal_proto::{
 };
 
 use super::{Place, Planned, Planner, ask, require};
-use crate::{BackupStep, Fact, Outcome, Probe, Repair, Step};
+use crate::{BackupStep, Fact, Outcome, Probe, Repair, Step, Summary, Update};
 
 impl Planner<'_> {
     pub(super) fn order(
@@ -66,6 +66,7 @@ impl Planner<'_> {
                 self.here(Step::Repair(Repair::CountNames(dir)))
             }
             Order::AddStripes { dir, parent } => self.add_missing_stripes(dir, parent),
+            Order::MatchStripes(dir) => self.match_stripes(dir),
             Order::CorrectUsage(ref drift) => self.here(Step::Repair(Repair::Usage(drift.clone()))),
         }
     }
@@ -140,6 +141,31 @@ impl Planner<'_> {
             };
             self.steps.push((shard, step));
         }
+        Ok(Outcome::Done)
+    }
+
+    /// No stripe can tell whose settings are the later ones. The home's are those that `stat` shows.
+    fn match_stripes(&mut self, dir: FileId) -> Planned {
+        let home = self.own_node(dir)?;
+        let settings = |Summary { access, layout, is_immutable, .. }| Update {
+            access,
+            layout,
+            size: None,
+            accessed: None,
+            modified: None,
+            marks_mtime: false,
+            is_immutable: Some(is_immutable),
+        };
+        self.gather(home.stripes.shards(dir).map(|shard| (shard, Probe::Node(dir))))?;
+        let (shards, wanted) = (home.stripes.shards(dir), settings(home.clone()));
+        let mut updates = Vec::new();
+        for shard in shards {
+            if ask!(self, shard, Node(dir)).is_some_and(|stripe| settings(stripe) != wanted) {
+                updates.push((shard, Step::Update(dir, wanted.clone())));
+            }
+        }
+        require(!updates.is_empty(), Errno::Stale)?;
+        self.steps.extend(updates);
         Ok(Outcome::Done)
     }
 

@@ -164,11 +164,14 @@ impl Master {
             claims.sort_by_key(|(shard, ..)| *shard < self.first);
 
             let (grants, is_enough) = share_out(free, &claims);
-            let is_any_left = claims.iter().any(|(_, left, _)| *left != Amount::ZERO);
+            let left = claims.iter().fold(Amount::ZERO, |sum, (_, left, _)| sum + *left);
+            let is_any_left = left != Amount::ZERO;
+            // A shard that has gone back may hold what it had given up.
+            let is_overgranted = count.limit != Amount::UNLIMITED && !free.covers(left);
             // A recall also has the shards find out which unlinked files can go.
             let fall = self.falls[index];
             let is_short = !is_enough || demand.values().any(|want| !free.covers(want.need));
-            let must_give_up = !is_enough || !count.limit.covers(used);
+            let must_give_up = !is_enough || !count.limit.covers(used) || is_overgranted;
             if !count.is_recall && (must_give_up && is_any_left || is_short && fall != Amount::ZERO)
             {
                 (count.is_recall, is_settled) = (true, false);
@@ -268,6 +271,7 @@ impl Turn<'_, '_> {
             return;
         }
         let accounts = self.view().accounts_with_policies().into_iter();
+        self.leader.quotas.master.announced.extend(accounts.clone());
         let mut limits =
             Vec::from_iter(accounts.map(|it| (it, self.view().policy(it).working_limit())));
         let retentions = Vec::from_iter(limits.iter().filter_map(|(account, _)| match *account {

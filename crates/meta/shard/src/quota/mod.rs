@@ -60,6 +60,8 @@ pub struct Quotas {
     wants: BTreeMap<Account, Amount>,
     /// When to tell the master of those, or to ask to join.
     ask_at: Time,
+    /// The master has answered a [`Message::Join`] of this leader's.
+    is_admitted: bool,
     verdicts: HashMap<Account, Verdict>,
     /// The round in the log, and the position after it.
     logging: Option<(Allotment, u64)>,
@@ -78,6 +80,7 @@ impl Turn<'_, '_> {
     }
 
     pub fn on_limits(&mut self, limits: Vec<(Account, Amount)>, retentions: Vec<(u32, Duration)>) {
+        self.leader.quotas.is_admitted = true;
         if !self.namespace.ledger().standing().has_joined {
             if !retentions.is_empty() {
                 self.leader.log.note(Record::Retentions(retentions));
@@ -206,7 +209,9 @@ impl Turn<'_, '_> {
 
     fn ask_master(&mut self) {
         let Quotas { ref wants, ask_at, .. } = self.leader.quotas;
-        let must_join = self.config.shards > 0 && !self.knows_limits();
+        // While a repair is due, this shard may have gone back to before some rounds.
+        let may_be_behind = !self.config.trusts_links && !self.leader.quotas.is_admitted;
+        let must_join = self.config.shards > 0 && (!self.knows_limits() || may_be_behind);
         if self.cx.now < ask_at || wants.is_empty() && !must_join {
             return;
         }

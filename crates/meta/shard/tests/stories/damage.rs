@@ -308,3 +308,49 @@ fn a_shard_that_has_made_very_many_inodes_skips_numbers_too_or_else_refuses() {
         }
     }
 }
+
+#[test]
+fn a_shard_that_has_gone_back_learns_the_limits_and_retention_times_again() {
+    let mut world = World::new(2, 1);
+    let dir = far_dir(&mut world);
+    open_to_all(&mut world, dir);
+    let old = world.copy_disk(dir.shard());
+    keep_deleted(&mut world, READER_GRACE);
+    limit_inodes(&mut world, 4);
+    world.go_back(dir.shard(), old);
+    world.input(dir.shard(), Input::TrustLinks(false));
+    world.pass(SETTLING);
+    assert_eq!(world.view(dir.shard()).retention(0), READER_GRACE);
+    assert_eq!(fill(&mut world, dir), 4);
+}
+
+#[test]
+fn a_shard_that_has_gone_back_spends_no_allowance_that_it_had_given_up() {
+    let mut world = World::new(2, 1);
+    let dir = far_dir(&mut world);
+    [ROOT, dir].into_iter().for_each(|it| open_to_all(&mut world, it));
+    limit_inodes(&mut world, 16);
+    let old = world.copy_disk(dir.shard());
+    assert_eq!(fill(&mut world, ROOT), 16);
+    world.go_back(dir.shard(), old);
+    world.input(dir.shard(), Input::TrustLinks(false));
+    world.pass(SETTLING);
+    assert_eq!(fill(&mut world, dir), 0);
+}
+
+fn open_to_all(world: &mut World, file: FileId) {
+    let set = SetAttr { mode: Some(0o777), ..SetAttr::default() };
+    world.change(Change::SetAttr { file, set, capability: None }).unwrap();
+}
+
+/// Of a user, who is the caller from now on.
+fn limit_inodes(world: &mut World, limit: u64) {
+    world.change(Change::SetLimit(SetLimit::hard(Account::User(1000), None, Some(limit)))).unwrap();
+    world.pass(SETTLING);
+    world.caller = Caller::new(1000, 1000);
+}
+
+/// How many of 20 files can be made.
+fn fill(world: &mut World, dir: FileId) -> usize {
+    (0..20).filter(|it| world.change(create(dir, &format!("f{it}"), Kind::File)).is_ok()).count()
+}

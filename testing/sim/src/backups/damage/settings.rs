@@ -1,0 +1,72 @@
+//! Settings of which every shard has a copy, after some shards have gone back to before them.
+
+use super::*;
+
+/// Restores the shards for which `is_old` holds from before `change` of a split directory, and repairs.
+fn repair_half_of(
+    cluster: &mut Cluster,
+    change: impl AsyncFn(&Client, FileId) + 'static,
+    is_old: impl Fn(ShardId, FileId) -> bool,
+) -> (FileId, Repairs) {
+    let folder = tempfile::tempdir().unwrap();
+    cluster.world.run_for(15_000);
+    let make = async |client: &Client, _: &Operator| {
+        let root = Caller::root();
+        let dir = client.paths(&root).mkdir("/run", 0o777).await.unwrap().file;
+        client.split(&root, dir, 0).await.unwrap();
+        let set = SetAttr { project: Some(7), ..SetAttr::default() };
+        client.set_attr(&root, dir, set).await.unwrap().file
+    };
+    let dir = operate(cluster, make).unwrap();
+    let old = back_up(cluster, &folder.path().join("old"), LIMIT);
+    operate(cluster, async move |client: &Client, _: &Operator| change(client, dir).await).unwrap();
+    let new = back_up(cluster, &folder.path().join("new"), LIMIT);
+    restore(cluster, |group| if is_old(ShardId(group.0 as u16), dir) { &old } else { &new });
+    cluster.world.run_for(15_000);
+    (dir, repair(cluster).unwrap().1)
+}
+
+#[test]
+fn after_a_repair_every_stripe_goes_by_the_mode_and_project_that_the_directory_shows() {
+    for is_home_old in [false, true] {
+        tell_of(0..2, |cluster| {
+            let shut = async |client: &Client, dir| {
+                let set = SetAttr { mode: Some(0o755), project: Some(8), ..SetAttr::default() };
+                client.set_attr(&Caller::root(), dir, set).await.unwrap();
+            };
+            let is_old = |shard, dir: FileId| (shard == dir.shard()) == is_home_old;
+            let (dir, repairs) = repair_half_of(cluster, shut, is_old);
+            let check = async move |client: &Client, _: &Operator| {
+                let (root, stranger) = (Caller::root(), Caller::new(1000, 1000));
+                let (mode, project) = if is_home_old { (0o777, 7) } else { (0o755, 8) };
+                let shown = client.stat(&root, dir).await.unwrap().access;
+                assert_eq!((shown.mode, shown.project), (mode, project));
+                for number in 0..40 {
+                    let made = client.paths(&root).mkdir(format!("/run/{number}"), 0o755).await;
+                    assert_eq!(made.unwrap().access.project, project);
+                    let made = client.paths(&stranger).mkdir(format!("/run/s{number}"), 0).await;
+                    assert_eq!(made.err(), (!is_home_old).then_some(Errno::Denied));
+                }
+            };
+            operate(cluster, check).unwrap();
+            assert_eq!(repairs.mended_flaws, 1);
+        });
+    }
+}
+
+#[test]
+fn a_repair_gives_the_quota_master_a_retention_time_that_only_the_other_shards_know() {
+    const TIME: Duration = Duration::from_secs(3600);
+    tell_of(0..2, |cluster| {
+        let keep = async |client: &Client, _| {
+            client.set_retention(&Caller::root(), 7, TIME).await.unwrap()
+        };
+        repair_half_of(cluster, keep, |shard, _| shard == QUOTA_MASTER);
+        let check = async |client: &Client, _: &Operator| {
+            for shard in client.map().shard_ids() {
+                assert_eq!(client.retention(shard, &Caller::root(), 7).await, Ok(TIME), "{shard}");
+            }
+        };
+        operate(cluster, check).unwrap();
+    });
+}
