@@ -85,7 +85,7 @@ impl Probe {
             Self::Node(file) => Fact::Node(view.attr(*file).as_ref().map(Summary::from)),
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
             Self::Binding(dir, name) => {
-                Fact::Binding(view.entry(*dir, name), view.attr(*dir).map_or(0, |it| it.version))
+                Fact::Binding(view.entry(*dir, name), view.deletion_rank(*dir))
             }
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
             Self::Changed(file) => Fact::Changed(view.attr(*file).map(|attr| attr.changed)),

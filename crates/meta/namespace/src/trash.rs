@@ -11,7 +11,7 @@ use shoal_proto::{Entry, Errno, FileId, HashSet, Kind, Name, Timestamp};
 use crate::View;
 use crate::fact::MAX_LINKS;
 use crate::tables::{
-    DELETIONS, EXPIRIES, FOREBEARS, HEIRS, KEEPERS, KEPT_DIRECTORIES, KEPT_NAMES, OBJECTS,
+    DELETIONS, EXPIRIES, FOREBEARS, HEADER, HEIRS, KEEPERS, KEPT_DIRECTORIES, KEPT_NAMES, OBJECTS,
     RETENTION_SETTINGS, RETENTIONS,
 };
 use crate::view::until;
@@ -81,6 +81,12 @@ impl View<'_> {
     /// On the quota master: what an operator has last set.
     pub fn retention_setting(self, project: u32) -> Option<Duration> {
         RETENTION_SETTINGS.get(self.0, &project)
+    }
+
+    /// The version of this shard's stripe of `dir`. That goes back with an old disk, so it leaps as the serials do.
+    pub(crate) fn deletion_rank(self, dir: FileId) -> u64 {
+        let leap = HEADER.get(self.0, &()).and_then(|header| header.skipped_serials);
+        self.attr(dir).map_or(0, |it| it.version).saturating_add(leap.unwrap_or(0))
     }
 
     pub fn deletion(self, id: DeletionId) -> Option<Deletion> {

@@ -52,8 +52,7 @@ impl Planner<'_> {
         {
             project = node.access.project;
         }
-        let own_version = || view.attr(place.dir).map_or(0, |it| it.version);
-        let version = place.version.unwrap_or_else(own_version);
+        let version = place.version.unwrap_or_else(|| view.deletion_rank(place.dir));
         let last_id = FileId::new(self.setting.shard, self.setting.serial.min(FileId::SERIALS - 1));
         let last_id = place.entry.filter(|it| it.kind == Kind::Directory).and(Some(last_id));
         Ok(Filing { project, rank: (place.summary.stripes.count(), version), last_id })

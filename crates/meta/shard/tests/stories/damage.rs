@@ -7,7 +7,7 @@ use shoal_proto::meta::*;
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::undelete::DeletionId;
+use shoal_proto::undelete::{DeletionId, FindDeletions};
 use shoal_proto::*;
 use shoal_shard::Input;
 
@@ -353,4 +353,34 @@ fn limit_inodes(world: &mut World, limit: u64) {
 /// How many of 20 files can be made.
 fn fill(world: &mut World, dir: FileId) -> usize {
     (0..20).filter(|it| world.change(create(dir, &format!("f{it}"), Kind::File)).is_ok()).count()
+}
+
+#[test]
+fn a_deletion_outranks_those_that_its_directory_has_forgotten() {
+    let mut world = World::new(2, 1);
+    keep_deleted(&mut world, READER_GRACE);
+    let dir = far_dir(&mut world);
+    let old = world.copy_disk(dir.shard());
+    let save = |world: &mut World| {
+        let file = world.make(ROOT, "draft", Kind::File).attr.file;
+        world.change(rename(ROOT, "draft", dir, "result")).unwrap();
+        file
+    };
+    (0..10).for_each(|_| _ = save(&mut world));
+    world.pass(SETTLING);
+    world.go_back(dir.shard(), old);
+    let (replaced, unlinked) = (save(&mut world), save(&mut world));
+    world.change(unlink(dir, "result")).unwrap();
+    world.pass(SETTLING);
+
+    let find = FindDeletions {
+        dirs: vec![dir],
+        first_serial: 0,
+        since: READER_GRACE,
+        knows_level_5: true,
+    };
+    let (mut all, _) =
+        world.view(ROOT.shard()).deletions(&find, Timestamp::default(), Timestamp::default());
+    all.sort_by_key(|it| it.filing.unwrap().rank);
+    assert_eq!(Vec::from_iter(all[9..].iter().map(|it| it.entry.file)), [replaced, unlinked]);
 }
