@@ -21,7 +21,13 @@ The journal's pages and measured results stayed as they were written. **Those th
 
 That work had added to level 4, which release 0.4 had closed. The additions that stayed are in level 5. Release 0.5 serves levels 4 and 5, and refuses mounts of 0.3.
 
-So the fix for `old-library-shows-rdev` went: only the preload library of 0.3 showed that bug, and 0.5 does not serve it.
+Clients, tools and relays no longer ask whether level 4 is active, and send nothing in the forms of level 3. Three parts stay until release 0.4 goes:
+
+- **Reading those forms.** A server or mount of 0.4 sends them until it has a map of level 4.
+- **The shards' care for mappers of 0.3.** During an upgrade, a relay of 0.4 can still pass such a mount on to a shard of 0.5. Without that care the mount would lose stores in silence.
+- **The servers' checks before they store what level 4 added.** A server can start between the two phases of that switch, when another may still be rolled back.
+
+The fix for `old-library-shows-rdev` went: only the preload library of 0.3 showed that bug, and 0.5 does not serve it.
 
 **The bugs of a cluster that mixes 0.3 and 0.4 are not cured by this.** A site on 0.3 still has to pass through 0.4, whose code cannot change. [The changelog](../CHANGELOG.md#upgrade-from-04) tells how to avoid them.
 
@@ -36,10 +42,7 @@ Independent readers (models) compared the changed tests with the old ones. These
 | `a_scan_through_a_mount_…` | That a scan lists no directory. It asks that only of small ones, since [long ones are now read from a listing](bugs/scan-misses-renamed-name.md). |
 | `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |
 | `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
-| The test of [a migration through a read-only bind mount](bugs/migrate-through-read-only-bind.md) | That the daemon refuses the old request on purpose. It expects `EOPNOTSUPP`, which an unknown name gives too. |
 | `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |
-| `beyond_its_bound_…` | That a bound above zero leaves a backup not whole |
 | `…_gets_a_sixth_server` | That the backup stays whole for 120 s. It looks once. |
 | `the_good_blocks_of_written_off_objects_…` | That the objects written off are just the unreadable ones |
 | `the_names_of_queued_…` | That lookups run ahead where they share requests. Any 50 requests pass. |
-| `stores_into_a_mapping_are_dropped_…` | The loss of a store that was written back but not committed. Its store is now still in the kernel's page. |

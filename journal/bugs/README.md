@@ -21,6 +21,8 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
+| [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
@@ -99,6 +101,8 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |  |
+| [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |  |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
@@ -236,6 +240,7 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | fixed |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
@@ -271,7 +276,6 @@ A wrong error, or another broken promise.
 | [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | **not reached** | none |
-| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | **not reached** | none |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | **not reached** | none |
@@ -349,7 +353,7 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | Any mount in the namespace clears the preload library's answers | **not reached**; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
 | Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | **not reached** |
 | Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | **not reached** |
-| Trials that repeat without bound on a slow machine | **not reached** |
+| Trials that repeat without bound on a slow machine | [fixed](test-run-hangs.md); a cluster's watchdog ends and names them |
 | The check for starvation excuses nearly any trial under load | **not reached** |
 
 ## Bugs from release 0.2 to release 0.4
