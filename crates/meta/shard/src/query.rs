@@ -223,7 +223,12 @@ impl Turn<'_, '_> {
             Query::Reopen { ref capability, of } => {
                 self.config.capability_key.check(of, capability, Rights(0))?;
                 self.refuse_if_shelved(capability.file)?;
-                (reader.caller.uid, reader.caller.leaves_atimes) = (0, true);
+                // The capability may be a stranger's. So it stands in only for a user whom any client could name.
+                let owner = self.view().attr(capability.file).map(|it| it.access.uid);
+                if !self.config.squash_root || owner != Some(0) {
+                    reader.caller.uid = 0;
+                }
+                reader.caller.leaves_atimes = true;
                 let intent = Intent::Open(capability.rights);
                 Answer::Node(self.node(id, reader, capability.file, intent, &[])?)
             }

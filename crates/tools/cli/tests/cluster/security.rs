@@ -353,3 +353,27 @@ async fn keys_are_rotated_and_revoked_under_a_client_with_an_open_file() {
     assert!(read(&cluster.client().await, "/open").await == vec![1; 2 * LARGE]);
     assert_eq!(pids(&cluster), before);
 }
+
+#[tokio::test]
+async fn another_sessions_capability_opens_no_file_that_is_closed_to_the_client_key() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    root(&client).mkdir("/public", 0o777).await.unwrap();
+    let (user, mut files) = (Caller::new(1000, 1000), Vec::new());
+    for (owner, path) in [(&Caller::root(), "/public/roots"), (&user, "/public/users")] {
+        let file = client.paths(owner).open(path, OpenFlags::WRITE.create(0)).await.unwrap();
+        files.push(file.id());
+        file.close().await.unwrap();
+    }
+    reconfigure(&cluster, |config| config.squash_root = true);
+
+    let keys = NodeConfig::load(&cluster.node("meta0").config).unwrap().keys().unwrap();
+    let (of, session) = (client.session().id(), cluster.client().await.session());
+    let reopen = async |file: FileId| {
+        let capability = keys.capability_key().issue(of, file, Rights::READ);
+        let query = Query::Reopen { capability, of };
+        session.query(file.shard(), user.clone(), Vec::new(), query).await.result.map(drop)
+    };
+    assert_eq!(reopen(files[0]).await, Err(Refusal::Errno(Errno::Denied)));
+    assert_eq!(reopen(files[1]).await, Ok(()), "a handle outlasts its file's mode");
+}
