@@ -74,3 +74,40 @@ fn a_program_that_is_run_over_and_over_costs_no_more_messages() {
         assert_eq!(builder.run(cluster, build), Ok(program));
     });
 }
+
+#[test]
+fn of_a_start_and_a_write_that_race_just_one_is_refused() {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    /// Longer than any refusal takes.
+    const HELD: Duration = Duration::from_secs(2);
+    tell(|cluster, runner, builder| {
+        for delay in 0..24 {
+            let program = builder.run(cluster, build).unwrap();
+            // This ends the builder's time as a writer.
+            let run = start(cluster, runner, program);
+            runner.run(cluster, async |_| drop(run));
+            let file = builder.run(cluster, async move |client| {
+                client.open(&Caller::root(), program, OpenFlags::WRITE).await.unwrap()
+            });
+            let mut started = runner.begin(async move |client| {
+                sleep(Duration::from_millis(delay % 8)).await;
+                let run = client.hold_program(program).await;
+                sleep(HELD).await;
+                run.map(drop)
+            });
+            let mut written = builder.begin(async move |_| {
+                sleep(Duration::from_millis(2)).await;
+                let written = file.write(0, b"more").await.map(drop);
+                sleep(HELD).await;
+                file.close().await.and(written)
+            });
+            cluster.world.run_for(5_000);
+            let outcomes = [started.try_recv().unwrap(), written.try_recv().unwrap()];
+            let is_right = outcomes.contains(&Ok(())) && outcomes.contains(&Err(Errno::TextBusy));
+            assert!(is_right, "round {delay}: {outcomes:?}");
+        }
+    });
+}

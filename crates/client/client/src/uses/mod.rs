@@ -70,7 +70,7 @@ impl Client {
         let outcome = act(file_use);
         if !file_use.lingers && file_use.holds.borrow().is_empty() {
             uses.remove(&key);
-            self.send_end(key);
+            let _seen_through = self.send_end(key);
         }
         Some(outcome)
     }
@@ -79,13 +79,13 @@ impl Client {
     pub(crate) fn disown_if_unused(&self, key: Key) {
         let uses = self.0.uses.0.lock();
         if !uses.contains_key(&key) {
-            self.send_end(key);
+            let _seen_through = self.send_end(key);
         }
     }
 
-    fn send_end(&self, (file, mode): Key) {
+    fn send_end(&self, (file, mode): Key) -> BoxFuture<'static, Result<(), Refusal>> {
         let (session, _runtime) = (self.session(), self.0.runtime.enter());
-        let _seen_through = send(&session, file, Query::EndUse { file, mode });
+        send(&session, file, Query::EndUse { file, mode })
     }
 }
 

@@ -1,0 +1,11 @@
+# A late release gives `ETXTBSY` after a program has ended
+
+Rank 4. Breaks P11, P78. Open.
+
+**How it showed.** The author of [the logged uses](../file-uses.md) (a model) found it by reading. It did not show in 300 tries.
+
+**Cause.** The kernel tells the daemon of a program's end only after `wait` can return. A shard asks the runner twice, 250 ms apart, and a daemon that reads the release later than that confirms the run.
+
+**Fix.** None was tried. The client could await the twin's queued requests before it answers a recall.
+
+**Test.** None. It needs a daemon that answers its shard but not its kernel.
