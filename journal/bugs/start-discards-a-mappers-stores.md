@@ -11,6 +11,7 @@ A silent mapper refuses the start until its eviction, as a silent writer does.
 
 **Left.** A mapping whose first page is touched after the start, through a descriptor from before it, still loses the stores that are written back during the run. `msync` and `close` give `ETXTBSY`.
 By reading, no earlier refusal is better. `fuse_passthrough_mmap` sends no request. A refused fetch is a `SIGBUS`, also for a program that only loads, and a page that another mapping has fetched needs no fetch.
+A second reading of `fs/fuse/passthrough.c` agrees, but that is no proof that no cure exists. The start could be refused, as on ext4, if every `O_RDWR` open were logged. That was not tried.
 
 **Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`.
 

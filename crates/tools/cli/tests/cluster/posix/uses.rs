@@ -145,3 +145,33 @@ fn allocations_by_two_mappers_do_not_wait_for_each_other_to_take_a_smaller_size(
         });
     });
 }
+
+#[test]
+fn an_untouched_mapping_of_a_closed_descriptor_keeps_its_own_node_from_running_the_file() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let program = cluster.mount(0).join("program");
+    run(Command::new("cp").arg("/bin/true").arg(&program));
+    run(&mut Command::new(&program));
+    with_own_descriptors(|| {
+        let mapping = map(&open(&program));
+        assert_eq!(errno(Command::new(&program).status()), libc::ETXTBSY);
+        drop(mapping);
+        run(&mut Command::new(&program));
+    });
+}
+
+#[test]
+fn a_program_runs_once_its_writer_has_closed_it_though_that_node_keeps_an_idle_descriptor() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    with_own_descriptors(|| {
+        let _idle = open(&here);
+        fs::copy("/bin/true", &here).unwrap();
+        shoal_testkit::known_bug::always("uploaded-program-stays-busy", || {
+            Command::new(&there).status().map(drop).map_err(|error| error.to_string())
+        });
+    });
+}
