@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::iter::successors;
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -129,12 +129,26 @@ impl Status {
             })
     }
 
+    /// Landlock's rules do not show, but only `CAP_SYS_ADMIN` can set them without `no_new_privs`.
+    /// The seccomp filters of a container that the daemon is in too forbid nothing that the daemon can do.
+    fn may_be_sandboxed(&self) -> bool {
+        static OWN_FILTERS: LazyLock<Option<u32>> =
+            LazyLock::new(|| Status::of(std::process::id()).ok()?.filters());
+        self.fields.number("NoNewPrivs") != Some(0)
+            || self.filters().unwrap_or(0) > OWN_FILTERS.unwrap_or(0)
+    }
+
+    fn filters(&self) -> Option<u32> {
+        self.fields.number("Seccomp_filters")
+    }
+
     /// Whether the kernel would allow this thread all that the daemon and the servers allow `caller`, who goes
     /// by ids alone.
     pub fn has_rights_of(&self, caller: &Caller) -> bool {
         let over_modes =
             CapabilitySet::DAC_OVERRIDE | CapabilitySet::FOWNER | CapabilitySet::FSETID;
         self.ids() == Some((caller.uid, caller.gid))
+            && !self.may_be_sandboxed()
             && match caller.is_root() {
                 true => self.is_capable(over_modes),
                 false => self.groups().as_ref() == Some(&caller.groups),
@@ -144,6 +158,10 @@ impl Status {
 
 pub fn is_in_our_user_namespace(thread: u32) -> bool {
     fs::metadata(format!("/proc/{thread}/ns/user")).ok().map(|it| it.ino()) == user_namespace()
+}
+
+pub fn user_of(thread: u32) -> Option<u32> {
+    Some(Status::of(thread).ok()?.ids()?.0)
 }
 
 pub fn has_ended(thread: u32) -> bool {

@@ -115,7 +115,7 @@ fn remove_from(tree: &Held, dir: &File, items: &[Arc<Item>], how: Removal) -> Ve
         (None, Removal::Expire(_)) => Err(io::Error::new(
             ErrorKind::Unsupported,
             "the mount's daemon declines: the mount is read-only or has kernel_cache, a mount \
-             point has this name, or this process is confined",
+             point has this name, or this process is confined, as by no_new_privs or seccomp",
         )),
     };
     names.iter().copied().zip(outcomes).map(finish).collect()

@@ -245,3 +245,28 @@ async fn a_preloaded_program_makes_no_file_that_landlock_forbids() {
         (made == 0).then_some(()).ok_or(format!("it has made {made} files"))
     });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sandbox_that_needs_no_privilege_holds_for_a_preloaded_program() {
+    // The second create uses a connection from before the rule, and the third asks for a new one.
+    const CREATES: &str = "
+import ctypes, errno, os
+def create(name):
+    try: os.close(os.open(name, os.O_WRONLY | os.O_CREAT)); print('made')
+    except OSError as error: print(errno.errorcode[error.errno])
+NO_NEW_PRIVS, CREATE_RULESET, RESTRICT_SELF, MAKE_REG = 38, 444, 446, 1 << 8
+libc = ctypes.CDLL(None)
+create('before')
+assert libc.prctl(NO_NEW_PRIVS, 1, 0, 0, 0) == 0
+rules = libc.syscall(CREATE_RULESET, ctypes.byref(ctypes.c_uint64(MAKE_REG)), 8, 0)
+assert libc.syscall(RESTRICT_SELF, rules, 0) == 0
+for name in 'second', 'third', 'before': create(name)";
+    let cluster = cluster!(mounts: 1);
+    crate::preload::answers::await_service(&cluster.mount(0));
+    let mut program = Command::new("python3");
+    program.envs(crate::preload::preloaded().preload.map(|library| ("LD_PRELOAD", library)));
+    let output = program.args(["-Ic", CREATES]).current_dir(cluster.mount(0)).output().await;
+    let output = output.unwrap();
+    assert_eq!(output.stdout, b"made\nEACCES\nEACCES\nmade\n", "{output:?}");
+    assert_eq!(fs::read_dir(cluster.mount(0)).unwrap().count(), 1);
+}
