@@ -258,11 +258,19 @@ impl Processes for Procfs {
         })
     }
 
+    fn count_opens(&self, threads: Vec<u32>, file: FileId) -> BoxFuture<'_, Option<usize>> {
+        Box::pin(async move {
+            let (uid, inode) = (credentials::user_of(*threads.first()?)?, (self.device, file.0));
+            let look = move || descriptors::count_opens(&threads, inode);
+            self.workers.unless_blocked(SHORT_LOOK, uid, look).await
+        })
+    }
+
     fn record_locks(&self, handle: Handle, locked: Option<FileId>) {
         self.lock_records.update(handle, locked);
     }
 
     fn has_orphaned_lock(&self, thread: u32) -> BoxFuture<'_, bool> {
-        Box::pin(self.lock_records.has_lost_lock(thread))
+        Box::pin(self.lock_records.has_lost_lock(&self.workers, thread))
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::{Errno, SessionId};
+use shoal_proto::{Errno, FileId, SessionId};
 
 use crate::open::{OpenFile, OpenInode};
 use crate::superblock::Superblock;
@@ -131,7 +131,7 @@ impl Fence {
     }
 
     /// A daemon, or a job that has outlived its script, no longer descends from those who gave it its lock.
-    /// It has the file open, though neither it nor an ancestor has opened any handle that is sound.
+    /// It has the file open, and it and its ancestors have more opens of it than they have made sound handles.
     async fn is_heir(&self, lineage: &[u32]) -> bool {
         let &[thread, process, ..] = lineage else { return false };
         let as_of = match &*self.lost.lock() {
@@ -139,22 +139,33 @@ impl Fence {
             lost => lost.as_of,
         };
         let processes = &self.sb.processes;
-        let (lost, sound): (Vec<_>, Vec<_>) =
-            self.sb.files.all().into_iter().partition(|it| it.file().holds_lost_lock());
-        let mut files = BTreeSet::from_iter(lost.into_iter().map(|open| open.file().id()));
-        for open in sound {
-            let is_kin = || lineage.iter().any(|it| processes.is_thread_of(*it, open.opener()));
-            if files.contains(&open.file().id()) && is_kin() {
-                files.remove(&open.file().id());
+        let lost = self.sb.files.all().into_iter().filter(|it| it.file().holds_lost_lock());
+        let files = BTreeSet::from_iter(lost.map(|open| open.file().id()));
+        let mut is_sure = true;
+        for file in &files & &processes.open_files(thread).await.unwrap_or_default() {
+            // Other threads may open and close the file meanwhile.
+            let before = self.sound_handles(lineage, file);
+            let opens = processes.count_opens(lineage.to_vec(), file).await;
+            let after = self.sound_handles(lineage, file);
+            if opens.unwrap_or(1) > before.union(&after).count() {
+                return true;
             }
+            is_sure &= before == after && opens == Some(after.len());
         }
-        let is_heir = processes.open_files(thread).await.is_some_and(|it| !it.is_disjoint(&files));
         let lost = &mut *self.lost.lock();
         if lost.strangers.len() >= MOST_STRANGERS {
             lost.strangers.clear();
         }
-        lost.strangers.extend((!is_heir && lost.as_of == as_of).then_some(process));
-        is_heir
+        lost.strangers.extend((is_sure && lost.as_of == as_of).then_some(process));
+        false
+    }
+
+    /// The handles of `file` that one of `lineage` has opened, that have a descriptor, and that have lost no lock.
+    fn sound_handles(&self, lineage: &[u32], file: FileId) -> BTreeSet<Handle> {
+        let is_kin = |opener| lineage.iter().any(|it| self.sb.processes.is_thread_of(*it, opener));
+        let opens = self.sb.files.all().into_iter().filter(|it| it.file().id() == file);
+        let sound = opens.filter(|it| !it.file().holds_lost_lock() && !it.is_only_mapped());
+        sound.filter(|it| is_kin(it.opener())).map(|it| it.handle()).collect()
     }
 
     fn has_lost_locks(&self) -> bool {

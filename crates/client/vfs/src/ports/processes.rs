@@ -147,10 +147,15 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(None))
     }
 
+    /// How many open files of `file` these threads have among them. A duplicate or an inherited descriptor adds none.
+    fn count_opens(&self, _threads: Vec<u32>, _file: FileId) -> BoxFuture<'_, Option<usize>> {
+        Box::pin(ready(None))
+    }
+
     /// Notes for the node's next daemon whether a handle has locks, and on which file.
     fn record_locks(&self, _: Handle, _locked: Option<FileId>) {}
 
-    /// Whether `thread` has a descriptor of a file whose lock has gone with an earlier daemon.
+    /// Whether `thread` has a descriptor or a mapping of a file whose lock has gone with an earlier daemon.
     fn has_orphaned_lock(&self, _thread: u32) -> BoxFuture<'_, bool> {
         Box::pin(ready(false))
     }

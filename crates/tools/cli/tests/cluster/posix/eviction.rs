@@ -1,5 +1,7 @@
 //! What an eviction takes from the programs on a mount stays taken.
 
+mod holders;
+
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;

@@ -1,0 +1,15 @@
+# A new mount did not fence two kinds of holders of a lost lock
+
+Rank 2. Breaks P45, P46. Fixed.
+
+**How it showed.** An independent tester of the clients (a model) mounted again before killing a hung daemon. In another trial only a mapping kept a `flock` when the daemon died. Each former holder overwrote its successor's saved bytes, in 2 of 2 runs.
+
+**Cause.** A daemon read the others' records once, at its start, and passed over those that still ran. It looked for holders only among descriptors.
+
+**Fix.** It remembers the earlier daemons of its config that still run, and looks at their `flock` before each change. Mappings count like descriptors.
+
+**Left.** By reading: an old daemon that is evicted, but not killed, fences its holders only on its own mount. So kill it.
+
+**Test.** `a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount` and `a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon` failed without the fix.
+
+**Cost.** One system call for each change and each such daemon. While a lost lock is in use, each change also reads its caller's mappings, and gives `EIO` if that takes 10 s.
