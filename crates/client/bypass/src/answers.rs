@@ -50,7 +50,8 @@ impl Answers {
     pub fn new(board: OwnedFd) -> Option<Self> {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC;
         let mounts = rustix::fs::open(c"/proc/thread-self/mountinfo", flags, Mode::empty()).ok();
-        let (mounts, board) = (mounts.and_then(Hidden::new)?, Rc::new(MappedBoard::new(board)?));
+        let (mounts, board) =
+            (mounts.and_then(Hidden::lasting)?, Rc::new(MappedBoard::new(board)?));
         let (known, path_bytes, last_asked) = Default::default();
         Some(Self { board, mounts, known, path_bytes, last_asked, opened: None })
     }

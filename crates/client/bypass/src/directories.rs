@@ -37,7 +37,7 @@ impl Directories {
         if self.held.len() == MOST_HELD {
             self.held.remove(0);
         }
-        if self.opens >= MANY_OPENS {
+        if self.opens >= MANY_OPENS && held.is_spare() {
             self.held.push((mount, lead.into(), held));
         }
         Some(result)

@@ -1,10 +1,12 @@
 //! Descriptors that the program knows nothing of, and so may close, and use the numbers of.
 
 use std::mem::ManuallyDrop;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::Resource;
 
 use crate::message::ALIAS;
@@ -17,12 +19,29 @@ pub struct Hidden {
     descriptor: ManuallyDrop<OwnedFd>,
     /// The major and minor of the device, and the inode number.
     pub identity: (u32, u32, u64),
+    /// In which quarter of the [`high_numbers`] it is, from 0.
+    quarter: Option<u64>,
 }
 
 impl Hidden {
+    /// For one call. It keeps its low number if no high one is free.
     pub fn new(low: OwnedFd) -> Option<Self> {
-        let descriptor = move_up(low)?;
-        Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
+        let high = high_numbers();
+        let descriptor = fcntl_dupfd_cloexec(&low, high.start as i32).unwrap_or(low);
+        let height = (descriptor.as_raw_fd() as u64).checked_sub(high.start);
+        let quarter = height.and_then(|height| (height * 4).checked_div(high.end - high.start));
+        let identity = identify(&descriptor)?;
+        Some(Self { descriptor: ManuallyDrop::new(descriptor), identity, quarter })
+    }
+
+    /// For a link. However many threads have one, the upper half of the high numbers stays the program's.
+    pub fn lasting(low: OwnedFd) -> Option<Self> {
+        Self::new(low).filter(|it| matches!(it.quarter, Some(0 | 1)))
+    }
+
+    /// Whether to keep it would still leave room for other threads' links.
+    pub fn is_spare(&self) -> bool {
+        self.quarter == Some(0)
     }
 
     /// Has the kernel walk to a directory. It stays the same, whatever becomes of the path.
@@ -58,12 +77,14 @@ impl Drop for Hidden {
 /// Has the kernel grow the table of descriptors now. Once a process has threads, as an MPI rank has, that waits
 /// for a grace period of RCU, which is tens of milliseconds.
 pub fn make_room() {
-    eventfd(0, EventfdFlags::CLOEXEC).ok().and_then(move_up);
+    eventfd(0, EventfdFlags::CLOEXEC)
+        .ok()
+        .map(|it| fcntl_dupfd_cloexec(it, high_numbers().start as i32));
 }
 
-fn move_up(low: OwnedFd) -> Option<OwnedFd> {
+fn high_numbers() -> Range<u64> {
     let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    rustix::io::fcntl_dupfd_cloexec(low, HIGH_NUMBER.min(limit / 4 * 3) as i32).ok()
+    HIGH_NUMBER.min(limit / 4 * 3)..limit
 }
 
 fn identify(descriptor: &OwnedFd) -> Option<(u32, u32, u64)> {

@@ -284,7 +284,7 @@ impl Socket {
     fn new() -> Option<Self> {
         let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
         let low = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None).ok()?;
-        Some(Self { descriptor: Hidden::new(low)?, received: vec![0; REPLY_BYTES] })
+        Some(Self { descriptor: Hidden::lasting(low)?, received: vec![0; REPLY_BYTES] })
     }
 
     fn limit_waits(&self, limit: Option<Duration>) -> Option<()> {

@@ -2,7 +2,7 @@
 
 use std::ffi::{c_char, c_int};
 
-use shoal_bypass::{c_path, finish};
+use shoal_bypass::{c_path, finish, is_addressable};
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn shoal_open(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
@@ -33,7 +33,8 @@ unsafe extern "C" fn shoal_unlink(path: *const c_char) -> c_int {
 
 unsafe fn try_stat(path: *const c_char, follows: bool, to: *mut libc::stat) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    let status = shoal_bypass::stat(unsafe { c_path(path) }?, follows)?;
+    let path = unsafe { c_path(path) }.filter(|_| is_addressable(to))?;
+    let status = shoal_bypass::stat(path, follows)?;
     // SAFETY: as is the room at `to`.
     Some(finish(status.map(|status| unsafe { to.write(status.to_stat()) }).and(Ok(0))))
 }

@@ -92,3 +92,46 @@ fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
     });
     confined.join().unwrap();
 }
+
+#[test]
+fn many_threads_leave_descriptors_to_their_program_and_open_files_by_their_own_names() {
+    const CREATES: &str = "
+import os, resource, threading
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+names, done, end = [], threading.Semaphore(0), threading.Event()
+def work(thread):
+    try:
+        for number in range(40):
+            file = os.open(f'{number % 5}/{thread}-{number}', os.O_WRONLY | os.O_CREAT)
+            names.append(os.readlink(f'/proc/self/fd/{file}'))
+            os.close(file)
+    finally: done.release()
+    end.wait()
+for dir in range(5): os.mkdir(str(dir))
+for thread in range(16):
+    threading.Thread(target=work, args=[thread], daemon=True).start()
+    done.acquire()
+print(sum('.shoal-' not in name for name in names), flush=True)
+print(len([os.dup(1) for _ in range(216)]))";
+    let cluster = cluster!(mounts: 1);
+    await_service(&cluster.mount(0));
+    let mut program = super::preloaded().command("python3");
+    let output = program.args(["-Ic", CREATES]).current_dir(cluster.mount(0)).output().unwrap();
+    assert_eq!(output.stdout, b"640\n216\n", "{output:?}");
+}
+
+#[test]
+fn the_c_interface_refuses_a_null_buffer_as_stat_does() {
+    const STATS: &str = "
+import ctypes, errno, sys
+shoal = ctypes.CDLL(sys.argv[1], use_errno=True)
+for call in shoal.shoal_stat, shoal.shoal_lstat:
+    print(call(b'file', None), errno.errorcode[ctypes.get_errno()])";
+    let cluster = cluster!(mounts: 1);
+    fs::write(cluster.mount(0).join("file"), "").unwrap();
+    await_service(&cluster.mount(0));
+    let mut program = std::process::Command::new("python3");
+    program.args(["-Ic", STATS]).arg(super::libraries().join("libshoal.so"));
+    let output = program.current_dir(cluster.mount(0)).output().unwrap();
+    assert_eq!(output.stdout, b"-1 EFAULT\n-1 EFAULT\n", "{output:?}");
+}

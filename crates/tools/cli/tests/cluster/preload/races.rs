@@ -225,3 +225,21 @@ fn a_file_that_is_made_in_a_moved_directory_is_open_under_its_own_name() {
     unsafe { libc::close(made) };
     assert_eq!(name.unwrap(), path);
 }
+
+#[test]
+fn a_new_file_is_open_by_its_own_name_though_its_directory_is_removed_in_mid_create() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("dir"));
+    fs::create_dir(&here).unwrap();
+    let mut rank = linked_rank(&cluster);
+    rank.in_mid_create(&cluster, &here.join("file"), stop);
+    eventually("the file is made", PATIENCE, || there.join("file").exists());
+    fs::remove_dir_all(&here).unwrap();
+    signal(&rank.0, Signal::SIGCONT);
+    assert_eq!(rank.errno(), 0);
+    let held = run(Command::new("ls").arg("-l").arg(format!("/proc/{}/fd", rank.0.id())));
+    known_bug::always("preloaded-private-name", || match held.contains("/.shoal-") {
+        true => Err(held),
+        false => Ok(()),
+    });
+}
