@@ -24,7 +24,7 @@ Loses confirmed data, or is a serious security hole.
 | [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
 | [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
-| [capability-exchange](eviction-checks-modes-again.md) | list | **not reached** | none |
+| [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
 | [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | **not reached** | yes |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
@@ -117,7 +117,9 @@ A wrong answer.
 | [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
 | [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| [preloaded-private-name](preloaded-create-fails-after-effect.md) | list | **not reached** | none |
+| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
+| [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
+| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
 | [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
 | [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -244,9 +246,9 @@ A wrong error, or another broken promise.
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | fixed |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
-| [bystander-fenced](restarted-mount-forgets-locks.md) | list | **not reached** | none |
+| [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | none |
-| [exec-beside-closed-mapping](../twins.md) | list | **not reached** | none |
+| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | fixed |  |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
@@ -256,7 +258,7 @@ A wrong error, or another broken promise.
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](../undelete.md) | list | **not reached** | none |
 | [late-quota](open-files-share-their-room.md) | list | **not reached** | none |
-| [late-release-gives-etxtbsy](../file-uses.md) | list | **not reached** | none |
+| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached** | none |
 | [launch-bench-overcounts](../lenders.md) | list | **not reached** | none |
 | [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
 | [link-count-falls-to-zero](link-beside-its-own-nodes-rename.md) | list | **not reached** | none |
@@ -278,7 +280,9 @@ A wrong error, or another broken promise.
 | [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | **not reached** | none |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
-| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | **not reached** | none |
+| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
+| [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
+| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | fixed |  |
 | [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
 | [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
 | [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |
