@@ -153,7 +153,7 @@ impl Consensus {
 
     /// Whether what is of `term` may replace entries here. With a vouch in between, those may have been
     /// acknowledged, and be nowhere else.
-    fn may_give_way_to(&self, term: u64) -> bool {
+    pub(super) fn may_give_way_to(&self, term: u64) -> bool {
         term / VOUCH_LEAP <= self.last().term / VOUCH_LEAP
             || self.raft.store().is_incomplete
             || self.keep_copy()

@@ -150,7 +150,7 @@ impl Consensus {
             return;
         }
         self.note_committed(answer.membership.since);
-        self.retire_if_removed(now, &answer.membership);
+        self.retire_if_removed(now, &answer);
         if let Some(inquiry) = &mut self.inquiry {
             inquiry.record(from, answer);
         }
@@ -247,9 +247,13 @@ impl Consensus {
         self.placement.as_ref().is_some_and(|placement| !placement.members.contains(&self.me))
     }
 
-    fn retire_if_removed(&mut self, now: Time, membership: &Membership) {
+    fn retire_if_removed(&mut self, now: Time, Standing { term, membership, .. }: &Standing) {
         let is_news = membership.since >= self.applied.membership.since;
-        if self.may_be_removed(now) && is_news && !membership.contains(self.me) {
+        if self.may_be_removed(now)
+            && is_news
+            && !membership.contains(self.me)
+            && self.may_give_way_to(*term)
+        {
             tracing::info!(group = %self.group, "removed from the group; freeing its space");
             self.retire(now, membership.clone());
         }

@@ -134,6 +134,44 @@ fn a_member_that_was_written_off_keeps_a_copy_before_it_follows_and_waits_for_ro
 }
 
 #[test]
+fn a_member_that_was_written_off_and_has_lost_its_seat_keeps_a_copy_before_it_frees_its_space() {
+    for moves_first in [false, true] {
+        let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+        let unseat = |cluster: &mut Cluster| {
+            cluster.place(&[0, 1, 3]);
+            cluster.run_until(|it| it.has_seated(&[0, 1, 3]));
+        };
+        cluster.run(2000);
+        let mut old_disks = [0, 1].map(|node| (node, cluster.copy_disk(node)));
+        cluster.run(5000);
+        cluster.crash(2);
+        if moves_first {
+            unseat(&mut cluster);
+            cluster.run(5000);
+            old_disks = [0, 1].map(|node| (node, cluster.copy_disk(node)));
+            cluster.crash(3);
+        }
+        old_disks.into_iter().for_each(|(node, disk)| cluster.restart_on(node, disk));
+        cluster.write_off();
+        let lost = ids(&[if moves_first { 3 } else { 2 }]).into_iter().collect();
+        let vouch = Vouch { lost, ..Vouch::default() };
+        assert!((0..80).any(|_| keep_vouching(&mut cluster, &[0, 1], &vouch, 250) > 0));
+        if !moves_first {
+            unseat(&mut cluster);
+        }
+
+        let held = |disk: &MemoryDisk| (disk.logged(GROUP).1, lines(&disk.saved(GROUP).1));
+        let (log, table) = held(&cluster.nodes[2].disk);
+        assert!(!table.is_empty());
+        cluster.start(2);
+        cluster.run(10_000);
+        assert_eq!((cluster.status(2), cluster.saved_lines(2)), (None, 0));
+        let (kept_log, kept_table) = held(&cluster.nodes[2].disk.kept_copies());
+        assert!(kept_log == log && kept_table.len() >= table.len(), "{moves_first}");
+    }
+}
+
+#[test]
 fn a_group_goes_on_from_a_last_copy_that_has_missed_the_move_of_both_other_members() {
     let mut cluster = Cluster::found(1, 5, &[0, 1, 2]);
     cluster.run(3000);
