@@ -477,3 +477,27 @@ fn files_outlive_a_vouch_for_managers_that_have_forgotten_their_pools() {
         });
     }
 }
+
+#[test]
+fn a_dead_server_is_rebuilt_while_a_larger_pool_is_off() {
+    for is_announced in [true, false] {
+        tell_of(0..1, |cluster, flash_hosts| {
+            let [user] = users(cluster);
+            user.run(cluster, async |it| {
+                write(it, 0, all_in(flash())).await.close().await.unwrap()
+            });
+            for host in cluster.hosts_of(Some(Role::Object)).into_iter().take(8) {
+                if is_announced {
+                    cluster.operate(host, Verb::Maintain);
+                }
+                cluster.kill(host);
+            }
+            cluster.kill(flash_hosts[0]);
+            cluster.world.run_for(180_000);
+            let servers = crate::outages::status(cluster).servers;
+            let gone = servers.iter().filter(|it| it.node.gone);
+            let gone = Vec::from_iter(gone.map(|it| (&*it.node.name, it.holds)));
+            assert_eq!(gone, [(cluster.world.name(flash_hosts[0]), 0)]);
+        });
+    }
+}

@@ -10,6 +10,7 @@ mod disks;
 mod domains;
 mod faults;
 mod health;
+mod hearing;
 mod lead;
 mod machine;
 mod past;

@@ -28,8 +28,9 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
             cluster.map_mut().nodes.entry(*id).and_modify(|node| node.up = false);
         }
     }
-    for (&id, node) in &mut cluster.map_mut().nodes {
-        match watch.presence(now, id, node.role) {
+    let map = cluster.map_mut();
+    for (&id, node) in &mut map.nodes {
+        match watch.presence(now, id, node.role, map.groups.pool_of_server(id)) {
             Presence::Up | Presence::Unknown => {}
             Presence::Down => node.up = false,
             Presence::Gone if node.in_maintenance => node.up = false,

@@ -15,6 +15,7 @@ use shoal_state_machine::{Context, Machine, MemoryStore};
 use crate::{Call, Config, Manager};
 
 mod promises;
+mod silence;
 
 const STEP: Duration = Duration::from_millis(50);
 /// The server whose heartbeats the manager takes for its own, in a world of so many.

@@ -4,7 +4,7 @@
 //! heard them. A server's begins anew after a break. A session's adds up, and is logged for the
 //! next leader, because other clients may be waiting for its locks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::group::Incarnation;
 use shoal_proto::manager::{Heartbeat, Profile, Refusal, Report, Space};
 use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_DEADLINE, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT,
 };
@@ -19,6 +20,7 @@ use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
 use crate::cluster::Cluster;
 use crate::disks::{Disks, Records};
+use crate::hearing::{enough_heard, half_heard};
 use crate::past::Reach;
 use crate::state::State;
 
@@ -33,10 +35,10 @@ pub struct Watch {
     last_look: Time,
     /// Since when the leader has been running, hearing itself and sure of its lead, without a break.
     awake_since: Time,
-    /// Since when it has also heard, without a break, at least half of the servers of a role.
-    /// When it hears fewer, the fault is more likely its own than theirs.
+    /// Since when it has also heard, without a break, [enough](enough_heard) metadata servers.
     hears_meta_since: Time,
-    hears_object_since: Time,
+    /// The same for the object servers of each pool, or of all pools together.
+    hears_pool_since: BTreeMap<PoolName, Time>,
     /// The sessions' silences include all up to this time.
     counted_until: Time,
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
@@ -108,7 +110,7 @@ impl Watch {
             last_look: now,
             awake_since: now,
             hears_meta_since: now,
-            hears_object_since: now,
+            hears_pool_since: BTreeMap::new(),
             counted_until: now,
             servers: BTreeMap::new(),
             steady_since: BTreeMap::new(),
@@ -133,14 +135,23 @@ impl Watch {
         self.left_over.retain(|_, (at, _)| now - *at < DOWN_AFTER);
         self.barred_newcomers.retain(|id, _| !map.nodes.contains_key(id));
         self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
-        let (metas, objects) =
-            (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
-        let since = |half_heard: Option<Time>, so_far: Time| match half_heard {
+        let heard = |role, pool: Option<PoolName>| {
+            let is_in_pool = |id| pool.is_none_or(|pool| map.groups.pool_of_server(id) == pool);
+            let peers = map.nodes.iter().filter(|&(&id, node)| node.role == role && is_in_pool(id));
+            enough_heard(peers.map(|(&id, node)| (node, self.heard_at(id))))
+        };
+        let (metas, objects) = (heard(Role::Meta, None), heard(Role::Object, None));
+        let since = |heard: Option<Time>, so_far: Time| match heard {
             Some(at) if now - at < DOWN_AFTER => so_far.max(self.awake_since),
             _ => now,
         };
-        (self.hears_meta_since, self.hears_object_since) =
-            (since(metas, self.hears_meta_since), since(objects, self.hears_object_since));
+        let pools = BTreeSet::from_iter(map.nodes.keys().map(|&id| map.groups.pool_of_server(id)));
+        let pools = pools.into_iter().map(|pool| {
+            let so_far = self.hears_pool_since.get(&pool).copied().unwrap_or(now);
+            (pool, since(objects.max(heard(Role::Object, Some(pool))), so_far))
+        });
+        self.hears_pool_since = pools.collect();
+        self.hears_meta_since = since(metas, self.hears_meta_since);
 
         // Sessions' heartbeats come through the metadata servers, so their silence is known only
         // as far as those have reported.
@@ -156,12 +167,14 @@ impl Watch {
         now - self.last_look > ABSENCE / 2
     }
 
-    /// The latest time since which at least half of the servers of a role have been heard.
-    fn half_heard(&self, now: Time, map: &ClusterMap, role: Role) -> Option<Time> {
+    fn heard_at(&self, server: NodeId) -> Option<Time> {
+        self.servers.get(&server).map(|(at, _)| *at)
+    }
+
+    fn has_heard_half(&self, map: &ClusterMap, role: Role) -> bool {
         let expected = map.nodes.iter().filter(|(_, node)| node.role == role && !node.gone);
-        let mut heard = Vec::from_iter(expected.map(|(id, _)| self.servers.get(id).map(|it| it.0)));
-        heard.sort_unstable();
-        heard.get(heard.len() / 2).copied().unwrap_or(Some(now))
+        let heard = Vec::from_iter(expected.map(|(&id, _)| self.heard_at(id)));
+        heard.is_empty() || half_heard(heard).is_some()
     }
 
     /// The heartbeat of a server whose disk has failed is no sign of life: it can do no work.
@@ -199,14 +212,13 @@ impl Watch {
     /// Whether it has heard enough metadata servers to have learnt if the managers have gone back.
     pub fn has_called_roll(&self, now: Time, map: &ClusterMap) -> bool {
         let is_any_heard = self.servers.values().any(|(_, beat)| beat.profile.role == Role::Meta);
-        self.half_heard(now, map, Role::Meta).is_some()
-            || (is_any_heard && self.awake(now) >= DOWN_AFTER)
+        self.has_heard_half(map, Role::Meta) || (is_any_heard && self.awake(now) >= DOWN_AFTER)
     }
 
     /// Whether it would have learnt so from the object servers. They alone know if the metadata
     /// servers have gone back too.
     pub fn has_heard_objects(&self, now: Time, map: &ClusterMap) -> bool {
-        self.awake(now) >= DOWN_AFTER || self.half_heard(now, map, Role::Object).is_some()
+        self.awake(now) >= DOWN_AFTER || self.has_heard_half(map, Role::Object)
     }
 
     /// Whether a server's last heartbeat was taken.
@@ -254,11 +266,11 @@ impl Watch {
         self.sessions.contains_key(&session)
     }
 
-    pub fn presence(&self, now: Time, server: NodeId, role: Role) -> Presence {
-        let heard = self.servers.get(&server).map(|(at, _)| *at).unwrap_or_default();
+    pub fn presence(&self, now: Time, server: NodeId, role: Role, pool: PoolName) -> Presence {
+        let heard = self.heard_at(server).unwrap_or_default();
         let hears_peers_since = match role {
             Role::Meta => self.hears_meta_since,
-            Role::Object => self.hears_object_since,
+            Role::Object => self.hears_pool_since.get(&pool).copied().unwrap_or(now),
             Role::Manager => now,
         };
         if self.is_heard(now, server) {
