@@ -271,8 +271,5 @@ fn object_servers_that_all_restart_while_cut_off_from_the_managers_take_writes()
     cluster.world.run_for(15_000);
     servers.iter().for_each(|&host| cluster.start(host));
     let written = writer.begin(write_all);
-    shoal_testkit::known_bug::always("restarted-object-servers-lack-detour", || {
-        let has_ended = cluster.world.run_until(60_000, || !written.is_empty());
-        has_ended.then_some(()).ok_or("no write ends in 60 s".into())
-    });
+    assert!(cluster.world.run_until(60_000, || !written.is_empty()));
 }

@@ -28,7 +28,7 @@ impl Uplink {
     }
 
     /// Names the metadata servers that may pass calls on.
-    pub(crate) fn set_detours(&self, addresses: Vec<&str>) {
+    pub fn set_detours(&self, addresses: Vec<&str>) {
         *self.detour.lock() = Some(Managers::by_proxies(&self.endpoint, addresses));
     }
 

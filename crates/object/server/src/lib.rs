@@ -7,6 +7,7 @@ mod age;
 mod audit;
 mod backup;
 mod collect;
+mod detours;
 mod disk;
 mod duties;
 mod exposure;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use age::Age;
+use detours::Detours;
 use disk::Folder;
 pub use disk::{Disk, File, Medium, Step};
 #[cfg(feature = "fakes")]
@@ -133,6 +135,8 @@ pub async fn serve(
     let listener = endpoint.listen(config.listen)?;
     let unreadable = |cause| Error::Disk { path: config.data_dir.clone(), cause };
     let age = Age::open(disk.clone()).await.map_err(unreadable)?;
+    let detours = Arc::new(Detours::new(disk.clone()));
+    let kept_detours = detours.kept().await;
     let (medium, heirs) = (disk.medium(), heirs::Heirs::new(disk.clone()));
     metrics::gauge!("shoal_disk_spins").set(u8::from(medium == Medium::Spinning));
     let (store, writer) = Store::open(disk, config.capacity_bytes).await.map_err(unreadable)?;
@@ -172,7 +176,11 @@ pub async fn serve(
     let gossip = Gossip::new(&endpoint);
     tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
     let reporter = Reporter::new(&endpoint, &listener, config);
-    tasks.spawn(report(server.clone(), config.pool, endpoint.pledge().clone(), reporter, gossip));
+    if !kept_detours.is_empty() {
+        reporter.uplink().set_detours(kept_detours.iter().map(String::as_str).collect());
+    }
+    let pledge = endpoint.pledge().clone();
+    tasks.spawn(report(server.clone(), config.pool, pledge, reporter, gossip, detours.clone()));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     // The one task that may end.
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
@@ -190,6 +198,7 @@ pub async fn serve(
             consult_shards(&server, &endpoint, config.into()),
             server.store.watch_disk(),
             server.age.run(),
+            detours.run(),
             server.hot.cool(),
             scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
         );
@@ -230,6 +239,7 @@ async fn report(
     pledge: Arc<Pledge>,
     mut reporter: Reporter,
     gossip: Gossip,
+    detours: Arc<Detours>,
 ) {
     let mut space = Space::default();
     loop {
@@ -263,6 +273,7 @@ async fn report(
                 server.store.allow_long_batches();
             }
             server.duties.lock().learn(later.map.clone());
+            detours.follow(&later.map, server.me);
             gossip.hold(later);
         }
         reporter.pause().await;
