@@ -99,6 +99,11 @@ impl Data {
         wait_in_line(turn, || self.0.objects.is_hopeless_to_write(called)).await.ok_or(Errno::Io)
     }
 
+    /// When the session last stored an object.
+    pub fn last_stored(&self) -> Option<Instant> {
+        self.0.objects.last_stored()
+    }
+
     /// The most bytes that a commit carries itself.
     fn inline_bytes(&self) -> usize {
         match self.0.settings.inline_bytes {

@@ -45,6 +45,7 @@ pub struct Objects {
     reads: Outage,
     /// One for each pool, since a write to one pool says nothing of the others.
     writes: Mutex<BTreeMap<PoolName, Arc<Outage>>>,
+    last_stored: Mutex<Option<Instant>>,
 }
 
 /// Counts a request toward its server's load until it is answered or dropped.
@@ -133,13 +134,28 @@ impl Objects {
     pub fn new(cluster: Arc<dyn Cluster>) -> Self {
         let watched = cluster.clone();
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
-        let (next_serial, (health, rounds, pools, unknown_pool, reads, writes)) =
+        let (next_serial, (health, rounds, pools, unknown_pool, reads, writes, last_stored)) =
             (AtomicU64::new(1), Default::default());
-        Self { cluster, servers, health, next_serial, rounds, pools, unknown_pool, reads, writes }
+        Self {
+            cluster,
+            servers,
+            health,
+            next_serial,
+            rounds,
+            pools,
+            unknown_pool,
+            reads,
+            writes,
+            last_stored,
+        }
     }
 
     pub fn is_hopeless_to_write(&self, called: Instant) -> bool {
         self.writes.lock().values().any(|outage| is_hopeless(outage, called, CALL_TIMEOUT))
+    }
+
+    pub fn last_stored(&self) -> Option<Instant> {
+        *self.last_stored.lock()
     }
 
     /// A layout may name a pool that is newer than this session's map, and its bytes must not go to another.

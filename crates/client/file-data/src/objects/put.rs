@@ -149,6 +149,7 @@ impl Objects {
                 Ok(plan) => match self.attempt(&map, wish, plan, &contents).await {
                     Ok(object) => {
                         effort.succeed();
+                        *self.last_stored.lock() = Some(Instant::now());
                         return Ok(object);
                     }
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {

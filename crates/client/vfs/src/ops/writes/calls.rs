@@ -49,15 +49,17 @@ pub enum Sight {
     /// It may be several calls, each of which began where the last had ended.
     Unseen {
         may_be_append: bool,
+        began: Option<Instant>,
     },
 }
 
 impl Call {
-    /// When its first request came.
-    pub fn called(&self) -> Option<Instant> {
+    /// When its first request came. Unseen calls count as one only while no object gets stored, or a long
+    /// series of them would have no time left when it meets an outage.
+    pub fn called(&self, last_stored: Option<Instant>) -> Option<Instant> {
         match self.sight {
             Sight::Seen { began, .. } => began,
-            Sight::Unseen { .. } => None,
+            Sight::Unseen { began, .. } => began.filter(|_| began > last_stored),
         }
     }
 }

@@ -84,7 +84,8 @@ impl Writes {
         bytes: impl Future<Output = Result<impl AsRef<[u8]>, Errno>>,
     ) -> Result<(), Errno> {
         let (sb, thread, open) = (&*self.sb, request.thread, self.sb.files.get(request.handle)?);
-        let called = earlier.as_ref().and_then(Call::called).unwrap_or_else(Instant::now);
+        let called = earlier.as_ref().and_then(|it| it.called(sb.client.data().last_stored()));
+        let called = called.unwrap_or_else(Instant::now);
         let bytes = sb.client.data().unless_hopeless(called, bytes).await??;
         let (author, clears_bits) =
             author(sb, thread, request.is_unprivileged, open.file().id()).await?;

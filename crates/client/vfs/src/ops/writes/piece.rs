@@ -109,7 +109,10 @@ impl Piece<'_> {
             && let Some(writer) = self.sb.processes.find_writer(self.thread).await
         {
             let whole = file.begin_open_ended_write(self.place(self.flags), len).await?;
-            let sight = Sight::Unseen { may_be_append: may_be_append && self.offset < file.size() };
+            let sight = Sight::Unseen {
+                may_be_append: may_be_append && self.offset < file.size(),
+                began: self.call.began,
+            };
             unfinished = self.go_on(self.begin(writer, sight, whole)).await?;
         } else if may_be_append {
             let whole = file.begin_long_write(Some(self.offset), len).await?;
@@ -133,7 +136,8 @@ impl Piece<'_> {
                 let is_full = RequestLimits::of_this_machine().may_cut_buffer(self.bytes.len());
                 end < call.end && (is_full || !call.has_one_buffer)
             }
-            Sight::Unseen { may_be_append } => {
+            Sight::Unseen { may_be_append, began } => {
+                *began = self.call.began;
                 call.whole.extend_to(end).await;
                 if *may_be_append {
                     *may_be_append = self.unseen().check_append().await?;
