@@ -33,6 +33,7 @@ mod ops;
 mod owners;
 pub mod ports;
 mod prefetch;
+mod refetches;
 mod replies;
 mod request;
 mod request_limits;

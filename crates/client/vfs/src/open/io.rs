@@ -43,7 +43,7 @@ impl OpenFile {
             inode.cached.with(|cached| cached.pages.void());
             twin.flush(range.clone()).await?;
         }
-        let bytes = self.file.read_beside_writers(offset, len).await?;
+        let bytes = inode.refetches.fetch(&self.file, offset, len).await?;
         if bytes.len() < len {
             inode.cached.with(|cached| cached.shorten(offset + bytes.len() as u64));
         }

@@ -27,6 +27,7 @@ use self::opens::Opens;
 use self::size::Resizer;
 use crate::cached::CachedCell;
 use crate::ports::Kernel;
+use crate::refetches::Refetches;
 use crate::twin::{CopyCache, MappedFile, MappedFiles, Twin};
 use crate::types::{Handle, Ino, WHOLE_FILE, open_flags};
 
@@ -50,6 +51,7 @@ pub struct OpenInode {
     hold: OnceCell<MappingHold>,
     /// Its data has caught up with the locks that were taken before it had any page.
     first_fetch: OnceCell<()>,
+    refetches: Refetches,
     /// With a hold, the version up to which this mount has caught up with others' changes.
     caught_up: AtomicU64,
     /// Set by the first open that can be mapped for writing.
@@ -150,6 +152,7 @@ impl OpenInode {
             has_own_pages,
             hold,
             first_fetch: OnceCell::new(),
+            refetches: Refetches::default(),
             caught_up,
             has_had_mappable,
             voided_losses,

@@ -33,6 +33,7 @@ pub use self::clean::CopyCache;
 use self::edits::Edits;
 use crate::cached::{Freshness, PageAges};
 use crate::ports::{Span, TwinPages, WriteBack};
+use crate::refetches::Refetches;
 use crate::types::WHOLE_FILE;
 
 /// The size of a twin that has had no page. The kernel asks for no page beyond the size, so it is as large
@@ -76,6 +77,7 @@ pub struct Twin {
     clean: OnceLock<CleanCopies>,
     /// The session before which the kernel had no page.
     first_fetch: OnceLock<SessionId>,
+    refetches: Refetches,
     /// A page has been fetched through a writable descriptor, or written back. No request tells of an `mmap`.
     is_mapped_to_store: AtomicBool,
     ages: Mutex<PageAges>,
@@ -115,6 +117,7 @@ impl Twin {
             pages,
             clean,
             first_fetch,
+            refetches: Refetches::default(),
             is_mapped_to_store,
             ages,
             size,
@@ -172,7 +175,7 @@ impl Twin {
         self.pages.note_fetch();
         self.is_mapped_to_store.fetch_or(file.is_writable(), SeqCst);
         self.ages.lock().fill(Freshness::Version(file.committed_version()));
-        let mut bytes = file.read_beside_writers(offset, len).await?;
+        let mut bytes = self.refetches.fetch(file, offset, len).await?;
         self.first_fetch.get_or_init(|| file.session());
         let mut size = self.size.write();
         let shown = *size.shown.get_or_insert_with(|| {

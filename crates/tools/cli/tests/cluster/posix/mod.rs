@@ -24,7 +24,7 @@ mod twins;
 mod undelete;
 pub mod users;
 pub mod uses;
-mod whole_writes;
+pub mod whole_writes;
 
 use std::ffi::OsStr;
 use std::io;

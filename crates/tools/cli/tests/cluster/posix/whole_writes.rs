@@ -198,7 +198,7 @@ impl Ring {
     }
 
     /// As `pwritev2`, but an error is its negated number.
-    fn write(&self, flags: i32, file: &File, bytes: &[u8], offset: u64) -> i32 {
+    pub fn write(&self, flags: i32, file: &File, bytes: &[u8], offset: u64) -> i32 {
         const IORING_OP_WRITE: u8 = 23;
         self.run_at(IORING_OP_WRITE, file, bytes, offset, flags)
     }

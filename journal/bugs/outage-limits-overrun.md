@@ -1,0 +1,15 @@
+# With object servers out, a read through pages waited two or three times its limit
+
+Rank 3. Breaks P7. Fixed for reads. From the list of known bugs.
+
+**How it showed.** One read had [returned after 134 s](long-writes-give-up-in-turn.md), where 65 s are promised. With both of two object servers paused, a `read` failed after 66 s, a `sendfile` after 133 s, and a page fault after 203 s.
+
+**Cause.** The kernel tells no program of a read-ahead that has failed. It asks for the page again, and for a fault twice. Each request had its own 65 s.
+
+**Fix.** A mount remembers for 10 s which fetches into a file's pages have run out of time. Another fetch that starts in those bytes gets 3 s. So it still succeeds if the servers are back.
+
+**Test.** `a_read_ends_within_one_limit_also_through_pages` failed without the fix, with the times above.
+
+**Cost.** Another program that touches those pages within the 10 s also waits only 3 s.
+
+**Left.** The row's other half was not reached. A session learns of an outage only by an attempt of its own, so a write in a crowd can pass its 120 s by two turns of its relay's line.
