@@ -501,3 +501,38 @@ fn a_dead_server_is_rebuilt_while_a_larger_pool_is_off() {
         });
     }
 }
+
+#[test]
+fn a_pool_whose_servers_are_all_drained_or_lost_keeps_its_files_and_holds_up_no_other() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let user = User::on(cluster, 1);
+        let save =
+            |nth, pool| async move |it: &Client| write(it, nth, all_in(pool)).await.close().await;
+        let is_whole =
+            |nth| async move |it: &Client| read(it, nth, DIRECT_READ).await == Ok(contents(nth));
+        let tell_all = |cluster: &mut Cluster, verb| {
+            flash_hosts.iter().for_each(|&host| cluster.operate(host, verb));
+            cluster.world.run_for(20_000);
+        };
+        user.run(cluster, save(0, flash())).unwrap();
+        tell_all(cluster, Verb::Drain);
+        tell_all(cluster, Verb::Forget);
+        user.run(cluster, save(1, flash())).unwrap();
+        assert!(user.run(cluster, is_whole(0)) && user.run(cluster, is_whole(1)));
+        let problems = crate::outages::status(cluster).problems;
+
+        flash_hosts.iter().for_each(|&host| cluster.kill(host));
+        cluster.world.run_for(70_000);
+        tell_all(cluster, Verb::Forget);
+        user.run(cluster, save(2, DISK)).unwrap();
+        let mut refused = user.begin(save(3, flash()));
+        assert!(cluster.world.run_until(130_000, || !refused.is_empty()));
+        assert_eq!(refused.try_recv(), Ok(Err(Errno::Io)));
+
+        flash_hosts.iter().for_each(|&host| cluster.start(host));
+        tell_all(cluster, Verb::Resume);
+        await_health(cluster, &user);
+        assert!((0..3).all(|nth| user.run(cluster, is_whole(nth))));
+        assert!(problems.concat().contains("pool flash cannot be removed"), "{problems:?}");
+    });
+}

@@ -38,7 +38,15 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
         let is_silent = |&(id, node): &(NodeId, &Node)| {
             node.stays() && map.groups.pool_of_server(id) == pool && !reports.contains_key(&id)
         };
-        if shortfall > 0
+        let stays_in =
+            |(id, node): (NodeId, &Node)| node.stays().then(|| map.groups.pool_of_server(id));
+        let mut staying = object_servers(map).filter_map(stays_in).peekable();
+        if is_owner && !node.stays() && staying.peek().is_some() && staying.all(|it| it != pool) {
+            say(&format!(
+                "still owns placement groups, since pool {pool} cannot be removed; bring its \
+                 servers back and resume them, or add others to it"
+            ));
+        } else if shortfall > 0
             && let Some((_, silent)) = object_servers(map).find(is_silent)
         {
             say(&format!("is not being drained until {} has reported its room", silent.name));
