@@ -71,6 +71,14 @@ mod tests {
     }
 
     #[test]
+    fn a_wait_that_stays_long_after_the_server_was_busy_counts() {
+        let millis = blamed((1..200).map(|step| (100 * step.min(20), step <= 20)));
+        shoal_testkit::known_bug::always("slow-server-never-blamed", || {
+            (millis > SLOW_WAIT.as_millis()).then_some(()).ok_or(format!("{millis} ms count"))
+        });
+    }
+
+    #[test]
     fn long_turns_of_a_shards_thread_do_not_add_up_to_a_slow_disk() {
         let turns = [1500, 1500, 1200, 1900, 1300, 1700].into_iter().cycle().take(100);
         assert_eq!(blamed(turns.map(|wait| (wait, false))), 300);
