@@ -35,7 +35,7 @@ pub struct Cluster {
     pub domains: BTreeMap<Host, String>,
     /// Whether a server that gets another drive keeps its host's mark. If not, the whole machine is swapped.
     pub keeps_marks: bool,
-    pools: BTreeMap<Host, PoolName>,
+    pub pools: BTreeMap<Host, PoolName>,
     strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,

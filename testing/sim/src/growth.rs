@@ -1,5 +1,7 @@
 //! Clusters grow and shrink while files are written, which must survive what they were promised.
 
+mod cramped;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -14,7 +16,8 @@ use shoal_proto::manager::{self, ServerStatus, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, Row, SetAttr, Table};
 use shoal_proto::object::{Depth, Part, Request};
-use shoal_proto::{Caller, FileId, NodeId, ShardId};
+use shoal_proto::pool::PoolName;
+use shoal_proto::{Caller, Errno, FileId, NodeId, ShardId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::backups::{operate, restore};
@@ -65,17 +68,26 @@ fn contents(number: usize) -> (u64, Vec<u8>) {
 }
 
 async fn save(client: &Client, record: &RefCell<Record>, closing: Instant) {
+    try_save(client, record, closing).await.unwrap();
+}
+
+async fn try_save(
+    client: &Client,
+    record: &RefCell<Record>,
+    closing: Instant,
+) -> Result<(), Errno> {
     let (number, before) = (record.borrow().begun, record.borrow().promise);
     record.borrow_mut().begun += 1;
     let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
     let file = client.paths(&root).open(format!("/{number}"), flags).await.unwrap();
     let (id, (offset, bytes)) = (file.id(), contents(number));
-    file.write(offset, &bytes).await.unwrap();
+    file.write(offset, &bytes).await?;
     sleep_until(closing).await;
     client.session().suspect_congestion();
-    file.close().await.unwrap();
+    file.close().await?;
     let promise = record.borrow().promise.least(before);
     record.borrow_mut().files.insert(id, (number, promise));
+    Ok(())
 }
 
 async fn keep_saving(client: &Client, record: &RefCell<Record>, pause_ms: u64) {
@@ -143,8 +155,12 @@ impl Site {
 
     /// Adds a server to each of these domains, and returns as soon as `status` shows them.
     fn add(&mut self, domains: &str) {
+        self.add_to(PoolName::DEFAULT, domains);
+    }
+
+    fn add_to(&mut self, pool: PoolName, domains: &str) {
         let start = |domain: char| {
-            self.cluster.add_server(Role::Object);
+            self.cluster.add_server_to(Role::Object, pool);
             let host = *self.cluster.servers.keys().last().unwrap();
             self.cluster.kill(host);
             self.cluster.domains.insert(host, domain.into());

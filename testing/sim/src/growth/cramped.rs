@@ -1,0 +1,136 @@
+//! Growth with full disks, several pools and uneven failure domains.
+
+use super::*;
+
+const AMPLE_BYTES: u64 = 1 << 30;
+
+impl Site {
+    fn servers_of(&self, pool: PoolName) -> BTreeMap<Host, String> {
+        let mut servers = self.cluster.domains.clone();
+        servers
+            .retain(|host, _| *self.cluster.pools.get(host).unwrap_or(&PoolName::DEFAULT) == pool);
+        servers
+    }
+
+    fn set_room(&mut self, servers: &[Host], bytes: u64) {
+        servers.iter().for_each(|it| self.cluster.servers[it].drive.set_fragment_room(bytes));
+    }
+
+    /// Full disks may refuse files. Returns how many they did.
+    fn save_in(&mut self, pool: PoolName) -> usize {
+        self.record.borrow_mut().promise = Promise::among(&self.servers_of(pool));
+        let record = self.record.clone();
+        let saved = as_new_client(&mut self.cluster, async move |client| {
+            let (root, layout) = (Caller::root(), Some(Layout { pool, ..Layout::default() }));
+            client
+                .paths(&root)
+                .set_attr("/", SetAttr { layout, ..SetAttr::default() })
+                .await
+                .unwrap();
+            let closing = Instant::now() + Duration::from_millis(300);
+            join_all((0..6).map(|_| try_save(client, &record, closing))).await
+        });
+        let refusals = saved.into_iter().filter_map(Result::err);
+        refusals.inspect(|it| assert_eq!(*it, Errno::NoSpace)).count()
+    }
+}
+
+/// Returns how many files were refused.
+fn grow_and_fill(seed: u64) -> usize {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let uneven = |random: &mut fastrand::Rng, servers| {
+        let servers = 0..random.usize(servers);
+        String::from_iter(servers.map(|_| char::from(*random.choice(b"AAAABBBCCD").unwrap())))
+    };
+    let pools = [PoolName::DEFAULT, "flash".parse().unwrap()];
+    let mut site = Site::new(seed, &uneven(&mut random, 2..9));
+    site.add_to(pools[1], &uneven(&mut random, 2..7));
+    await_health(&mut site.cluster, 60_000);
+    let mut refusals = 0;
+    for _ in 0..4 {
+        let pool = pools[random.usize(..2)];
+        let servers = Vec::from_iter(site.servers_of(pool).into_keys());
+        let (all, share) = (site.cluster.domains.keys().copied(), random.u8(..5));
+        let full = Vec::from_iter(all.filter(|_| random.u8(..4) < share));
+        site.set_room(&full, 1 << 20);
+        site.cluster.world.run_for(random.u64(..3000));
+        if servers.len() > 2 && random.bool() {
+            site.drain(servers[random.usize(..servers.len())]);
+        } else {
+            site.add_to(pool, &uneven(&mut random, 1..3));
+        }
+        refusals += pools.map(|pool| site.save_in(pool)).iter().sum::<usize>();
+        site.assert_survival();
+
+        site.set_room(&full, AMPLE_BYTES);
+        // One pool's promise is not for the other's files.
+        site.record.borrow_mut().promise = Promise::default();
+        site.assert_survival_once_healthy();
+        assert_eq!(pools.map(|pool| site.save_in(pool)), [0, 0]);
+    }
+    site.read_all();
+    refusals
+}
+
+#[test]
+fn files_survive_what_their_pool_promised_while_uneven_domains_grow_shrink_and_fill() {
+    let seeds = std::env::var("GROWTH_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let refusals = std::cell::Cell::new(0);
+    for seed in 0..seeds {
+        let outcome = panics::catch(|| refusals.set(refusals.get() + grow_and_fill(seed)));
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+    assert!(refusals.get() > 0);
+}
+
+#[test]
+fn a_third_domain_that_is_too_small_loses_nothing_and_asks_for_room() {
+    let mut site = Site::new(0, "AAAABBBB");
+    site.save(6);
+    // Nothing is written again while a server is missed.
+    let absent = *site.cluster.domains.keys().next().unwrap();
+    site.cluster.kill(absent);
+    site.cluster.world.run_for(5000);
+    site.add("CC");
+    let small = Vec::from_iter(site.cluster.domains.keys().copied().skip(8));
+    site.set_room(&small, 1 << 20);
+    site.cluster.start(absent);
+    site.cluster.world.run_for(180_000);
+
+    let problems = status(&mut site.cluster).problems;
+    assert!(
+        site.fsck().exposed_objects > 0 && problems.concat().contains("make room"),
+        "{problems:?}"
+    );
+    site.read_all();
+    site.assert_survival();
+    shoal_testkit::known_bug::always("small-third-domain", || {
+        problems.is_empty().then_some(()).ok_or(problems.join("; "))
+    });
+    site.set_room(&small, AMPLE_BYTES);
+    await_health(&mut site.cluster, 180_000);
+    site.promise_anew();
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn three_domains_become_two_once_the_thirds_servers_are_relabelled() {
+    let mut site = Site::new(0, "AAABBBCC");
+    site.save(3);
+    let leaving = Vec::from_iter(site.cluster.domains.keys().copied().skip(6));
+    leaving.iter().for_each(|&host| site.cluster.operate(host, Verb::Drain));
+    site.cluster.world.run_for(130_000);
+    assert!(leaving.iter().any(|&host| site.status_of(host).unwrap().holds > 0));
+    site.assert_survival();
+
+    for &host in &leaving {
+        site.cluster.kill(host);
+        site.cluster.domains.insert(host, "A".into());
+        site.cluster.start(host);
+    }
+    site.forget_once_empty(&leaving);
+    site.record.borrow_mut().promise = Promise::among(&site.cluster.domains);
+    site.promise_anew();
+    site.save(1);
+    site.assert_survival_once_healthy();
+}
