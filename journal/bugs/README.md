@@ -94,6 +94,7 @@ Loses confirmed data, or is a serious security hole.
 | [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; two cures failed, and another is left to try | yes |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
+| [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
 
 ### Rank 2
 
@@ -193,21 +194,21 @@ A crash, a hang, or a stall beyond a promise.
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
-| [outage-limits-overrun](long-writes-give-up-in-turn.md) | list | **not reached** | none |
+| [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [read-starved-by-commits](read-starved-by-commits.md) | list | **not reached** | yes |
 | [reads-wait-for-lost-map](../../testing/README.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
-| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | **not reached** | yes |
+| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |
 | [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | fixed; from level 5 on |  |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
-| [slow-server-never-blamed](../failover-in-a-second.md) | list | **not reached** | none |
-| [small-third-domain](old-objects-stay-crowded.md) | list | **not reached** | none |
+| [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
+| [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
-| [unseen-write-waits-per-mib](crowded-writes-wait-twice.md) | list | **not reached** | none |
+| [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |  |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
 | [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out, and it has no test |  |
@@ -235,6 +236,8 @@ A crash, a hang, or a stall beyond a promise.
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
+| [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |
+| [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |
 
 ### Rank 4
 
@@ -252,7 +255,7 @@ A wrong error, or another broken promise.
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
-| [harmless-drain-refused](added-disks-crowd-a-domain.md) | list | **not reached** | none |
+| [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
@@ -275,7 +278,7 @@ A wrong error, or another broken promise.
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
-| [pool-cannot-be-removed](../pools.md) | list | **not reached** | none |
+| [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | **not reached** | none |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
