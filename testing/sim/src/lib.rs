@@ -86,6 +86,8 @@ mod syncs;
 #[cfg(test)]
 mod undelete;
 mod user;
+#[cfg(test)]
+mod watchers;
 mod workload;
 mod world;
 #[cfg(test)]

@@ -71,6 +71,10 @@ pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
 /// How long the mover of a directory waits for a watcher that keeps saying that it is following the move.
 pub const WATCHER_LIMIT: Duration = scale(FAILOVER_LIMIT, 1, 2);
+/// For how long after its lease a watcher is expected back.
+pub const WATCHER_GRACE: Duration = scale(LEASE, 7, 10);
+/// The same while a relay is missing, which may be the watcher's.
+pub const WATCHER_DETOUR: Duration = scale(CONNECTION_TIMEOUT, 5, 3);
 /// The longest pause between two reports of a wait for an `fcntl` lock.
 pub const LOCK_WAIT_PERIOD: Duration = LEASE;
 /// The silence after which the deadlock detector forgets such a wait.
@@ -86,6 +90,7 @@ const _: () = assert!(fit(&[RENEWAL_NOTICE], scale(LEASE, 1, 8)));
 // A stuck client is waited out in time, though its silence is noticed only at the next resend.
 const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
 const _: () = assert!(fit(&[WRITER_DEADLINE, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
+const _: () = assert!(fit(&[LEASE_WITH_DRIFT, WATCHER_GRACE], STUCK_CLIENT_LIMIT));
 // A holder that has lost its lease to a pause still has time to speak before it is passed over.
 const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], WRITER_DEADLINE));
 
@@ -118,6 +123,11 @@ pub const INSPECTION_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 6, 1);
 
 // A relay that has died is missed before its writers are passed over.
 const _: () = assert!(fit(&[ANNOUNCEMENT_OVERDUE, RESEND_PERIOD], WRITER_DEADLINE));
+// Likewise its watchers, whose last renewals came a while before its death.
+const _: () = assert!(fit(
+    &[RENEWAL_PERIOD, ANNOUNCEMENT_OVERDUE, RENEWAL_NOTICE],
+    LEASE_WITH_DRIFT.saturating_add(WATCHER_GRACE)
+));
 // An ordinary election strands no client, and fails no caller of the managers.
 const _: () = assert!(fit(&[ANNOUNCEMENT_PERIOD, LONGEST_ELECTION_TIMEOUT], ANNOUNCEMENT_LIFETIME));
 const _: () = assert!(fit(&[LONGEST_ELECTION_TIMEOUT], PROXY_TIMEOUT));

@@ -44,12 +44,31 @@ impl Client {
             };
             let (mut recalls, mut due) = (state.watchers.join(file), Instant::now());
             let is_watching = || state.use_cache(|cache, now| cache.is_watching(now, file));
+            let ask = || async {
+                let (root, query) = (Caller::root(), Query::Watch(file));
+                let _seen_below = state.query(file.shard(), &root, query).await;
+            };
+            // A look may outlast the shard's leader, and the next leader must know whom to wait for.
+            let stay_known = || async {
+                loop {
+                    sleep(RENEWAL_NOTICE).await;
+                    if !is_watching() {
+                        ask().await;
+                    }
+                }
+            };
+            let look = || async {
+                tokio::select! {
+                    biased;
+                    () = look() => {}
+                    () = stay_known() => {}
+                }
+            };
             let mut backoff = FIRST_PAUSE;
             while !state.session.is_ended() {
                 let is_new = !is_watching();
                 if is_new {
-                    let (root, query) = (Caller::root(), Query::Watch(file));
-                    let _seen_below = state.query(file.shard(), &root, query).await;
+                    ask().await;
                 }
                 // A shard alerts a session that owes it an answer, but tells it of no lock. That is mostly
                 // for a moment. Otherwise this is a poll.
@@ -72,10 +91,14 @@ impl Client {
         }
     }
 
-    /// For one who has just given `file` a new owner, or has moved it and watches it too. That stands, whether or not this works.
+    /// For one who has just given `file` a new owner. That stands, whether or not this works.
     pub async fn alert(&self, file: FileId) {
-        let root = Caller::root();
-        let alert = self.query(file.shard(), &root, Query::Alert(file));
-        let _seen_later = timeout(STUCK_CLIENT_LIMIT, alert).await;
+        let _seen_later = timeout(STUCK_CLIENT_LIMIT, self.await_watchers(file)).await;
+    }
+
+    /// Returns once each sound watcher of `file` has looked again. Unlike the wait within a move or removal, this one
+    /// outlasts a failover.
+    pub async fn await_watchers(&self, file: FileId) {
+        let _seen_later = self.query(file.shard(), &Caller::root(), Query::Alert(file)).await;
     }
 }

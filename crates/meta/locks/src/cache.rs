@@ -70,6 +70,7 @@ struct Lease {
     recall_at: Time,
     /// To go with its next grant.
     outdated: Vec<LockKey>,
+    has_watched: bool,
 }
 
 /// One that is unanswered.
@@ -101,6 +102,8 @@ pub struct CacheLocks {
     /// over at `handed_over_until`.
     handed_over: BTreeSet<LockKey>,
     handed_over_until: Time,
+    /// The latest end of a lease that took watches with it.
+    watch_lapsed: Option<Time>,
     /// How many changes are under way in each scope.
     withheld: HashMap<Scope, u32>,
     cleared: Vec<Scope>,
@@ -123,6 +126,7 @@ impl CacheLocks {
             inherited: BTreeMap::new(),
             handed_over: BTreeSet::new(),
             handed_over_until: Time::default(),
+            watch_lapsed: None,
             withheld: HashMap::default(),
             cleared: Vec::new(),
             poll_at: None,
@@ -151,16 +155,19 @@ impl CacheLocks {
         self.last_stamp.serial += u64::from(owed.is_none() || !locks.is_empty());
         let stamp = self.last_stamp;
         self.held.extend(locks.iter().map(|key| ((*key, session), stamp.serial)));
-        if owed.is_some() {
-            return None;
-        }
+        let is_owing = owed.is_some();
         let lease = self.leases.entry(session).or_insert_with(|| Lease {
             epoch: stamp,
             ends: now,
             recalls: BTreeMap::new(),
             recall_at: now,
             outdated: Vec::new(),
+            has_watched: false,
         });
+        lease.has_watched |= locks.iter().any(|key| matches!(key, LockKey::Watch(_)));
+        if is_owing {
+            return None;
+        }
         lease.ends = now + LEASE_WITH_DRIFT;
         // Those who keep asking for more are then to give their oldest back. Otherwise the table
         // would fill with locks on files that were read once, and leave none for anybody's paths.
@@ -300,6 +307,16 @@ impl CacheLocks {
     /// Takes what the last leader's [`Self::hand_over`] returned, and when its leases are over.
     pub fn take_over(&mut self, locks: BTreeSet<LockKey>, until: Time) {
         (self.handed_over, self.handed_over_until) = (locks, until);
+        self.watch_lapsed = self.watches_handed_over_until();
+    }
+
+    /// When a watcher last lost its lease, as far as recalls have shown. It may be on its way back.
+    pub fn watch_lapsed(&self) -> Option<Time> {
+        self.watch_lapsed
+    }
+
+    pub fn note_lapsed_watch(&mut self, lease_end: Option<Time>) {
+        self.watch_lapsed = self.watch_lapsed.max(lease_end);
     }
 
     /// When the last leader's locks end, if any are left.
@@ -396,6 +413,7 @@ impl CacheLocks {
     /// Voids all the locks of a lapsed lease. The session's next grant has a later epoch.
     fn end_lease(&mut self, session: SessionId) {
         let lease = self.leases.remove(&session).expect("only a lease can lapse");
+        self.note_lapsed_watch(lease.has_watched.then_some(lease.ends));
         self.owing.remove(&session);
         lease.recalls.into_iter().for_each(|(key, it)| self.end_recall(key, it.round, session));
     }

@@ -148,6 +148,7 @@ impl Driver {
                 codec::decode(&payload).map(|renewals| Inbound::Renew(relay, renewals))
             }
             Sender::Doubter(session) => Ok(Inbound::OutOfReach(session)),
+            Sender::Checker => Ok(Inbound::RelayMissing),
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)

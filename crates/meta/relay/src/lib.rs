@@ -67,6 +67,8 @@ pub enum Inbound {
     Renew(NodeId, Vec<Renewal>),
     /// A recall may not have reached this session, for no fault of its own.
     OutOfReach(SessionId),
+    /// A server has fallen silent, and its sessions may not have found another relay yet.
+    RelayMissing,
     /// From this other shard.
     Peer(ShardId, Bytes),
 }
@@ -83,6 +85,8 @@ pub enum Outbound {
     Renewed(NodeId, Vec<Renewed>),
     /// To the leader of this other shard.
     Peer(ShardId, Bytes),
+    /// Asks for [`Inbound::RelayMissing`], if that holds.
+    CheckRelays,
     /// This server's replica is ready for requests.
     Leading(Term),
     /// It no longer is.

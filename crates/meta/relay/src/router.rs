@@ -82,6 +82,8 @@ pub enum Sender {
     Renewer(NodeId),
     /// This relay, of a session that a recall may not reach.
     Doubter(SessionId),
+    /// This relay, which misses another.
+    Checker,
     Shard(ShardId),
 }
 
@@ -93,6 +95,7 @@ pub enum Emitted {
     Broadcast(SessionId, Bytes),
     Renewed(NodeId, Vec<Renewed>),
     Peer(ShardId, Bytes),
+    CheckRelays,
     Leading(Term),
     Following,
 }
@@ -123,6 +126,7 @@ impl From<Outbound> for Emitted {
             }
             Outbound::Renewed(relay, renewed) => Self::Renewed(relay, renewed),
             Outbound::Peer(to, payload) => Self::Peer(to, payload),
+            Outbound::CheckRelays => Self::CheckRelays,
             Outbound::Leading(term) => Self::Leading(term),
             Outbound::Following => Self::Following,
         }
@@ -376,6 +380,11 @@ impl<W: Wires> Router<W> {
             }
             Emitted::Peer(to, payload) => {
                 self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, None);
+            }
+            Emitted::CheckRelays => {
+                if self.may_have_lost_a_relay(now) {
+                    self.wires.deliver(shard, Sender::Checker, Bytes::new());
+                }
             }
             Emitted::Leading(term) => {
                 self.leading.insert(shard, term);

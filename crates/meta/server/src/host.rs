@@ -77,6 +77,7 @@ impl Shards for Intake {
             }
             Inbound::Renew(relay, renewals) => (Queue::Control, Input::Renew(relay, renewals)),
             Inbound::OutOfReach(session) => (Queue::Control, Input::OutOfReach(session)),
+            Inbound::RelayMissing => (Queue::Control, Input::RelayMissing),
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
                 (Queue::Control, Input::Peer(from, message))
@@ -232,6 +233,7 @@ impl Owner for Host {
             }
             Output::Peer(to, message) => Some(Outbound::Peer(to, codec::encode(&message).into())),
             Output::Renewed(relay, renewed) => Some(Outbound::Renewed(relay, renewed)),
+            Output::CheckRelays => Some(Outbound::CheckRelays),
             Output::Leading(term) => Some(Outbound::Leading(term)),
             Output::Broadcast(session, recall) => Some(Outbound::Broadcast(session, recall)),
             Output::Evicting(session) => {

@@ -6,21 +6,33 @@
 //!
 //! Each wait lasts for as long as its other side shows life: a watcher by `Releases::Pending`, and a home
 //! by `Message::Alerting`. Both answer a repeated request, so they also show that their sender still hears.
+//!
+//! Watches are not logged, so a failover can end such a wait early. A mount therefore follows each move with a
+//! `Query::Alert`. That is repeated to any new leader, and gives lost watchers the time to come back.
 
 use shoal_locks::{Round, Scope};
 use shoal_namespace::{Repair, Step, TxnId};
 use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
-use shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
+use shoal_proto::timeouts::{RENEWAL_NOTICE, STUCK_CLIENT_LIMIT, WATCHER_DETOUR, WATCHER_GRACE};
 use shoal_proto::{FileId, SessionId, ShardId, Time};
 
+use crate::Output;
 use crate::leader::{Asker, Blocked, Op, Turn};
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
 /// The watches that have been recalled.
-pub struct Alert(Vec<(Scope, Round)>);
+struct Alert(Vec<(Scope, Round)>);
+
+/// How far a `Query::Alert` has come.
+pub struct AskedAlert {
+    came: Time,
+    /// As of then, or a watcher that keeps losing its lease would hold the alert up for ever.
+    watch_lapsed: Option<Time>,
+    alert: Alert,
+}
 
 pub struct AlertOp {
     alert: Alert,
@@ -57,7 +69,7 @@ impl Turn<'_, '_> {
 
     /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so
     /// misses no later alert.
-    pub fn alert(&mut self, files: &[FileId], spared: Option<SessionId>) -> Alert {
+    fn alert(&mut self, files: &[FileId], spared: Option<SessionId>) -> Alert {
         let scopes = files.iter().map(|file| Scope::One(LockKey::Watch(*file)));
         let locks = &mut self.leader.cache_locks;
         Alert(scopes.map(|scope| (scope, locks.recall(self.cx.now, scope, spared))).collect())
@@ -72,7 +84,38 @@ impl Turn<'_, '_> {
         Ok(())
     }
 
-    pub fn await_watchers(&mut self, id: OpId, Alert(recalls): &Alert) -> Result<(), Blocked> {
+    pub fn advance_asked_alert(
+        &mut self,
+        id: OpId,
+        asked: &mut Option<AskedAlert>,
+        file: FileId,
+    ) -> Result<(), Blocked> {
+        let asked = asked.get_or_insert_with(|| {
+            let (came, lapsed) = (self.cx.now, self.leader.cache_locks.watch_lapsed());
+            let watch_lapsed = lapsed.filter(|it| came < *it + WATCHER_DETOUR);
+            AskedAlert { came, watch_lapsed, alert: self.alert(&[file], None) }
+        });
+        if let Some(lapsed) = asked.watch_lapsed {
+            self.await_lost_watchers(id, asked.came, lapsed)?;
+            (asked.watch_lapsed, asked.alert) = (None, self.alert(&[file], None));
+        }
+        self.await_watchers(id, &asked.alert)
+    }
+
+    /// A watcher whose lease has `lapsed` may be sound, and have lost its relay.
+    fn await_lost_watchers(&mut self, id: OpId, came: Time, lapsed: Time) -> Result<(), Blocked> {
+        let mut until = lapsed + WATCHER_DETOUR;
+        if self.leader.relay_missed < Some(came.min(lapsed)) {
+            until = until.min((lapsed + WATCHER_GRACE).max(came + RENEWAL_NOTICE));
+        }
+        if self.cx.now >= until {
+            return Ok(());
+        }
+        self.cx.outputs.push(Output::CheckRelays);
+        Err(self.block_until(id, until.min(self.cx.now + RENEWAL_NOTICE)))
+    }
+
+    fn await_watchers(&mut self, id: OpId, Alert(recalls): &Alert) -> Result<(), Blocked> {
         if self.cx.now < self.leader.watchers_from {
             return Err(self.block_until(id, self.leader.watchers_from));
         }

@@ -78,6 +78,8 @@ pub struct Leader {
     pub changes_from: Time,
     /// Until then the last leader's watchers may be on their way to this one.
     pub watchers_from: Time,
+    /// When this server last said that it misses a relay.
+    pub relay_missed: Option<Time>,
     pub jitter: fastrand::Rng,
 
     pub ops: HashMap<OpId, Box<Op>>,
@@ -140,16 +142,17 @@ impl Leader {
     ) -> Self {
         // No leader grants anything before the shard is formatted.
         let changes_from = if namespace.is_formatted() { leases_end } else { vacant_since };
+        let mut cache_locks = CacheLocks::new(term, config.thresholds.lock_room);
+        let watchers_from = namespace.is_formatted().then(|| vacant_since + LEASE_WITH_DRIFT);
+        cache_locks.note_lapsed_watch(watchers_from);
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
             skipped_serials: namespace.skipped_serials(),
             changes_from,
-            watchers_from: match namespace.is_formatted() {
-                true => vacant_since + LEASE_WITH_DRIFT,
-                false => vacant_since,
-            },
+            watchers_from: watchers_from.unwrap_or(vacant_since),
+            relay_missed: None,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
             cold: HashMap::default(),
@@ -158,7 +161,7 @@ impl Leader {
             waits: Waits::default(),
             lock_waits: HashMap::default(),
             log: Log::new(config.thresholds),
-            cache_locks: CacheLocks::new(term, config.thresholds.lock_room),
+            cache_locks,
             write_locks: WriteLocks::new(term, config.thresholds.lock_room, view.strikes()),
             claims: Claims::default(),
             lines: Lines::default(),

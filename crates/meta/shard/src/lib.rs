@@ -128,6 +128,8 @@ pub enum Input {
     Renew(NodeId, Vec<Renewal>),
     /// A recall may not have reached this session, for no fault of its own.
     OutOfReach(SessionId),
+    /// A server has fallen silent, and its sessions may not have found another relay yet.
+    RelayMissing,
     /// This shard has a new leader, which has had none of the messages to the last.
     NewLeader(ShardId),
     /// From another shard.
@@ -168,6 +170,8 @@ pub enum Output {
     Renewed(NodeId, Vec<Renewed>),
     /// For the leader of another shard. It may be lost.
     Peer(ShardId, PeerMessage),
+    /// Asks for [`Input::RelayMissing`], if that holds.
+    CheckRelays,
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
@@ -305,6 +309,7 @@ impl Machine for Shard {
             }
             (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
             (Input::OutOfReach(session), Some(turn)) => turn.leader.write_locks.excuse(session),
+            (Input::RelayMissing, Some(turn)) => turn.leader.relay_missed = Some(turn.cx.now),
             (Input::UnheardSessions, Some(mut turn)) => {
                 turn.leader.collector.hold(turn.cx.now);
                 turn.evict_overdue_writers();

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use self::inodes::{visible_xattrs, within_file};
 use crate::Output;
-use crate::alerts::Alert;
+use crate::alerts::AskedAlert;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Turn};
 use crate::waits::{Event, OpId};
@@ -53,8 +53,7 @@ pub struct Reader {
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
-    /// The recall that its alert has made.
-    alerted: Option<Alert>,
+    alert: Option<AskedAlert>,
     /// To be probed along with the answer.
     pub listed_writers: Vec<SessionId>,
 }
@@ -129,7 +128,7 @@ impl Turn<'_, '_> {
             renewed_at: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
-            alerted: None,
+            alert: None,
             listed_writers: Vec::new(),
         };
         QueryOp { query, reader, blocker: None }
@@ -300,8 +299,7 @@ impl Turn<'_, '_> {
                 Answer::Done
             }
             Query::Alert(file) => {
-                let alert = reader.alerted.get_or_insert_with(|| self.alert(&[file], None));
-                self.await_watchers(id, alert)?;
+                self.advance_asked_alert(id, &mut reader.alert, file)?;
                 Answer::Done
             }
             Query::Xattrs(file) => {

@@ -68,6 +68,11 @@ impl Moves {
         self.gates.are_all_open() && place.is_none_or(has_dir)
     }
 
+    /// Whether some move waits for the kernel's locks.
+    pub fn is_blocked(&self) -> bool {
+        !self.gates.are_all_open()
+    }
+
     /// Has `getcwd` in the directory `ino` tell where it is, or fail.
     pub async fn keep_in_place(&self, caller: &Caller, ino: Ino) {
         let is_lost = match self.follow(caller, ino, Holds::Nothing).await {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use shoal_client::LOOK_PERIOD;
-use shoal_proto::timeouts::{STUCK_CLIENT_LIMIT, scale};
+use shoal_proto::timeouts::{RENEWAL_NOTICE, STUCK_CLIENT_LIMIT, WATCHER_LIMIT, scale};
 use shoal_proto::{Caller, FileId, HashMap, HashSet};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -123,10 +123,27 @@ impl Watches {
         }
     }
 
-    /// For directories that this mount has moved or removed. Of that the shards tell all watchers but this one.
+    /// For directories that this mount has moved or removed. The change has waited for all watchers but this one,
+    /// unless it met a failover.
+    ///
+    /// The call still holds the kernel's locks, so it gives way to a move of this node's that may need them.
     pub async fn alert(&self, dirs: impl IntoIterator<Item = FileId>) {
-        let watched = dirs.into_iter().filter(|dir| self.all.lock().contains_key(dir));
-        join_all(watched.map(|dir| self.sb.client.alert(dir))).await;
+        let alert = |dir| async move {
+            let is_in_the_way = async {
+                if self.all.lock().contains_key(&dir) {
+                    sleep(STUCK_CLIENT_LIMIT).await;
+                }
+                while !self.moves.is_blocked() {
+                    sleep(RENEWAL_NOTICE).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = timeout(WATCHER_LIMIT, is_in_the_way) => {}
+                () = self.sb.client.await_watchers(dir) => {}
+            }
+        };
+        join_all(dirs.into_iter().map(alert)).await;
     }
 
     /// Nothing tells when a process leaves a directory, so each is looked for. Only a mount that is in use searches

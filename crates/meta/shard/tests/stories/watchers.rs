@@ -105,8 +105,9 @@ fn a_move_just_after_a_failover_waits_for_the_last_leaders_watchers_to_come_back
         world.query(dir.shard(), Query::Watch(dir)).unwrap();
         world.session = others;
         follow_for(&mut world, 3 * LEASE);
-        assert!(world.poll(&call).is_none() && world.poll(&alert).is_some(), "{is_home_apart}");
+        assert!(world.poll(&call).is_none() && world.poll(&alert).is_none(), "{is_home_apart}");
         assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+        assert_eq!(world.finish(&alert).0, Ok(Answer::Done));
         world.assert_sound();
     }
 }

@@ -371,6 +371,7 @@ impl World {
                 },
                 Output::Damaged(_) => self.damage_reports += 1,
                 Output::Leading(_)
+                | Output::CheckRelays
                 | Output::Shared(..)
                 | Output::Renewed(..)
                 | Output::Fenced(_)

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use shoal_proto::FileId;
 use shoal_proto::timeouts::{LEASE, WATCHER_LIMIT};
-use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, known_bug, path_of};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
 
 use super::moves::idle_in;
 use crate::posix::Daemon;
@@ -193,11 +193,8 @@ fn getcwd_is_right_when_a_rename_returns_though_the_directorys_shard_has_changed
         let home = spread["stripes"][0]["shard"].as_u64().unwrap() as usize;
         cluster.kill(cluster.json("status")["shards"][home]["leader"].as_str().unwrap());
     };
-    known_bug::always("getcwd-old-path", || {
-        let (told, took) = rename_behind_a_queue(&cluster, 20, kill_leader);
-        let seen = format!("after a rename of {took:?}, the working directory is {told:?}");
-        (told == cluster.mount(0).join("done/job")).then_some(()).ok_or(seen)
-    });
+    let (told, took) = rename_behind_a_queue(&cluster, 20, kill_leader);
+    assert_eq!(told, cluster.mount(0).join("done/job"), "after a rename of {took:?}");
 }
 
 /// One move needs a shard that is away, and the other waits for its turn behind that one. The kernel tries a walk
