@@ -33,6 +33,7 @@ Then (53b2c711) the look leaves a number that has no name and no watched directo
 A daemon that cannot tell a walk from other requests (in a container, or with `kernel_cache`) keeps the second case.
 
 **Test.** `a_rename_of_a_working_directory_that_the_kernel_has_twice_does_not_wait_for_itself` and `getcwd_follows_a_rename_by_a_thread_that_last_saw_the_directory_under_its_old_name` fail at b032efdd.
-`getcwd_follows_directories_that_three_mounts_move_and_exchange` requires that every rename succeeds, and that `getcwd` comes right by itself.
+`getcwd_follows_directories_that_three_mounts_move_and_exchange` requires that every rename succeeds, and that `getcwd` is right at once. It used to wait up to 60 s for that. It excuses only a node whose own turn took over a lease, and a few late answers on a starved machine.
+Its seed has four or five such slow turns among the first 50, before and after the [alert that follows each move](getcwd-old-path.md).
 
 **Cost.** A look at a number without a name reads the list of watches.

@@ -10,13 +10,15 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shoal_proto::FileId;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster, eventually, hold, known_bug, path_of, run};
+use shoal_testkit::{Starvation, TestCluster, cluster, eventually, hold, known_bug, path_of, run};
 
 use super::{assert_at_once, exchange};
-use crate::library::ROOT;
+use crate::library::{Counts, ROOT};
+use crate::posix::users::as_user;
 use crate::posix::{Daemon, errno, on_both, remount, remount_from_a_container};
 
 /// What a shell says that works in `old/job`, once the second mount has made `moves`.
@@ -258,7 +260,7 @@ fn getcwd_follows_the_new_parent_of_a_directory_that_was_left_forgotten_and_move
     assert_at_once(&cluster, change, |turn| told() == here.join(format!("{turn} moved/job")));
 }
 
-/// One call at a time. `benchmarks/late-getcwd.py` counts how often `getcwd` is not right at once.
+/// One call at a time. Only a node that has waited for its own `rename`, or is starved, may be late.
 #[test]
 fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
     let cluster = cluster!(meta: 3, mounts: 3);
@@ -266,8 +268,10 @@ fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
     places.iter().for_each(|it| fs::create_dir(cluster.mount(2).join(it)).unwrap());
     let idle = Vec::from_iter((0..6).map(|it| idle_in(&cluster.mount(it % 2).join(&places[it]))));
     let mut dice = fastrand::Rng::with_seed(13);
+    let (starvation, mut late) = (Starvation::watch(&cluster), Vec::new());
     let began = std::time::Instant::now();
     for number in (0u32..).take_while(|_| began.elapsed().as_secs() < 20) {
+        let (turn_began, mut movers) = (std::time::Instant::now(), Vec::new());
         for step in 0..dice.u32(1..4) {
             let mount = cluster.mount(dice.usize(..3));
             let [from, mut to] = [(); 2].map(|()| dice.choice(&places).unwrap().clone());
@@ -281,17 +285,25 @@ fn getcwd_follows_directories_that_three_mounts_move_and_exchange() {
                 fs::rename(mount.join(&from), mount.join(&to))
             };
             moved.unwrap_or_else(|error| panic!("{from:?} to {to:?}, in turn {number}: {error}"));
+            movers.push(mount);
             for place in &mut places {
                 let moved = |old, new: &Path| Some(new.join(place.strip_prefix(old).ok()?));
                 *place = moved(&from, &to).or(moved(&to, &from)).unwrap_or(place.clone());
             }
         }
+        let has_waited = turn_began.elapsed() > LEASE;
         for (it, (_, link)) in idle.iter().enumerate() {
             let due = cluster.mount(it % 2).join(&places[it]);
+            let is_excused = has_waited && movers.contains(&cluster.mount(it % 2));
+            late.extend((fs::read_link(link).unwrap() != due && !is_excused).then_some(number));
             eventually("the kernel is told", Duration::from_secs(60), || {
                 fs::read_link(link).unwrap() == due
             });
         }
+    }
+    assert!(late.len() <= 2 * idle.len(), "late in turns {late:?}");
+    if !late.is_empty() {
+        starvation.must_explain(&format!("late in turns {late:?}"));
     }
 }
 
@@ -304,6 +316,22 @@ fn getcwd_tells_the_new_place_on_a_node_with_thousands_of_watches() {
         fs::create_dir_all(&dir).unwrap();
         idle_in(&dir)
     }));
+    assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
+}
+
+/// A user's open of another's file takes a watch, until the node has 2,048.
+#[tokio::test(flavor = "multi_thread")]
+async fn getcwd_tells_the_new_place_on_a_node_whose_open_files_have_used_up_their_watches() {
+    let cluster = cluster!(mounts: 2);
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
+    let paths = Vec::from_iter((0..2240).map(|it| cluster.mount(0).join(format!("file{it}"))));
+    paths.iter().for_each(|it| fs::write(it, "").unwrap());
+    let _open = as_user(1000, || Vec::from_iter(paths.iter().map(|it| File::open(it).unwrap())));
+    let observer = cluster.client().await;
+    while Counts::take(&observer).await.0.get("watch") < Some(&2048) {
+        tokio::time::sleep(LEASE).await;
+    }
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
