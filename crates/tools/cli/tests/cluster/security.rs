@@ -237,6 +237,31 @@ fn a_check_goes_by_the_latest_mode_though_a_squashed_root_may_not_read_the_top()
 }
 
 #[test]
+fn a_users_store_into_a_mapping_leaves_setuid_though_root_is_squashed() {
+    if !crate::posix::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let (top, tool) = (cluster.mount(0), cluster.mount(0).join("tool"));
+    chmod(&top, 0o733);
+    reconfigure(&cluster, |config| config.squash_root = true);
+    let is_squashed = || fs::read_dir(&top).is_err();
+    eventually("the mount has heard of it", Duration::from_secs(60), is_squashed);
+    let mode = as_user(1000, || {
+        fs::write(&tool, "...").unwrap();
+        chmod(&tool, 0o4755);
+        // SAFETY: nobody cuts the file while it is mapped.
+        let mut bytes = unsafe { memmap2::MmapMut::map_mut(&shoal_testkit::open(&tool)) }.unwrap();
+        bytes[0] = b's';
+        bytes.flush().unwrap();
+        fs::metadata(&tool).unwrap().permissions().mode() & 0o7777
+    });
+    shoal_testkit::known_bug::always("setgid-goes-by-the-opener", || {
+        (mode == 0o4755).then_some(()).ok_or(format!("the mode is {mode:o}"))
+    });
+}
+
+#[test]
 fn an_open_directory_can_be_read_whatever_its_mode_has_become_though_root_is_squashed() {
     let cluster = cluster!(mounts: 1);
     let (owner, reader, top) = (1000, 1001, cluster.mount(0));

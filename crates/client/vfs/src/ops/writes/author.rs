@@ -7,7 +7,8 @@ use crate::superblock::Superblock;
 use crate::types::Thread;
 
 /// With whether the change clears a bit. The descriptor may be anybody's by now, so this goes by `thread`, which
-/// `is_unprivileged` if it lacks `CAP_FSETID`. Its groups are read only where they decide.
+/// `is_unprivileged` if it lacks `CAP_FSETID`. Its groups are always read, since another node may just have set
+/// the setgid bit.
 pub async fn author(
     sb: &Superblock,
     thread: Thread,
@@ -21,11 +22,13 @@ pub async fn author(
     }
     let (_, gid, mode) = sb.inodes().owner(file).unwrap_or_default();
     let clears = |is_member| Access::after_write(mode, is_member) != mode;
-    if is_squashed || Access::after_write(mode, true) == Access::after_write(mode, false) {
+    if is_squashed {
         return Ok((Author::User, clears(false)));
     }
     let uid = if is_root { Caller::NOBODY } else { thread.uid };
-    let caller = sb.processes.identify(Thread { uid, ..thread }).await?;
+    // No write fails for want of its groups.
+    let caller = sb.processes.identify(Thread { uid, ..thread }).await;
+    let caller = caller.unwrap_or_else(|_| Caller::new(uid, thread.gid));
     Ok(match caller.is_in(gid) {
         true => (Author::Member(caller), clears(true)),
         false => (Author::Outsider(caller), true),

@@ -76,7 +76,7 @@ fn tells_what_it_holds() -> bool {
 }
 
 /// Whether the kernel lets a file be mapped shared, on a mount that can be written.
-fn can_map_shared() -> bool {
+pub fn can_map_shared() -> bool {
     kernel_is_at_least(6, 9)
 }
 

@@ -828,6 +828,25 @@ fn a_write_through_anothers_descriptor_goes_by_the_writers_groups() {
 }
 
 #[test]
+fn a_write_goes_by_the_writers_groups_though_its_node_has_not_heard_of_the_setgid_bit() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = super::on_both(&cluster, "tool");
+    fs::write(&there, "").unwrap();
+    let mode_after = |opener, writers: &[u32]| {
+        give(&there, USER, USER, 0o666);
+        let file = as_user(opener, || File::options().write(true).open(&here)).unwrap();
+        shoal_testkit::chmod(&there, 0o2666);
+        writers.iter().for_each(|it| as_user(*it, || file.write_all_at(b"x", 0)).unwrap());
+        file.sync_all().unwrap();
+        file.metadata().unwrap().mode() & 0o7777
+    };
+    assert_eq!(mode_after(USER, &[STRANGER]), 0o666);
+    assert_eq!(mode_after(USER, &[USER, STRANGER, USER]), 0o666);
+    assert_eq!(mode_after(STRANGER, &[USER]), 0o2666);
+    assert_eq!(mode_after(0, &[USER]), 0o2666);
+}
+
+#[test]
 fn a_users_store_into_a_mapping_leaves_setuid_unless_a_write_goes_with_it() {
     if !super::can_map_shared() {
         return;
