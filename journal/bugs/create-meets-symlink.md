@@ -15,6 +15,7 @@ Two narrower rules did not stop that, so the note is gone. Without it, 6 of 600 
 A cure for the rest seems possible, and is not built. The answer to a lookup may be of any kind, so the daemon would make the file already in the second try's lookup, and keep it for the create that follows.
 It would first have to make the checks that the kernel makes between the two.
 
-**Test.** The simulator's `an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink`, which failed without the wait, and `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`. What is left has no expected failure.
+**Test.** The simulator's `an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_symlink`, which failed without the wait, and `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`.
+Expected to fail: the simulator's `an_open_that_may_create_is_never_stale_though_two_lasting_symlinks_come_in_its_way`.
 
 **Cost.** A create that loses a race with a lasting symlink takes 2 s, and holds up its node's other changes in that directory.

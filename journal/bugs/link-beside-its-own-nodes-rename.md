@@ -18,7 +18,7 @@ A `stat` tells the true one, after an invalidation that has the kernel pass it o
 | The fix without the invalidation | The test with a `stat` beside the rename failed |
 | One link more for files that have had two links | Not built: those files would still lose the event |
 
-By reading, a narrow case is left. If *another* node gives a file its second name between this node's lookup and its removal of the first, the kernel counts from one to none. The next lookup mends that.
+[A narrow case](link-count-falls-to-zero.md) is left. If *another* node gives a file its second name between this node's lookup and its removal of the first, the kernel counts from one to none. The next lookup mends that.
 
 **Test.** `a_link_finds_a_source_that_its_own_mount_replaces_while_it_has_another_name`, `a_link_finds_such_a_source_though_a_stat_has_told_of_the_rename_before_it_returns`,
 `a_watcher_hears_of_a_files_end_when_its_last_name_goes_and_no_sooner`.

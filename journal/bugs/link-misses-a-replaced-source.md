@@ -15,4 +15,4 @@ would be made by then. Whether to follow a new symlink is not in the request eit
 **Test.** `a_link_finds_a_source_that_is_replaced_now_and_then`, `a_link_finds_a_source_that_is_replaced_without_a_pause`, `a_link_of_a_descriptor_never_takes_the_file_that_has_replaced_its_own`.
 Expected to fail: `a_link_finds_a_source_that_keeps_changing_its_kind`, which holds each try up in a paused mount and replaces the source meanwhile.
 
-**Cost.** A link that fails with `ENOENT` is tried twice. One that keeps losing the race keeps trying, with its target's directory locked on its node.
+**Cost.** A link that fails with `ENOENT` is tried twice. One that keeps losing the race keeps trying [for 30 s](link-retries-unbounded.md), with its target's directory locked on its node.

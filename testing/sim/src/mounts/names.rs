@@ -2,12 +2,18 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shoal_kernel_model::{Hints, ModelMount};
 use shoal_proto::Errno;
 use shoal_proto::meta::RenameMode;
+use shoal_proto::timeouts::{FAILOVER_LIMIT, LEASE};
+use shoal_testkit::known_bug;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Stage, tell, touch};
+use crate::user::{tell_of, users};
 
 /// Runs `program` on the first node, while the second repeats `step`.
 fn beside<T: 'static>(
@@ -136,5 +142,68 @@ fn an_open_that_may_create_is_never_stale_while_another_node_makes_its_name_a_sy
         ends.set(true);
         stage.finish(rival);
         assert_eq!(refusals, 0);
+    });
+}
+
+/// A `link` keeps its node's other changes out of the target's directory.
+#[test]
+fn a_link_that_keeps_losing_its_source_comes_to_an_end() {
+    tell(|stage| {
+        stage.run(async |mount| touch(&mount, "source").await);
+        let is_over = Rc::new(Cell::new(false));
+        let ends = is_over.clone();
+        let rival = stage.nodes[1].user.begin(async move |client| {
+            let root = shoal_proto::Caller::root();
+            let replace = async |rank: u32| {
+                let (paths, new) = (client.paths(&root), format!("/{rank}"));
+                while !is_over.get() {
+                    let flags = shoal_client::OpenFlags::READ.create_new(0o644);
+                    drop(paths.open(&new, flags).await.unwrap());
+                    paths.rename(&new, "/source", RenameMode::Replace).await.unwrap();
+                }
+            };
+            futures_util::future::join_all((0..8).map(replace)).await;
+        });
+        let (linked, took) = stage.run(async |mount| {
+            sleep(LEASE).await;
+            let began = Instant::now();
+            (mount.link("source", "link").await, began.elapsed())
+        });
+        ends.set(true);
+        stage.finish(rival);
+        assert!(matches!(linked, Ok(()) | Err(Errno::NotFound)), "{linked:?}");
+        assert!(took < FAILOVER_LIMIT, "{took:?}");
+    });
+}
+
+/// Each reply's way to the opener takes a while. The name is absent just for as long, and for the next lookup.
+#[test]
+fn an_open_that_may_create_is_never_stale_though_two_lasting_symlinks_come_in_its_way() {
+    const DELAY: Duration = Duration::from_millis(500);
+    tell_of(0..1, |cluster| {
+        let ([opener, rival], (replies, mut replied)) = (users(cluster), mpsc::channel(8));
+        rival.begin(async move |client| {
+            let root = shoal_proto::Caller::root();
+            while let Some(()) = replied.recv().await {
+                let (paths, due) = (client.paths(&root), Instant::now() + DELAY);
+                sleep(DELAY / 2).await;
+                let _gone = paths.unlink("/name").await;
+                let (client, root) = (client.clone(), root.clone());
+                tokio::spawn(async move {
+                    sleep_until(due).await;
+                    client.paths(&root).symlink("target", "/name").await
+                });
+            }
+        });
+        let is_stale = opener.run(cluster, async |client| {
+            let delay = move || replies.try_send(()).map(|()| DELAY).unwrap();
+            let root = shoal_proto::Caller::root();
+            let mount = ModelMount::exact(client.clone(), root, Hints::Known, Box::new(delay));
+            let opened = mount.open("name", libc::O_CREAT | libc::O_NOFOLLOW, 0o644).await;
+            matches!(opened, Err(Errno::Stale))
+        });
+        known_bug::always("create-meets-symlink", || {
+            (!is_stale).then_some(()).ok_or("the open gave ESTALE".into())
+        });
     });
 }

@@ -1,9 +1,12 @@
 //! Requests that look up, make, move and remove names.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_proto::meta::{NewNode, RenameMode};
+use shoal_proto::timeouts::{FAILOVER_LIMIT, scale};
 use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Rights};
+use tokio::time::Instant;
 
 use super::lookup::lookup;
 use crate::fence::Fence;
@@ -13,6 +16,9 @@ use crate::superblock::Superblock;
 use crate::types::{Dentry, Ino, InodeReply, Thread};
 use crate::watches::Watches;
 use crate::{prefetch, replies};
+
+/// For how long a `link` chases a source that keeps being replaced. Its target's directory is locked meanwhile.
+const LINK_PATIENCE: Duration = scale(FAILOVER_LIMIT, 1, 2);
 
 pub struct Names {
     sb: Arc<Superblock>,
@@ -150,9 +156,10 @@ impl Names {
         // There is no third try, so what has the name now is linked. The kernel takes any inode of the same kind.
         let named = relink.names.iter().rfind(|it| it.2.file == file && file != relink.first);
         let (dir, name, mut tried) = named.cloned().ok_or(Errno::NotFound)?;
+        let began = Instant::now();
         while is_gone(&linked) {
             let next = self.sb.client.lookup(caller, dir, &name).await?;
-            if next == tried || next.kind != tried.kind {
+            if next == tried || next.kind != tried.kind || began.elapsed() > LINK_PATIENCE {
                 return Err(Errno::NotFound);
             }
             (linked, tried) = (self.add_name(caller, next.file, dentry).await, next);

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -12,7 +12,7 @@ use nix::fcntl::{AT_FDCWD, AtFlags};
 use nix::sys::stat::{Mode, SFlag, mknod};
 use nix::unistd::{AccessFlags, access, linkat};
 use rustix::fs::inotify;
-use shoal_testkit::{TestCluster, cluster, hold, known_bug, path_of};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, known_bug, open, path_of};
 
 use super::{beside_rivals, exchange};
 use crate::posix::on_both;
@@ -215,4 +215,39 @@ fn a_watcher_hears_of_a_files_end_when_its_last_name_goes_and_no_sooner() {
         }
         assert!(has_heard(), "of {count} names");
     }
+}
+
+/// Waits until a thread of this process sleeps in the kernel's `function`.
+fn await_thread_in(function: &str) {
+    let stack = |task: fs::DirEntry| fs::read_to_string(task.path().join("stack")).ok();
+    eventually(function, Duration::from_secs(20), || {
+        let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
+        tasks.filter_map(stack).any(|stack| stack.contains(function))
+    });
+}
+
+/// A write out of a paused mount's page keeps the inode's lock, for which the `unlink` waits after its lookup.
+#[test]
+fn a_descriptor_can_be_linked_whose_file_another_mount_has_linked_in_the_midst_of_an_unlink() {
+    let cluster = cluster!(mounts: 3);
+    let [first, second, third] = ["first", "second", "third"].map(|it| on_both(&cluster, it));
+    fs::write(&first[0], "text").unwrap();
+    // Under `fs.protected_hardlinks` the kernel would ask anew for a plain file's attributes.
+    chmod(&first[0], 0o4755);
+    let held = open(&first[0]);
+    fs::write(cluster.mount(1).join("page"), "x").unwrap();
+    let page = File::open(cluster.mount(2).join("page")).unwrap();
+    // SAFETY: nobody changes the file.
+    let page = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&page) }.unwrap();
+    cluster.pause("mount2");
+    thread::scope(|threads| {
+        threads.spawn(|| held.write_all_at(&page, 0).unwrap());
+        await_thread_in("filemap_fault");
+        threads.spawn(|| fs::remove_file(&first[0]).unwrap());
+        await_thread_in("vfs_unlink");
+        fs::hard_link(&first[1], &second[1]).unwrap();
+        cluster.resume("mount2");
+    });
+    let linked = linkat(&held, "", AT_FDCWD, &third[0], AtFlags::AT_EMPTY_PATH);
+    known_bug::always("link-count-falls-to-zero", || linked.map_err(|it| format!("link: {it}")));
 }
