@@ -6,8 +6,11 @@ Rank 2. Breaks P2. Fixed, and in no release.
 
 **Cause.** [The cure for gateways' listings](gateway-listing-skips-names.md) made cookies of 62 bits, and such a program's C library refuses those.
 
-**Fix.** A caller whose kernel stack shows a 32-bit call gets cookies of 30 bits, much as on ext4. FUSE does not tell of that, so **the bug is left for a 32-bit program whose stack the daemon cannot read,** as outside its PID namespace. To give all callers 30 bits would make some 75 pairs of a checkpoint's 400,000 names collide.
+**Fix.** A caller whose kernel stack shows a 32-bit call gets cookies of 30 bits, much as on ext4. To give all callers 30 bits would make some 75 pairs of a checkpoint's 400,000 names collide, and a gateway could skip those.
 
-**Test.** `a_32_bit_program_gets_cookies_that_fit_its_offsets`, which failed without the fix. Only x86 was run.
+A caller outside the daemon's PID namespace has no stack to show, and may be either. It gets 30 bits if no two names collide. A listing that is resumed keeps the width of its cookie.
+**The bug is left for an outsider in a directory whose names collide,** which by calculation is 1% of those with 4,600 names. Beyond 65,536 names the daemon does not compare.
 
-**Cost.** One look at a stack for each listing.
+**Test.** `a_32_bit_program_gets_cookies_that_fit_its_offsets`, and `a_32_bit_program_outside_the_daemons_container_gets_cookies_that_fit_its_offsets`, which both failed without their fixes. Also `a_listing_that_an_outsider_opens_again_and_resumes_shows_each_lasting_name_once`. Only x86 was run.
+
+**Cost.** One look at a stack for each listing. An outsider's listing hashes its names once more.

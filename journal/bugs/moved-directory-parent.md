@@ -21,7 +21,7 @@ So it does not matter who the mover is: the Rust library, a bulk removal, a moun
 A watcher moves no directory that its own kernel is about to rename: it waits for the parent's lock first. Otherwise the kernel's move would come last, and go unnoticed.
 
 **Given up** is `getcwd` on a node that does not answer within its lease of 1.1 s: it is paused, starved or cut off, or its own calls hold the kernel's locks. It tells the old place until the node has caught up.
-An election at the directory's home cuts every watcher off for longer than that, so a move that ends just then may be answered before they have looked.
+[A change of leader](getcwd-old-path.md) and [a dead relay](getcwd-old-after-failover.md) had the same effect, and are cured.
 `..` is right there too. The proof, from `fs/d_path.c`:
 
 - `getcwd` calls `d_unlinked` and `prepend_path`. They read `d_parent`, `d_name` and the mounts, under RCU. No method of the file system's is called, not even `d_dname`, and no timeout is read. So it cannot be made to wait,
@@ -42,8 +42,8 @@ Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
 
 **Cost.** `single_user` no longer makes paths quicker. On a mount that is not root's each step now costs as much as a `stat`, and a call that meets a move under the
 kernel's locks waits 1 s. Each step looks the directory's own name up, nearly always in the cache, so a relative path needs that shard too. The first step after a move waits
-for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
-relative paths give `ESTALE`.
+for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. If the new place is shut to both root and the caller,
+relative paths [give `ESTALE`](moved-directory-estale.md).
 
 From level 3, any client's rename or removal of a watched directory waits until the directory's home has logged it too, 2 s at most, and for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself.
 Beyond 2,048 watches a `chdir` into a new directory waits 6 ms. If a daemon can read neither a thread's stack nor its call, each directory that the thread passes costs as much as a `chdir`. A `chdir` takes a request for each directory above it that is not yet watched, and needs their shards.

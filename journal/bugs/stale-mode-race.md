@@ -17,5 +17,4 @@ That takes `CAP_DAC_READ_SEARCH` and kernel stacks. A daemon without them [refus
 another thread's question about an ACL, as no test can hold a reply up for sure.
 `a_daemon_that_lacks_a_capability_refuses_a_writable_mount_and_names_it`.
 
-**Cost.** About five more messages to the daemon for the first check after another client's `chmod` or `chown`. It takes
-a mount point that the daemon can open, so after `umount -l` the race is as before.
+**Cost.** About five more messages to the daemon for the first check after another client's `chmod` or `chown`. A mount that has been detached needed [a cure of its own](stale-mode-detached.md).

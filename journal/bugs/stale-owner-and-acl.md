@@ -9,7 +9,7 @@ Rank 3. Breaks P24, P51. Given up.
 
 **Fix.** The daemon has the kernel forget an inode's ACLs just before it tells one, so none is ever kept. A file or directory that a user has open and does not own is
 watched, as a [working directory](moved-directory-parent.md) is. A `chown` waits until the watchers' kernels have the new owner. The same cures `fchown` and
-the setting of an ACL. A sticky bit that has been taken off shows within 5 s.
+the setting of an ACL. So it does [a sticky bit that has been taken off](sticky-bit-stale.md).
 
 **Given up** are a descriptor's first second, one that root has opened and handed on, and a node's watches beyond 2,048. A watch from each `open` by root or a stranger was built, and taken out.
 On a quiet node it let 4 of 4 calls through. But a watch outlasts its file's close by 12 s, so any job of root's uses them up. With 2,240 files open, 4 of 4 calls were refused again, and `getcwd` missed 4 of 4 moves, which it

@@ -112,7 +112,7 @@ impl Kernel for Linux {
     fn refresh_owner(&self, uid: u32, ino: Ino) -> BoxFuture<'_, Option<Owner>> {
         let device = self.device;
         let refresh = move || {
-            let inode = own_mount::by_number(&own_mount::tops(device).next()?.0, ino)?;
+            let inode = own_mount::find(device, ino)?;
             let seen = own_mount::refresh(&inode).and_then(|_| own_mount::cached(&inode)).ok()?;
             Some((seen.stx_uid, seen.stx_gid, convert::permissions(seen.stx_mode.into())))
         };

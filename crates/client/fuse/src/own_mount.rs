@@ -6,8 +6,8 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, openat, statx};
-use shoal_process::Device;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, open, openat, statx};
+use shoal_process::{Device, descriptors};
 use shoal_proto::{Errno, Name};
 use shoal_vfs::Ino;
 use shoal_vfs::ports::Move;
@@ -41,6 +41,25 @@ pub fn tops(device: Device) -> impl Iterator<Item = (OwnedFd, PathBuf)> {
     })
 }
 
+/// The tops, or else what programs hold: after `umount -l` no path leads to a mount.
+fn ways_in(device: Device) -> impl Iterator<Item = OwnedFd> {
+    let mut tops = tops(device).map(|(top, _)| top).peekable();
+    let held = tops.peek().is_none().then(|| descriptors::borrow_all(device));
+    tops.chain(held.into_iter().flatten().filter(move |it| is_on(device, it)))
+}
+
+/// Any inode that the kernel holds, by `O_PATH`.
+pub fn find(device: Device, ino: Ino) -> Option<OwnedFd> {
+    for way in ways_in(device) {
+        if is_directory(&way) {
+            return by_number(&way, ino);
+        } else if cached(&way).is_ok_and(|it| it.stx_ino == ino.0) {
+            return Some(way);
+        }
+    }
+    None
+}
+
 /// Any inode that the kernel holds of the mount of `top`, by `O_PATH`. It takes `CAP_DAC_READ_SEARCH`.
 pub fn by_number(top: &OwnedFd, ino: Ino) -> Option<OwnedFd> {
     let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -63,7 +82,7 @@ pub fn look_up(device: Device, path: &[Name], moved: &dyn Move) -> Result<(), Er
 
 /// Has the kernel look up all but the last name of `path`.
 fn walk_to(device: Device, path: &Path) -> Result<(OwnedFd, &OsStr), Errno> {
-    let from_root = |(top, _): (OwnedFd, _)| {
+    let from_root = |top: OwnedFd| {
         let flags = libc::OPEN_TREE_CLONE | libc::OPEN_TREE_CLOEXEC | libc::AT_EMPTY_PATH as u32;
         // A copy of the mount, which nothing covers, and whose root can be passed.
         // SAFETY: the path is a C string, and the descriptor is new.
@@ -75,7 +94,8 @@ fn walk_to(device: Device, path: &Path) -> Result<(OwnedFd, &OsStr), Errno> {
     let from_top = |(top, root): (_, PathBuf)| {
         Some((top, path.strip_prefix(root.strip_prefix("/").ok()?).ok()?))
     };
-    let way = tops(device).find_map(from_root).or_else(|| tops(device).find_map(from_top));
+    let way = ways_in(device).filter(is_directory).find_map(from_root);
+    let way = way.or_else(|| tops(device).find_map(from_top));
     let (mut dir, mut names) =
         way.map(|(top, rest)| (top, rest.iter())).ok_or(Errno::Unsupported)?;
     let last = names.next_back().ok_or(Errno::Unsupported)?;
@@ -99,6 +119,10 @@ fn step(dir: &OwnedFd, name: &OsStr) -> Result<OwnedFd, Errno> {
 unsafe fn own(returned: libc::c_long) -> Option<OwnedFd> {
     // SAFETY: promised by the caller.
     (returned >= 0).then(|| unsafe { OwnedFd::from_raw_fd(returned as i32) })
+}
+
+fn is_directory(descriptor: &OwnedFd) -> bool {
+    cached(descriptor).is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_dir())
 }
 
 fn is_on(device: Device, descriptor: &OwnedFd) -> bool {

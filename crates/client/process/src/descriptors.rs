@@ -75,6 +75,15 @@ pub fn borrow_each(thread: u32, waits: bool) -> impl Iterator<Item = OwnedFd> {
     likeliest.into_iter().chain(numbered(format!("/proc/{thread}/fd")).filter_map(by_path))
 }
 
+/// What any process works in or has open on `device`, by `O_PATH`.
+pub fn borrow_all(device: Device) -> impl Iterator<Item = OwnedFd> {
+    let tasks = numbered("/proc").flat_map(|process| numbered(process.join("task")));
+    let dirs = tasks.flat_map(|task| ["cwd", "root"].map(|link| task.join(link)));
+    let files = numbered("/proc").flat_map(|process| numbered(process.join("fd")));
+    let is_on_device = move |link: &PathBuf| inode_behind(link).is_some_and(|it| it.0 == device);
+    dirs.chain(files).filter(is_on_device).filter_map(by_path)
+}
+
 /// A path for one of the daemon's own, with which a call by path works on an `O_PATH` descriptor.
 pub fn path_of(descriptor: BorrowedFd) -> String {
     format!("/proc/self/fd/{}", descriptor.as_raw_fd())

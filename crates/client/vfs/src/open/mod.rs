@@ -212,6 +212,10 @@ impl OpenInode {
         !self.may_have_stores() && !self.has_lost_handle()
     }
 
+    pub fn is_open_for_writing(&self) -> bool {
+        self.opens.newest(|it| it.access != libc::O_RDONLY).is_some()
+    }
+
     pub fn has_lost_handle(&self) -> bool {
         self.opens.newest(|it| it.file.is_lost()).is_some()
     }

@@ -298,8 +298,16 @@ impl Attributes {
             // Or the write-back of its mappings would move the time again.
             open.write_back().await?;
         }
+        let was_sticky = set.mode.is_some() && self.is_sticky(&request.caller, ino).await;
         match unless_gone(sb.client.set_attr(&request.caller, file, set.clone()).await)? {
-            Some(attr) => Ok(self.changed(ino, &attr, &set).await),
+            Some(attr) => {
+                let reply = self.changed(ino, &attr, &set).await;
+                // Other kernels go by their own copy of the bit when they refuse an `fsetxattr`.
+                if was_sticky && attr.access.mode & Access::STICKY == 0 {
+                    sb.client.alert(file).await;
+                }
+                Ok(reply)
+            }
             None => {
                 let now = sb.client.session().env().wall();
                 let time = |set| if let SetTime::To(time) = set { time } else { now };
@@ -315,6 +323,12 @@ impl Attributes {
                 Ok(nameless(file, tombstones::update(sb, file, change).await?, 0))
             }
         }
+    }
+
+    async fn is_sticky(&self, caller: &Caller, ino: Ino) -> bool {
+        let is_directory = self.sb.inodes().is_directory(ino);
+        let access = self.sb.client.directory_access(caller, self.sb.file(ino));
+        is_directory && access.await.is_ok_and(|it| it.mode & Access::STICKY != 0)
     }
 
     /// An empty change is all that the daemon hears of `chown(-1, -1)`, which clears the setuid and setgid bits or is
@@ -334,7 +348,10 @@ impl Attributes {
         }
         let is_stranger = caller.uid != access.uid
             && (!caller.is_root() || request.is_confined_root(Capability::ActAsOwner));
-        if is_stranger && request.is_in(Activity::Chown).await {
+        // An outsider has no stack to show, but any write takes a descriptor.
+        let may_write = self.sb.open_inode(file.into()).is_some_and(|it| it.is_open_for_writing());
+        if is_stranger && (!may_write && !caller.is_root() || request.is_in(Activity::Chown).await)
+        {
             return Err(Errno::NotPermitted);
         }
         Ok(caller.owns(&access).then_some(access.uid))

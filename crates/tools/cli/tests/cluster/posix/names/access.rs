@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -9,7 +10,9 @@ use std::time::{Duration, SystemTime};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 use shoal_client::LOOK_PERIOD;
-use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, known_bug, open, path_of, run};
+use shoal_testkit::{
+    Role, TestCluster, chmod, cluster, eventually, hold, known_bug, open, path_of, run,
+};
 use xattr::FileExt as _;
 
 use super::assert_at_once;
@@ -28,10 +31,15 @@ pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
     let [here, there] = on_both(cluster, "fifo");
     as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
     let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
-    let path = path_of(&held);
+    check_held_by_the_latest_mode(cluster, owner, &held, &there);
+}
+
+/// `there` is the second mount's path of the FIFO.
+pub fn check_held_by_the_latest_mode(cluster: &TestCluster, owner: u32, held: &File, there: &Path) {
+    let path = path_of(held);
     let open = || File::options().read(true).write(true).open(&path).is_ok();
     for mode in [0o777, 0o700].repeat(5) {
-        as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();
+        as_user(owner, || fs::set_permissions(there, Permissions::from_mode(mode))).unwrap();
         cluster.pause("mount0");
         let is_open = thread::scope(|threads| {
             threads.spawn(|| held.get_xattr("system.posix_acl_default"));
@@ -127,4 +135,21 @@ fn a_new_owner_may_change_the_mode_through_a_descriptor_that_has_just_been_opene
     known_bug::always("stale-owner-and-acl", || {
         changed.map_err(|error| format!("fchmod: {error}"))
     });
+}
+
+/// In a sticky directory only the owner may set such an attribute, and the kernel checks that without asking.
+#[test]
+fn a_stranger_may_set_an_attribute_through_a_descriptor_once_the_sticky_bit_is_off() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    fs::create_dir(&there).unwrap();
+    let held = as_user(1000, || File::open(here)).unwrap();
+    let set = || as_user(1000, || held.set_xattr("user.note", b"x"));
+    let take_off = |_| {
+        chmod(&there, 0o1777);
+        held.metadata().unwrap();
+        assert_eq!(set().unwrap_err().raw_os_error(), Some(libc::EPERM));
+        chmod(&there, 0o777);
+    };
+    assert_at_once(&cluster, take_off, |_| set().is_ok());
 }

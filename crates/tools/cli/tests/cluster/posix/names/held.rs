@@ -46,7 +46,10 @@ fn a_descriptor_tells_of_its_own_inode_whatever_has_become_of_the_name_just_look
 }
 
 /// Opens a file through what `hold` gives for its new name, just after it has held its old one.
-fn reopen_renamed(cluster: &TestCluster, hold: impl Fn(&File, &str) -> OwnedFd) -> io::Result<()> {
+pub fn reopen_renamed(
+    cluster: &TestCluster,
+    hold: impl Fn(&File, &str) -> OwnedFd,
+) -> io::Result<()> {
     let (dir, there) = (File::open(cluster.mount(0)).unwrap(), cluster.mount(1));
     fs::write(there.join("old"), "text").unwrap();
     let _old = hold(&dir, "old");
@@ -55,7 +58,7 @@ fn reopen_renamed(cluster: &TestCluster, hold: impl Fn(&File, &str) -> OwnedFd) 
     Ok(())
 }
 
-fn hold_at(dir: &File, name: &str) -> OwnedFd {
+pub fn hold_at(dir: &File, name: &str) -> OwnedFd {
     openat(dir, name, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty()).unwrap()
 }
 

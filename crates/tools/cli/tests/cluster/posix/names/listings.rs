@@ -7,7 +7,7 @@ use std::mem::MaybeUninit;
 use std::path::Path;
 
 use rustix::fs::RawDir;
-use shoal_testkit::cluster;
+use shoal_testkit::{TestCluster, cluster};
 
 /// Up to 100 names after `cookie`, which is moved past them.
 fn resume(dir: &Path, cookie: &mut u64) -> Vec<String> {
@@ -24,7 +24,10 @@ fn resume(dir: &Path, cookie: &mut u64) -> Vec<String> {
 
 #[test]
 fn a_listing_that_is_opened_again_and_resumed_shows_each_lasting_name_once() {
-    let cluster = cluster!(mounts: 2);
+    resume_beside_changes(&cluster!(mounts: 2));
+}
+
+pub fn resume_beside_changes(cluster: &TestCluster) {
     let dirs = [0, 1].map(|number| cluster.mount(number));
     let lasting = BTreeSet::from_iter((0..1500).map(|number| format!("rank{number}")));
     lasting.iter().for_each(|name| drop(File::create(dirs[0].join(name)).unwrap()));
@@ -48,9 +51,13 @@ fn a_listing_that_is_opened_again_and_resumed_shows_each_lasting_name_once() {
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn a_32_bit_program_gets_cookies_that_fit_its_offsets() {
+    list_in_a_32_bit_program(&cluster!(mounts: 1));
+}
+
+#[cfg(target_arch = "x86_64")]
+pub fn list_in_a_32_bit_program(cluster: &TestCluster) {
     use std::process::Command;
 
-    let cluster = cluster!(mounts: 1);
     (0..20).for_each(|name| fs::write(cluster.mount(0).join(name.to_string()), "").unwrap());
     let (program, source) = (cluster.scratch("list32"), crate::posix::fixture("names/list32.c"));
     let flags = ["-m32", "-static", "-nostdlib", "-fno-pic", "-o"];

@@ -2,10 +2,13 @@
 
 mod access;
 mod busy_moves;
+mod detached;
+pub mod handles;
 mod held;
 mod links;
 mod listings;
 mod moves;
+mod outsiders;
 mod races;
 mod split;
 

@@ -1,0 +1,66 @@
+//! Calls from outside the daemon's container, whose threads it cannot look at.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown, fchown};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use shoal_testkit::{chmod, cluster, known_bug, open};
+
+use super::held::{hold_at, reopen_renamed};
+use crate::posix::remount_from_a_container;
+use crate::posix::users::as_user;
+
+#[test]
+fn a_strangers_empty_chown_is_refused_outside_the_daemons_container_too() {
+    let cluster = cluster!(mounts: 2);
+    let (_daemon, tool) = (remount_from_a_container(&cluster), cluster.mount(0).join("tool"));
+    fs::write(cluster.mount(1).join("tool"), "").unwrap();
+    let file = File::open(&tool).unwrap();
+    for (mode, refusal) in [(0o4755, Some(libc::EPERM)), (0o2755, Some(libc::EPERM)), (0o755, None)]
+    {
+        chmod(&tool, mode);
+        let changed = as_user(1000, || [fchown(&file, None, None), chown(&tool, None, None)]);
+        assert_eq!(changed.map(|it| it.err()?.raw_os_error()), [refusal; 2]);
+        assert_eq!(file.metadata().unwrap().mode() & 0o7777, mode);
+    }
+}
+
+/// The kernel sends the same request before the `fallocate`, which must work.
+#[test]
+fn an_outsiders_empty_chown_is_refused_though_the_node_has_the_file_open_for_writing() {
+    let cluster = cluster!(mounts: 1);
+    let (_daemon, tool) = (remount_from_a_container(&cluster), cluster.mount(0).join("tool"));
+    let file = open(&tool);
+    chmod(&tool, 0o4755);
+    let changed = as_user(1000, || fchown(&file, None, None));
+    as_user(1000, || fallocate(&file, FallocateFlags::empty(), 0, 9)).unwrap();
+    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o755);
+    known_bug::always("empty-chown-is-not-refused", || {
+        changed.is_err().then_some(()).ok_or("it has succeeded".into())
+    });
+}
+
+#[test]
+fn a_file_that_an_outsider_holds_by_its_new_name_just_after_its_old_one_can_be_opened() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    known_bug::always("opath-alias", || {
+        reopen_renamed(&cluster, hold_at).map_err(|it| it.to_string())
+    });
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_32_bit_program_outside_the_daemons_container_gets_cookies_that_fit_its_offsets() {
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount_from_a_container(&cluster);
+    super::listings::list_in_a_32_bit_program(&cluster);
+}
+
+/// Every other request goes to a daemon that can tell that the caller has 64 bits.
+#[test]
+fn a_listing_that_an_outsider_opens_again_and_resumes_shows_each_lasting_name_once() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    super::listings::resume_beside_changes(&cluster);
+}
