@@ -107,10 +107,10 @@ A wrong answer.
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
-| [empty-chown](empty-chown-is-not-refused.md) | list | **not reached** | none |
-| [getcwd-beyond-2048-watches](stale-owner-and-acl.md) | list | **not reached** | none |
-| [getcwd-old-after-failover](../failover-in-a-second.md) | list | **not reached** | none |
-| [getcwd-old-path](getcwd-old-path.md) | list | **not reached** | yes |
+| [empty-chown](empty-chown-is-not-refused.md) | list | **not reached**; a part is fixed | yes |
+| [getcwd-beyond-2048-watches](getcwd-beyond-2048-watches.md) | list | no bug |  |
+| [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
+| [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
 | [library-writer-does-not-announce](sendfile-misses-writes.md) | list | **not reached** | none |
 | [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
@@ -126,9 +126,9 @@ A wrong answer.
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [sendfile-short-in-own-resize](resizing-mappers-deadlock.md) | list | **not reached** | none |
-| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached** | none |
+| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
 | [splice-gives-zeros](truncation-hangs-for-good.md) | list | **not reached** | none |
-| [stale-mode-detached](stale-mode-race.md) | list | **not reached** | none |
+| [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
 | [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
 | [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
 | [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
@@ -189,7 +189,7 @@ A crash, a hang, or a stall beyond a promise.
 | [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [link-retries-unbounded](link-misses-a-replaced-source.md) | list | **not reached** | none |
+| [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
@@ -250,10 +250,10 @@ A wrong error, or another broken promise.
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | fixed |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
-| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | none |
+| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | fixed |  |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
-| [forged-handle-detaches-mounts](../undelete.md) | list | **not reached** | none |
+| [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
@@ -264,17 +264,17 @@ A wrong error, or another broken promise.
 | [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached** | none |
 | [launch-bench-overcounts](../lenders.md) | list | **not reached** | none |
 | [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
-| [link-count-falls-to-zero](link-beside-its-own-nodes-rename.md) | list | **not reached** | none |
+| [link-count-falls-to-zero](link-count-falls-to-zero.md) | list | **not reached** | yes |
 | [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
 | [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
 | [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
 | [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
 | [marks-false-alarm](marks-false-alarm.md) | list | **given up** | none |
 | [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
-| [moved-directory-estale](moved-directory-parent.md) | list | **not reached** | none |
+| [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | none |
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
-| [opath-alias](hard-link-mappings.md) | list | **not reached** | none |
+| [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
@@ -293,7 +293,7 @@ A wrong error, or another broken promise.
 | simulator-fault-tests-failed | list | **not reached** | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
-| [sticky-bit-stale](stale-owner-and-acl.md) | list | **not reached** | none |
+| [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
 | [store-over-fresh-write-gives-eio](../twins.md) | list | **not reached** | none |
 | [stores-refused](foreign-change-drops-every-page.md) | list | **not reached** | none |
 | [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
@@ -349,9 +349,9 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 |---|---|
 | 637538e3: the judge excused a refused free `flock` | [fixed](silent-delegate-holds-free-locks.md) |
 | dc6ad6d2: the repair's test no longer drained | fixed in c693b071 |
-| 813c1adf: no test of `getcwd` across a change of leader | fixed; it is [an expected failure](getcwd-old-path.md) |
+| 813c1adf: no test of `getcwd` across a change of leader | fixed, and so is [its bug](getcwd-old-path.md) |
 | 9034213f: a test accepted `ESTALE` from a create | fixed; it is [an expected failure](create-meets-symlink.md) |
-| 2480f821: a test waits up to 60 s for `getcwd` | **not reached** |
+| 2480f821: a test waits up to 60 s for `getcwd` | fixed; it [requires the answer at once](getcwd-late-after-an-exchange.md) |
 | 0a6ecef9: 13 s in place of 5 s after a power cut | **not reached** |
 | 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
 | 3a4621ed: only the quicker of two walks is timed | **not reached** |
