@@ -243,3 +243,22 @@ fn a_new_file_is_open_by_its_own_name_though_its_directory_is_removed_in_mid_cre
         false => Ok(()),
     });
 }
+
+#[test]
+fn no_file_appears_after_the_end_of_a_program_that_was_killed_in_mid_create() {
+    let cluster = cluster!(mounts: 1);
+    let (mut rank, path) = (linked_rank(&cluster), cluster.mount(0).join("file"));
+    rank.hold_in_create(&cluster, &path);
+    signal(&rank.0, Signal::SIGKILL);
+    // The kernel keeps a plain program until the paused servers have answered.
+    let has_ended = (0..200).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        rank.0.try_wait().unwrap().is_some()
+    });
+    cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
+    eventually("the file is made", PATIENCE, || path.exists());
+    known_bug::always("killed-program-creates-later", || match has_ended {
+        true => Err("the program had ended before its file was made".into()),
+        false => Ok(()),
+    });
+}
