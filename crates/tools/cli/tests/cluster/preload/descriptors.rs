@@ -135,3 +135,23 @@ for call in shoal.shoal_stat, shoal.shoal_lstat:
     let output = program.current_dir(cluster.mount(0)).output().unwrap();
     assert_eq!(output.stdout, b"-1 EFAULT\n-1 EFAULT\n", "{output:?}");
 }
+
+#[test]
+fn they_are_left_to_the_kernel_once_their_thread_has_a_seccomp_filter() {
+    let cluster = cluster!(mounts: 1);
+    await_service(&cluster.mount(0));
+    let top = File::open(cluster.mount(0)).unwrap();
+    fs::write(cluster.mount(0).join("old"), "").unwrap();
+    let confined = thread::spawn(move || {
+        let create = || open_at(top.as_raw_fd(), c"old", CREATE, 0o644);
+        let patience = std::time::Duration::from_secs(60);
+        shoal_testkit::eventually("it has a link", patience, || create().is_some());
+        let (code, k) = (libc::BPF_RET as u16, libc::SECCOMP_RET_ALLOW);
+        let mut allow = libc::sock_filter { code, jt: 0, jf: 0, k };
+        let filter = libc::sock_fprog { len: 1, filter: &raw mut allow };
+        // SAFETY: the kernel copies the filter, which concerns only this thread.
+        let set = unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
+        assert_eq!((set, [create(), create(), create()]), (0, [None; 3]));
+    });
+    confined.join().unwrap();
+}
