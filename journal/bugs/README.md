@@ -118,6 +118,7 @@ A wrong answer.
 | [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
 | [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
+| [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
 | [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
