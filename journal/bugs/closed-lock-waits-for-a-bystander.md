@@ -6,7 +6,7 @@ Rank 2. Breaks P43. Fixed, and never released.
 
 **Cause.** [The fix for lock files](lock-file-misses-stores.md) saved the node's stores again in the background, before the lock ended.
 
-**Fix.** The `close` commits the stores. The release does so again only if the locked file itself has pages, since a mapping may then have kept the lock. In that case the lock can still end late.
+**Fix.** The `close` commits the stores. The release does so again only if the locked file itself has pages, since a mapping may then have kept the lock. In that case the lock could still end late, until [others learned to wait for it](untouched-mapping-passes-on-no-stores.md).
 
 **Test.** None of the project's own, since the bug is a matter of 250 ms. The tester's script showed it.
 

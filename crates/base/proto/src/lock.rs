@@ -227,6 +227,11 @@ pub struct FileLock {
     pub last: u64,
 }
 
+impl FileLock {
+    /// From level 5, the `pid` of a lock whose file has been closed. It ends once what it has guarded is saved.
+    pub const ENDING: u32 = u32::MAX;
+}
+
 /// Locks of different families do not see each other, as in Linux.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {

@@ -54,7 +54,9 @@ pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
 use connection::Connection;
-pub use file::{Author, Create, File, Kept, Loan, LongWrite, Manner, OpenFlags, WriteCall};
+pub use file::{
+    Author, Create, File, Kept, Loan, LockGrant, LongWrite, Manner, OpenFlags, WriteCall,
+};
 use file::{Losses, OpenFiles, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};

@@ -179,11 +179,6 @@ impl File {
         *self.latest_inode().data.versions().end()
     }
 
-    /// Whether the client holds a lock on the file, through any handle.
-    pub fn has_locks(&self) -> bool {
-        !self.latest_inode().locks.held.is_empty()
-    }
-
     /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
     pub fn own_end(&self) -> Option<u64> {
         self.present()?.own_end()

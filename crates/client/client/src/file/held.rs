@@ -73,6 +73,13 @@ pub struct Turn<'a> {
     guard: Option<OwnedMutexGuard<()>>,
 }
 
+impl Hold {
+    fn as_lock(self, (family, owner): Owner, bytes: &RangeInclusive<u64>) -> FileLock {
+        let Self { mode, pid, .. } = self;
+        FileLock { family, mode, owner, pid, first: *bytes.start(), last: *bytes.end() }
+    }
+}
+
 impl HeldLocks {
     pub fn new(connection: Arc<Connection>, file: FileId) -> Self {
         Self { connection, file, table: Mutex::default() }
@@ -159,10 +166,8 @@ impl HeldLocks {
 
 impl Table {
     fn overlapping(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = FileLock> {
-        self.holdings.iter().flat_map(move |(&(family, owner), holding)| {
-            holding.bytes.overlapping(range.clone()).map(move |(bytes, &Hold { mode, pid, .. })| {
-                FileLock { family, mode, owner, pid, first: *bytes.start(), last: *bytes.end() }
-            })
+        self.holdings.iter().flat_map(move |(owner, holding)| {
+            holding.bytes.overlapping(range.clone()).map(|(bytes, by)| by.as_lock(*owner, bytes))
         })
     }
 
@@ -216,6 +221,27 @@ impl Drop for Turn<'_> {
 impl Turn<'_> {
     pub fn overlaps(&self, range: &RangeInclusive<u64>) -> bool {
         self.with(|bytes| bytes.overlaps(range))
+    }
+
+    /// The owner's locks, if all were last taken through `handle`.
+    pub fn only_through(&self, handle: HandleId) -> Option<Vec<FileLock>> {
+        let own = |range, by: &Hold| (by.handle == handle).then(|| by.as_lock(self.owner, &range));
+        self.with(|bytes| bytes.iter().map(|(range, by)| own(range.clone(), by)).collect())
+    }
+
+    /// What would take back all that `lock` adds to the owner's locks.
+    pub fn undoing(&self, lock: FileLock) -> Vec<FileLock> {
+        let range = lock.first..=lock.last;
+        let part = |mode, bytes: &RangeInclusive<u64>| {
+            let (first, last) = (lock.first.max(*bytes.start()), lock.last.min(*bytes.end()));
+            FileLock { mode, first, last, ..lock }
+        };
+        let is_raised = |by: &Hold| (by.mode, lock.mode) == (LockMode::Shared, LockMode::Exclusive);
+        self.with(|bytes| {
+            let raised = bytes.overlapping(&range).filter(|(_, by)| is_raised(by));
+            let new = bytes.gaps(&range).map(|it| part(LockMode::Unlocked, &it));
+            raised.map(|(held, _)| part(LockMode::Shared, held)).chain(new).collect()
+        })
     }
 
     /// Pays for the most locks that giving `range` this mode can add: its own, and half of one that it

@@ -4,6 +4,8 @@
 //! next holder finds them whatever becomes of this client.
 
 mod deadlock;
+mod ending;
+mod grant;
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -15,6 +17,7 @@ use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::{Attr, Errno, FileId, Time};
 
+pub use self::grant::LockGrant;
 use super::driver::OpenInode;
 use super::handle::File;
 use super::held::{HandleId, Turn};
@@ -35,25 +38,33 @@ impl File {
     /// until the handle through which it was last taken is closed. To unlock what an eviction has
     /// taken gives `EIO`, once.
     pub async fn try_lock(&self, lock: FileLock) -> Result<(), Errno> {
+        self.try_take_lock(lock).await.map(drop)
+    }
+
+    /// As [`Self::try_lock`], for a call that may yet fail.
+    pub async fn try_take_lock(&self, lock: FileLock) -> Result<LockGrant, Errno> {
         if lock.first > lock.last {
             return Err(Errno::Invalid);
         }
         if lock.mode == LockMode::Unlocked {
-            return self.unlock(lock).await;
+            return self.unlock(lock).await.map(|()| LockGrant::new(self.bound(), Vec::new()));
         }
-        let binding = loop {
+        let (binding, undoing) = loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
             if !binding.holds_locks() {
                 *self.locked_at.lock() = binding.inode.connection().now();
             }
-            let locked = binding.lock(self.turn(&binding.inode, lock).await?, lock).await;
+            let turn = self.turn(&binding.inode, lock).await?;
+            let undoing = turn.undoing(lock);
+            let locked = binding.lock(turn, lock).await;
             self.was_refused_a_lock.fetch_or(locked == Err(Errno::WouldBlock), Relaxed);
             // One that was granted unheard has ended with its session, and has guarded nothing.
             if locked.is_ok() || !binding.has_ended() {
-                break locked.and(Ok(binding))?;
+                break locked.and(Ok((binding, undoing)))?;
             }
         };
-        let attr = self.ask_live_writers().await?;
+        let grant = LockGrant::new(binding.clone(), undoing);
+        let attr = grant.undo_on_error(self.ask_live_writers().await).await?;
         // One who takes over from an evicted holder starts from the file as it is, like one who opens it now.
         let is_whole =
             lock.family == LockFamily::Flock || lock.first == 0 && lock.last >= MAX_FILE_BYTES - 1;
@@ -61,7 +72,7 @@ impl File {
             self.learn_of_lost_writers(attr.as_ref());
         }
         // Another thread may have found no lock just before, and opened the file anew.
-        if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
+        if binding.has_ended() { Err(Errno::Io) } else { Ok(grant) }
     }
 
     /// Brings the size up to what others have written, for one who has just taken a lock. A silent writer holds
@@ -90,9 +101,18 @@ impl File {
         lock: FileLock,
         cancelled: impl Future<Output = ()>,
     ) -> Result<(), Errno> {
+        self.take_lock(lock, cancelled).await.map(drop)
+    }
+
+    /// As [`Self::lock`], for a call that may yet fail.
+    pub async fn take_lock(
+        &self,
+        lock: FileLock,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<LockGrant, Errno> {
         let mut cancelled = pin!(cancelled);
         loop {
-            match self.try_lock(lock).await {
+            match self.try_take_lock(lock).await {
                 Err(Errno::WouldBlock) => {}
                 result => return result,
             }
@@ -112,9 +132,18 @@ impl File {
         Ok(())
     }
 
-    /// A lock that stands in the way of this one.
+    /// A lock that stands in the way of this one. It waits for those that are [ending](FileLock::ENDING).
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<HeldLock>, Errno> {
-        self.conflict(lock, false).await
+        let mut found = self.conflict(lock, false).await?;
+        while found.is_some_and(|it| it.lock.pid == FileLock::ENDING) {
+            found = self.conflict(lock, true).await?;
+        }
+        Ok(found)
+    }
+
+    /// Whether this owner holds a lock on the file, through any handle.
+    pub fn has_locks_of(&self, family: LockFamily, owner: u64) -> bool {
+        self.latest_inode().locks.held.has((family, owner))
     }
 
     /// The owner may have taken its locks through any handle, and so in any session.

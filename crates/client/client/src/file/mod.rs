@@ -34,6 +34,7 @@ mod write_lock;
 
 pub use handle::{Create, File, OpenFlags};
 pub use loan::Loan;
+pub use lock::LockGrant;
 pub use long_write::LongWrite;
 pub use loss::Losses;
 pub use open::Opening;

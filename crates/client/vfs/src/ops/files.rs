@@ -174,10 +174,12 @@ impl Files {
         self.check_saved(&open);
         // The handle keeps the file among those that a `syncfs` waits for, and its locks end only after this.
         let mut published = Box::pin(open.file().publish(Instant::now())).await;
-        // A mapping may have kept them long after the last `close`.
-        if open.file().holds_lock() && open.inode().has_pages() {
-            published = published.and(Box::pin(self.sb.paged.publish_stores()).await);
-            open.file().commit_guarded_files().await;
+        // A mapping may have kept them after the last `close`, and only a fetch would have told of it. Below
+        // level 5 nobody waits for a lock that ends late.
+        let may_end_late = self.sb.client.map().has_level(Level::FIVE) || open.inode().has_pages();
+        if may_end_late && open.file().holds_lock() {
+            let stores = self.sb.paged.publish_stores();
+            published = published.and(Box::pin(open.file().save_before_locks_end(stores)).await);
         }
         flushed.and(published).and(open.drop_lost_pages().await)
     }

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_client::LockGrant;
 use shoal_proto::Errno;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use tokio::time::timeout;
@@ -51,23 +52,33 @@ impl Locks {
         interrupted: Option<impl Future<Output = ()>>,
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
-        if lock.mode != LockMode::Exclusive && open.file().has_locks() {
-            Box::pin(self.sb.paged.publish_stores()).await?;
+        let named = || FileLock { owner: owner(&open, lock), ..lock };
+        if lock.mode != LockMode::Exclusive {
+            publish_if_holder(&self.sb, &open, named()).await?;
         }
         self.await_closed_locks(&open).await;
-        let is_unlock = lock.mode == LockMode::Unlocked;
-        let outcome = match is_unlock {
-            true => open.file().try_lock(FileLock { owner: owner(&open, lock), ..lock }).await,
-            false => {
-                self.fence.unless_fenced(thread, self.take(thread, &open, lock, interrupted)).await
-            }
+        let outcome = match lock.mode {
+            LockMode::Unlocked => open.file().try_lock(named()).await,
+            _ => self.take_and_refresh(thread, &open, lock, interrupted).await,
         };
         record(&self.sb, &open);
-        if is_unlock || outcome.is_err() {
-            return outcome;
-        }
-        open.inode().refresh(thread).await?;
-        Box::pin(self.sb.paged.refresh_others(thread, open.file().id())).await
+        outcome
+    }
+
+    async fn take_and_refresh(
+        &self,
+        thread: u32,
+        open: &OpenFile,
+        lock: FileLock,
+        interrupted: Option<impl Future<Output = ()>>,
+    ) -> Result<(), Errno> {
+        let take = self.take(thread, open, lock, interrupted);
+        let grant = self.fence.unless_fenced(thread, take).await?;
+        let refresh = async {
+            open.inode().refresh(thread).await?;
+            self.sb.paged.refresh_others(thread, open.file().id()).await
+        };
+        grant.undo_on_error(Box::pin(refresh).await).await
     }
 
     async fn take(
@@ -76,7 +87,7 @@ impl Locks {
         open: &OpenFile,
         mut lock: FileLock,
         interrupted: Option<impl Future<Output = ()>>,
-    ) -> Result<(), Errno> {
+    ) -> Result<LockGrant, Errno> {
         open.note_locker(lock.pid);
         if lock.family == LockFamily::Flock {
             (lock.owner, lock.pid) = (open.handle().0, 0);
@@ -90,10 +101,10 @@ impl Locks {
             }
         }
         match interrupted {
-            Some(interrupted) => open.file().lock(lock, interrupted).await,
-            None => match open.file().try_lock(lock).await {
+            Some(interrupted) => open.file().take_lock(lock, interrupted).await,
+            None => match open.file().try_take_lock(lock).await {
                 Err(Errno::WouldBlock) if conflict(open, lock).await?.is_none() => {
-                    open.file().try_lock(lock).await
+                    open.file().try_take_lock(lock).await
                 }
                 result => result,
             },
@@ -117,14 +128,19 @@ pub(super) async fn end_all_of(
 ) -> Result<(), Errno> {
     let (family, mode) = (LockFamily::Fcntl, LockMode::Unlocked);
     let all = FileLock { family, mode, owner: process, pid: 0, first: 0, last: LOCK_END };
-    let published = match open.file().has_locks() {
-        true => Box::pin(sb.paged.publish_stores()).await,
-        false => Ok(()),
-    };
+    let published = publish_if_holder(sb, open, all).await;
     let owner = open.lock_owners().remove(&process).unwrap_or(process);
     let unlocked = open.file().try_lock(FileLock { owner, ..all }).await;
     record(sb, open);
     unlocked.and(published)
+}
+
+/// Before a call that may end or weaken the locks of this handle, and of the owner of `lock`.
+async fn publish_if_holder(sb: &Superblock, open: &OpenFile, lock: FileLock) -> Result<(), Errno> {
+    match open.file().holds_lock() || open.file().has_locks_of(lock.family, lock.owner) {
+        true => Box::pin(sb.paged.publish_stores()).await,
+        false => Ok(()),
+    }
 }
 
 /// The name under which the owner of `lock` has its locks, or would get them without a hint.

@@ -6,6 +6,7 @@ mod coherence;
 mod crossings;
 mod eviction;
 mod holes;
+mod lock_ends;
 mod locks;
 mod long_reads;
 mod mappings;
