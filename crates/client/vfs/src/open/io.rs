@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_client::{Manner, WriteCall};
 use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Access, Errno};
 use tokio::time::{Instant, sleep};
 
@@ -43,7 +44,7 @@ impl OpenFile {
             inode.cached.with(|cached| cached.pages.void());
             twin.flush(range.clone()).await?;
         }
-        let bytes = inode.refetches.fetch(&self.file, offset, len).await?;
+        let bytes = self.read_to_kernels_end(offset, len).await?;
         if bytes.len() < len {
             inode.cached.with(|cached| cached.shorten(offset + bytes.len() as u64));
         }
@@ -55,6 +56,27 @@ impl OpenFile {
             });
         }
         Ok(bytes)
+    }
+
+    /// The kernel fills a short answer up with zeros, and takes it for the file's end only if nothing else has
+    /// happened to the inode meanwhile. So an answer is short only once the kernel's size is no larger. A truncation
+    /// may keep it from that while it waits for these pages, so then the fetch fails, and the kernel makes another.
+    async fn read_to_kernels_end(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let mut deadline = None;
+        loop {
+            let bytes = self.inode.refetches.fetch(&self.file, offset, len).await?;
+            let end = offset + bytes.len() as u64;
+            // Without a twin this may be a page fault, whose only error is `SIGBUS`.
+            let may_show_zeros = bytes.len() < len && self.inode.twin().is_some();
+            if !may_show_zeros || !Box::pin(self.inode.kernel_exceeds(end)).await {
+                return Ok(bytes);
+            }
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEASE);
+            if deadline <= Instant::now() {
+                return Err(Errno::Interrupted);
+            }
+            Box::pin(self.inode.await_latest_size(deadline)).await?;
+        }
     }
 
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.

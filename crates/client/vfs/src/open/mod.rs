@@ -251,8 +251,13 @@ impl OpenInode {
         self.opens.oldest(usize::MAX, |it| it.mappable_since.is_some())
     }
 
+    /// One that can still read, if there is any.
     pub fn newest_mappable(&self) -> Option<Arc<OpenFile>> {
-        self.opens.newest(|it| it.mappable_since.is_some())
+        let newest = self.opens.newest(|it| it.mappable_since.is_some())?;
+        if !newest.file.is_lost() {
+            return Some(newest);
+        }
+        self.mappable_for_writing().into_iter().rfind(|it| !it.file.is_lost()).or(Some(newest))
     }
 
     pub fn oldest_openers(&self) -> Vec<u32> {

@@ -15,7 +15,7 @@ use shoal_client::{Acknowledger, Client, File};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, Caller, Errno, FileId};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::OpenInode;
 use super::size::Probe;
@@ -131,6 +131,20 @@ impl OpenInode {
                 && self.observe_size().await == Some(size)
     }
 
+    pub(super) async fn kernel_exceeds(&self, end: u64) -> bool {
+        self.cached.with(|it| *it.sizes().end()) > Some(end)
+            && self.observe_size().await > Some(end)
+    }
+
+    /// For a fetch. Brings the file's data up to the latest size, and the kernel too if it takes that in time.
+    pub(super) async fn await_latest_size(self: &Arc<Self>, by: Instant) -> Result<(), Errno> {
+        let attr = self.committed().await?;
+        self.client.own_since(&attr).await;
+        let _is_looked_at_again = timeout_at(by, self.await_size(attr.size)).await;
+        sleep(LOOK_PAUSE).await;
+        Ok(())
+    }
+
     pub async fn observe_size(&self) -> Option<u64> {
         self.probe(0).await?.observe(&self.cached)
     }
@@ -174,7 +188,8 @@ impl OpenInode {
         self.probe(0).await.into_iter().for_each(|it| it.inode.send_write_barrier());
     }
 
-    /// Makes a `truncation` to `size`, and returns once the twin and other mounts' pages show it.
+    /// Makes a `truncation` to `size`, and returns once the twin and other mounts' pages show it. A mapping holder's
+    /// result also shows the changes that have come meanwhile.
     pub async fn truncate(
         &self,
         called: Instant,
@@ -188,13 +203,13 @@ impl OpenInode {
         let before = self.caught_up.load(SeqCst);
         let announce = Box::pin(self.client.announce(self.file, attr.version, called));
         let outcome = self.resizer.while_frozen(announce).await;
-        let latest_foreign = async || match self.committed().await {
-            Ok(attr) => self.client.own_since(&attr).await,
-            Err(_) => u64::MAX,
-        };
-        // The reply will undo the size of a later change that this mount has caught up with, or is about to.
-        if self.hold.initialized() && latest_foreign().await > attr.version {
-            self.caught_up.store(before.min(attr.version).saturating_sub(1), SeqCst);
+        if self.hold.initialized() {
+            let latest = self.committed().await;
+            if !latest.as_ref().is_ok_and(|it| it.version <= attr.version) {
+                // The kernel takes the reply's size, whatever this mount has caught up with by then.
+                self.caught_up.store(before.min(attr.version).saturating_sub(1), SeqCst);
+                return outcome.and(Ok(latest.unwrap_or(attr)));
+            }
         }
         outcome.and(Ok(attr))
     }
@@ -225,8 +240,8 @@ impl OpenInode {
 
     /// Catches up from version `known` with `attr`, and returns once that may be acknowledged.
     ///
-    /// Only the twin's pages take stores, so only the twin must be done by then. The inode's own size may follow
-    /// later, one `turn` at a time. The kernel refuses it during calls that may be waiting for the writer's mount.
+    /// Only the twin's pages take stores, so only the twin must be done by then. The inode's own size may shrink
+    /// later, one `turn` at a time. The kernel refuses that during calls that may be waiting for the writer's mount.
     async fn follow_change(
         self: Arc<Self>,
         turn: &Arc<Mutex<()>>,
@@ -250,13 +265,18 @@ impl OpenInode {
             () = self.resizer.frozen() => {}
             () = sleep(LEASE) => {}
         }
-        self.drop_older_pages(&attr).await
+        self.drop_older_pages(&attr).await?;
+        if self.has_own_pages() {
+            self.show_size(self.committed().await?.size).await?;
+        }
+        Ok(())
     }
 
-    /// Whether a writable descriptor has lost only a lock. It can fetch no page, so without its pages its
-    /// next store would kill it before `msync` could tell it why.
+    /// Whether a writable descriptor has lost only a lock, and no sound one is there to patch its pages. It can fetch
+    /// none, so after a drop its next store would kill it before `msync` could tell it why.
     fn has_lost_lock(&self) -> bool {
-        self.mappable_for_writing().iter().any(|it| it.file.is_lost() && !it.file.has_lost_writes())
+        let all = self.mappable_for_writing();
+        all.iter().all(|it| it.file.is_lost()) && all.iter().any(|it| !it.file.has_lost_writes())
     }
 
     /// As [`Self::correct_size`], for a fetch. The kernel takes the size before it waits for pages, so this

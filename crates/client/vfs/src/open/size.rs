@@ -44,8 +44,13 @@ impl Probe {
 
     /// The kernel holds the size `held`, and is to ask for another.
     async fn ask(self, held: u64, _resizing: OwnedMutexGuard<()>) -> Option<()> {
+        let sent = self.inode.probe_size().await?;
+        // It has discarded the reply. A drop would wait for a fetch that may be waiting for the next try.
+        if sent < held && self.size()? == held {
+            return Some(());
+        }
         // The kernel has put zeros after each of the two ends, which would pass for the file's.
-        let tail = held.min(self.inode.probe_size().await?)..WHOLE_FILE.end;
+        let tail = held.min(sent)..WHOLE_FILE.end;
         self.kernel.invalidate_pages(self.ino, tail).await.ok()
     }
 }

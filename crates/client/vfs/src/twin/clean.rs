@@ -262,12 +262,13 @@ impl DirtyPages {
             };
             let restore =
                 |at: usize| if self.is_patched(start + at) { clean_page[at] } else { ours[at] };
-            let (ours, padded) = (&Vec::from_iter((0..ours.len()).map(restore)), padded(theirs));
+            let (page, padded) = (ours, padded(theirs));
+            let ours = &Vec::from_iter((0..page.len()).map(restore));
             let bytes =
                 || ours.iter().zip(&padded).zip(&clean_page).map(|((a, b), c)| (*a, *b, *c));
             // A store beyond the end would undo a cut.
             let is_cut_off = bytes().skip(theirs.len()).any(|(ours, _, old)| ours != old);
-            if is_cut_off || (is_shared && is_unclear(ours, &padded, &clean_page)) {
+            if is_cut_off || (is_shared && is_unclear(page, ours, &padded, &clean_page)) {
                 return Err(Errno::Io);
             }
             let newer = |(ours, theirs, old)| if ours == old { theirs } else { ours };
@@ -301,10 +302,11 @@ pub fn foreign_changes(clean_page: &[u8], theirs: &Span) -> Vec<Range<u64>> {
 /// A store may leave a byte as it was, and is then not seen. Tells whether one may have met a byte that
 /// another client has changed, so that to keep that byte would undo a part of the store.
 /// A page with no change tells nothing: it may be written back between a store's fault and the store.
-fn is_unclear(ours: &[u8], theirs: &[u8], clean_page: &[u8]) -> bool {
+/// `ours` is the `page` without our patches. To keep a byte that the page has been given undoes nothing.
+fn is_unclear(page: &[u8], ours: &[u8], theirs: &[u8], clean_page: &[u8]) -> bool {
     let is_stored = |at: usize| ours[at] != clean_page[at];
     let is_changed = |at: usize| theirs[at] != clean_page[at];
-    let is_kept = |at: usize| is_changed(at) && !is_stored(at);
+    let is_kept = |at: usize| is_changed(at) && !is_stored(at) && page[at] != theirs[at];
     let is_stored_beside =
         |at: usize| (at - at % WORD_BYTES..ours.len()).take(WORD_BYTES).any(is_stored);
     let any = |test: &dyn Fn(usize) -> bool| (0..ours.len()).any(test);

@@ -18,6 +18,8 @@ pub mod programs;
 mod queue;
 mod quotas;
 pub mod readers;
+mod shared_pages;
+mod splices;
 mod stopping;
 pub mod suites;
 mod turns;

@@ -1,0 +1,229 @@
+//! All mappings of a file on one node share their pages, and neither a load nor a store asks the daemon.
+
+use std::fs;
+use std::io::Read;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::process::{Command, Stdio};
+use std::thread;
+
+use memmap2::Advice;
+use shoal_testkit::{cluster, known_bug, open};
+
+use super::eviction::with_eviction;
+use super::mappings::map;
+use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
+
+fn load(byte: &u8) -> u8 {
+    // SAFETY: it is a reference.
+    unsafe { std::ptr::read_volatile(byte) }
+}
+
+#[test]
+fn a_mapping_shows_other_mounts_writes_beside_a_descriptor_that_has_lost_its_lock() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let (bystander, holder) = (open(&here), open(&here));
+        holder.lock().unwrap();
+        await_eviction();
+        let (mapping, writer) = (map(&bystander), open(&there));
+        assert_eq!(load(&mapping[0]), b'o');
+        for round in 0..10 {
+            writer.write_all_at(&[round], 0).unwrap();
+            assert_eq!(load(&mapping[0]), round);
+        }
+    });
+}
+
+#[test]
+fn a_bystanders_store_is_kept_beside_a_descriptor_that_has_lost_its_lock() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let mut holder = Command::new("sh");
+        holder.args(["-c", "exec 3<>file; flock 3; echo; read end"]).current_dir(cluster.mount(0));
+        let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        await_eviction();
+        let store = || {
+            let mut mapping = map(&open(&here));
+            mapping[0] = b'N';
+            mapping.flush().map_err(|error| format!("msync gives {error}"))
+        };
+        fs::write(cluster.mount(0).join("unfenced"), "!").unwrap();
+        known_bug::always("innocent-stores-fail", store);
+        holder.wait().unwrap();
+    });
+}
+
+#[test]
+fn a_store_is_kept_beside_an_idle_descriptor_whose_file_was_mapped_before_an_eviction() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let idle = open(&here);
+        assert_eq!(map(&idle)[0], b'o');
+        await_eviction();
+        let mut mapping = map(&open(&here));
+        mapping[0] = b'N';
+        known_bug::always("idle-descriptor-fails-later-mappings", || {
+            mapping.flush().map_err(|error| format!("msync gives {error}"))
+        });
+    });
+}
+
+#[test]
+fn a_holder_that_has_lost_its_lock_can_touch_a_page_for_the_first_time() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let holder = open(&here);
+        holder.lock().unwrap();
+        let mapping = map(&holder);
+        await_eviction();
+        // As a load does, but with an error in place of the signal.
+        known_bug::always("evicted-mapping-sigbus", || {
+            mapping.advise(Advice::PopulateRead).map_err(|error| format!("the fault gives {error}"))
+        });
+    });
+}
+
+#[test]
+fn loads_that_have_seen_the_start_of_another_mounts_write_see_its_end() {
+    const LEN: usize = 64 * PAGE;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&there, vec![0; LEN]).unwrap();
+        let (mapping, writer) = (map(&open(&here)), open(&there));
+        assert!(mapping.iter().all(|it| *it == 0));
+        // Each write takes thousands of patches.
+        let is_torn = |round: &u8| {
+            let bytes = u128::from(*round).to_le_bytes().repeat(LEN / 16);
+            thread::scope(|threads| {
+                let write = threads.spawn(|| writer.write_all_at(&bytes, 0).unwrap());
+                while load(&mapping[0]) != *round && !write.is_finished() {}
+                load(&mapping[LEN - 16]) != *round
+            })
+        };
+        known_bug::always("mapped-load-is-torn", || match (1..=u8::MAX).find(is_torn) {
+            Some(round) => Err(format!("write {round} showed in part")),
+            None => Ok(()),
+        });
+    });
+}
+
+#[test]
+fn sync_file_range_writes_a_mappings_stores_back() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&there, [0; PAGE]).unwrap();
+        let file = open(&here);
+        let mut mapping = map(&file);
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let is_missed = |round: &u8| {
+            mapping[0] = *round;
+            // SAFETY: the call takes no memory.
+            assert_eq!(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) }, 0);
+            fs::read(&there).unwrap()[0] != *round
+        };
+        // The kernel may write a store back by itself.
+        let missed = (1..=u8::MAX).find(is_missed);
+        known_bug::always("sync-file-range-skips-mappings", || {
+            missed.map_or(Ok(()), |round| Err(format!("store {round} stayed in its page")))
+        });
+    });
+}
+
+/// Another mount raises each of the first numbers of a page, `count` in all. As soon as a load shows the first, a
+/// store changes one of its bytes.
+fn store_over_writes(count: usize, rounds: usize) -> Result<(), String> {
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], mut outcome) = (on_both(&cluster, "file"), Ok(()));
+    with_own_descriptors(|| {
+        fs::write(&there, [0; PAGE]).unwrap();
+        let (mut mapping, writer) = (map(&open(&here)), open(&there));
+        assert_eq!(mapping[0], 0);
+        outcome = (1..=100_u8).cycle().take(rounds).enumerate().try_for_each(|(round, byte)| {
+            let mut bytes = [[byte; 8], [0; 8]].concat().repeat(count);
+            let synced = thread::scope(|threads| {
+                let write = threads.spawn(|| writer.write_all_at(&bytes, 0).unwrap());
+                while load(&mapping[7]) != byte && !write.is_finished() {}
+                mapping[7] = !byte;
+                mapping.flush()
+            });
+            synced.map_err(|error| format!("msync gives {error} in round {round}"))?;
+            bytes[7] = !byte;
+            assert!(fs::read(&there).unwrap().starts_with(&bytes), "round {round}");
+            Ok(())
+        });
+    });
+    outcome
+}
+
+#[test]
+fn a_store_over_a_number_is_kept_though_another_mounts_write_of_it_has_not_returned() {
+    if can_map_shared() {
+        store_over_writes(1, 300).unwrap();
+    }
+}
+
+#[test]
+fn a_store_is_kept_in_a_page_that_has_only_a_part_of_another_mounts_write() {
+    if can_map_shared() {
+        known_bug::always("store-over-fresh-write-gives-eio", || {
+            store_over_writes(PAGE / 16, 5000)
+        });
+    }
+}
+
+#[test]
+fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_gone() {
+    /// More than the daemon keeps copies of.
+    const PAGES: u32 = 34_000;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], input) = (on_both(&cluster, "file"), cluster.mount(0).join("input"));
+    with_own_descriptors(|| {
+        let pages = Vec::from_iter((0..PAGES).map(|it| it.to_le_bytes().repeat(PAGE / 4)));
+        fs::write(&input, pages.concat()).and_then(|()| fs::write(&there, [7; PAGE])).unwrap();
+        let (mut mapping, writer) = (map(&open(&here)), open(&there));
+        // Or the kernel could give the page up, and fetch it again.
+        mapping.lock().unwrap();
+        let store = |round| {
+            let input = map(&open(&input));
+            input.advise(Advice::PopulateRead).unwrap();
+            mapping[0] = round;
+            writer.write_all_at(&[round], 100).unwrap();
+            mapping.flush().map_err(|error| format!("msync gives {error}"))
+        };
+        // A write-back that comes between the store and the write leaves a new copy.
+        known_bug::always("stores-refused", || (0..4).try_for_each(store));
+    });
+}
