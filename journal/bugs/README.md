@@ -114,8 +114,8 @@ A wrong answer.
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
 | [library-writer-does-not-announce](sendfile-misses-writes.md) | list | **not reached** | none |
 | [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
-| [mapped-load-is-torn](../twins.md) | list | **not reached** | none |
-| [mapped-load-sees-torn-write](first-store-is-patched-over.md) | list | **not reached** | none |
+| [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
+| [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
 | [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
@@ -123,14 +123,14 @@ A wrong answer.
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
 | [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
-| [sendfile-bytes-past-the-end](first-sendfile-gives-zeros.md) | list | **not reached** | none |
+| [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
-| [sendfile-short-in-own-resize](resizing-mappers-deadlock.md) | list | **not reached** | none |
+| [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
-| [splice-gives-zeros](truncation-hangs-for-good.md) | list | **not reached** | none |
+| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
 | [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
-| [stale-pages-beside-evicted-holder](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
 | [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
 | [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
@@ -172,6 +172,7 @@ A wrong answer.
 | [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
 | [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |  |
+| [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |  |
 
 ### Rank 3
 
@@ -186,7 +187,7 @@ A crash, a hang, or a stall beyond a promise.
 | [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
 | [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
-| [evicted-mapping-sigbus](evicted-mapping-gives-sigbus.md) | list | **not reached** | none |
+| [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
 | [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
@@ -239,6 +240,7 @@ A crash, a hang, or a stall beyond a promise.
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
 | [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |
 | [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |
+| [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | new | fixed; its page names two waits that are left |  |
 
 ### Rank 4
 
@@ -258,7 +260,7 @@ A wrong error, or another broken promise.
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
-| [innocent-stores-fail](fenced-process-maps.md) | list | **not reached** | none |
+| [innocent-stores-fail](innocent-stores-fail.md) | list | **given up** | yes |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](../undelete.md) | list | **not reached** | none |
 | [late-quota](open-files-share-their-room.md) | list | **not reached** | none |
@@ -295,9 +297,9 @@ A wrong error, or another broken promise.
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
-| [store-over-fresh-write-gives-eio](../twins.md) | list | **not reached** | none |
-| [stores-refused](foreign-change-drops-every-page.md) | list | **not reached** | none |
-| [sync-file-range-skips-mappings](../twins.md) | list | **not reached** | none |
+| [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | list | **given up**; a part is fixed | yes |
+| [stores-refused](stores-refused.md) | list | **not reached** | yes |
+| [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | list | **given up** | yes |
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
@@ -341,6 +343,7 @@ A wrong error, or another broken promise.
 | [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |  |
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
+| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
 
 ### Weak tests
 
