@@ -1,5 +1,7 @@
 //! A sync that succeeds has saved all that it covers, and a lock's holder reads all that was written under it.
 
+mod refused;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use crate::eviction::{FLOCK, open, pause, take_flock, tell};
 use crate::patience::committed_size;
 use crate::slips::restart;
 use crate::user::User;
+use crate::world::Millis;
 
 async fn open_to_read(client: &Client) -> File {
     client.paths(&Caller::root()).open("/file", OpenFlags::READ).await.unwrap()
@@ -142,21 +145,69 @@ fn a_successors_sync_tells_of_no_writer_that_was_dead_before_its_open() {
     }
 }
 
+/// What a first write and a sync through `ours` give, if the writer writes, and has then been dead for so long.
+fn sync_after_a_death(
+    cluster: &mut Cluster,
+    (writer, other): (&User, &User),
+    ours: Rc<File>,
+    dead_for: Millis,
+) -> [Result<(), Errno>; 2] {
+    let _theirs = write(cluster, writer);
+    cluster.world.set_paused(writer.host, true);
+    cluster.world.run_for(dead_for);
+    write_and_sync_twice(cluster, other, ours)
+}
+
+fn write_and_sync_twice(
+    cluster: &mut Cluster,
+    user: &User,
+    file: Rc<File>,
+) -> [Result<(), Errno>; 2] {
+    let ours = file.clone();
+    let written = user.begin(async move |_| ours.write(9, b"y").await.unwrap());
+    assert!(cluster.world.run_until(60_000, || !written.is_empty()));
+    sync_twice(cluster, user, file)
+}
+
 #[test]
-fn a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_much_later() {
+fn a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_later() {
+    for (can_read, awake_for, dead_for) in
+        [(false, 5000, 45_000), (true, 5000, 45_000), (false, 0, 0), (true, 0, 0)]
+    {
+        tell(|cluster, writer, other| {
+            let _open = write(cluster, writer);
+            let ours = beside_a_paused_writer(cluster, (writer, other), async move |client| {
+                if can_read { open(client, "/file").await } else { open_to_write(client).await }
+            });
+            cluster.world.run_for(awake_for);
+            let synced = sync_after_a_death(cluster, (writer, other), ours, dead_for);
+            assert_eq!(synced, [Err(Errno::Io), Ok(())]);
+        });
+    }
+}
+
+#[test]
+fn a_write_only_open_tells_a_live_writer_from_a_dead_one_and_has_neither_commit() {
     tell(|cluster, writer, other| {
-        let ours = beside_a_paused_writer(cluster, (writer, other), open_to_write);
-        cluster.world.run_for(5000);
+        let _open = write(cluster, writer);
+        let ours = other.run(cluster, async |client| {
+            let file = open_to_write(client).await;
+            assert_eq!(committed_size(client, file.id()).await, 0);
+            file
+        });
+        assert_eq!(sync_after_a_death(cluster, (writer, other), ours, 0), [Err(Errno::Io), Ok(())]);
+    });
+}
+
+#[test]
+fn a_failover_does_not_make_a_successors_sync_tell_of_its_predecessor() {
+    tell(|cluster, writer, other| {
         let _theirs = write(cluster, writer);
         cluster.world.set_paused(writer.host, true);
-        cluster.world.run_for(45_000);
-        let synced = other.run(cluster, async move |_| {
-            ours.write(9, b"y").await.unwrap();
-            ours.sync().await
-        });
-        shoal_testkit::known_bug::always("pause-at-the-open-hides-a-later-death", || {
-            synced.map_or(Ok(()), |()| Err("the sync has succeeded".into()))
-        });
+        let ours = other.run(cluster, open_to_write);
+        cluster.world.run_for(2000);
+        restart_metadata_servers(cluster);
+        assert_eq!(write_and_sync_twice(cluster, other, ours), [Ok(()); 2]);
     });
 }
 

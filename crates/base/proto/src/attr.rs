@@ -86,6 +86,9 @@ pub struct Attr {
     /// From level 5 on, once a project keeps deleted files. This directory has had another parent.
     #[serde(skip)]
     pub has_moved: bool,
+    /// From level 5 on. A session has dropped writes to this file, and no call has reported a loss since.
+    #[serde(skip)]
+    pub has_untold_loss: bool,
 }
 
 crate::optional_fields!(Attr {
@@ -97,10 +100,11 @@ crate::optional_fields!(Attr {
     salvages,
     has_fixed_width,
     lost_writers,
-    has_moved
+    has_moved,
+    has_untold_loss
 });
 
-/// The sessions that have ended with a write lock on a file, and so perhaps with writes that were never committed.
+/// The sessions that have dropped writes to a file, or have ended with a write lock on it and so may have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWriters {
     pub count: u64,
@@ -147,6 +151,7 @@ impl Attr {
             salvages: 0,
             lost_writers: None,
             has_moved: false,
+            has_untold_loss: false,
         }
     }
 

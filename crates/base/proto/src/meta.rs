@@ -15,7 +15,7 @@ pub use self::answer::{
 };
 pub use self::change::{Change, Expiry, NewNode, RenameMode, Rewrite, SetAttr, SetTime, XattrMode};
 pub use self::commit::{Commit, CommitMode, LastWrite};
-pub use self::query::{Intent, Query};
+pub use self::query::{Intent, LossReport, Query};
 use crate::lock::{Grant, Recall, Release, Releases, UseMode};
 use crate::{Caller, Capability, Errno, Kind, RequestSeq, SessionId, Slot, Stripes};
 
@@ -155,7 +155,7 @@ impl Body {
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } | Query::Room { .. } => "write",
-                Query::Flush { .. } | Query::IsSilent(_) => "flush",
+                Query::Flush { .. } | Query::IsSilent(_) | Query::ReportLoss { .. } => "flush",
                 Query::BeginUse { .. } | Query::EndUse { .. } => "use",
                 Query::CaughtUp { .. }
                 | Query::Acknowledge { .. }
@@ -172,6 +172,7 @@ impl Body {
                 Query::Renew { .. }
                 | Query::Hold { .. }
                 | Query::AwaitEnd(_)
+                | Query::AwaitEvictions(_)
                 | Query::KeepLocks
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",

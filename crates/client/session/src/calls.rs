@@ -40,8 +40,8 @@ pub struct Call {
     pub flow: Flow,
     pub is_create: bool,
     pub may_share: bool,
-    /// Its shard keeps the answer back until a file lock is free.
-    awaits_unlock: bool,
+    /// Its shard keeps the answer back until a file lock is free, or a writer is evicted.
+    is_kept_back: bool,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -140,7 +140,10 @@ impl Calls {
         let class = self.class_of(&new_call.ask);
         let is_create = matches!(&new_call.ask,
             Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
-        let awaits_unlock = matches!(new_call.ask, Ask::Query(Query::TestLock { wait: true, .. }));
+        let is_kept_back = matches!(
+            new_call.ask,
+            Ask::Query(Query::TestLock { wait: true, .. } | Query::AwaitEvictions(_))
+        );
         let expiry = Expiry::of(&new_call.ask);
         let job = match &new_call.ask {
             Ask::Query(query) if query.is_background() => JobId::BACKGROUND,
@@ -171,7 +174,7 @@ impl Calls {
             flow,
             is_create,
             may_share: request.may_share(),
-            awaits_unlock,
+            is_kept_back,
             first_sent: now,
             via: None,
             due: now,
@@ -244,7 +247,7 @@ impl Calls {
 
     /// When the oldest call was sent that a shard should answer at once.
     pub fn waiting_since(&self) -> Option<Time> {
-        self.open.values().find(|call| !call.awaits_unlock).map(|call| call.first_sent)
+        self.open.values().find(|call| !call.is_kept_back).map(|call| call.first_sent)
     }
 
     pub fn next_due(&self) -> Option<Time> {

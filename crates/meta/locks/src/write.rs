@@ -55,6 +55,8 @@ pub enum Obstacle {
     Holder(FileId, SessionId),
     Earlier(DemandId),
     Barrier(FileId),
+    /// It has been probed, and has neither spoken, nor fallen silent, nor ended.
+    Unheard(SessionId),
 }
 
 /// What the table wants done.
@@ -107,7 +109,7 @@ impl WriteLocks {
     }
 
     /// Takes in a file's registered writers. Each may hold anything until it says otherwise, which
-    /// is true of a creator, and all that a new leader can know. A [`Self::clear`] must follow.
+    /// is true of a creator, and all that a new leader can know. [`Self::clear`] or [`Self::holders`] must follow.
     pub fn load(&mut self, file: FileId, writers: &[SessionId]) {
         let locks = FileLocks::inherited(writers);
         self.ranges += locks.ranges();
@@ -146,13 +148,19 @@ impl WriteLocks {
         let (holding, idle) =
             ended.iter().copied().partition(|(file, session)| self.files[file].is_holder(*session));
         ended.iter().for_each(|(file, session)| self.remove_writer(*file, *session));
-        self.recalls.forget(has_ended);
+        let forgotten = self.recalls.forget(has_ended);
+        self.effects.cleared.extend(forgotten.into_iter().map(Obstacle::Unheard));
         EndedWriters { holding, idle }
     }
 
     /// Whether a session other than this one holds any of the file. `None` if it is not loaded.
     pub fn is_held_by_another(&self, file: FileId, session: SessionId) -> Option<bool> {
         Some(self.files.get(&file)?.holders(&WHOLE_FILE).any(|holder| holder != session))
+    }
+
+    /// Those of a file that has been loaded.
+    pub fn holders(&mut self, file: FileId) -> BTreeSet<SessionId> {
+        self.change(file, |locks| locks.holders(&WHOLE_FILE).collect())
     }
 
     /// Recalls what stands in a demand's way. Once nothing does, returns the holders that it has
@@ -267,6 +275,9 @@ impl WriteLocks {
 
     /// To be called for every message of a session.
     pub fn hear(&mut self, session: SessionId) {
+        if self.recalls.is_probed(session) {
+            self.effects.cleared.push(Obstacle::Unheard(session));
+        }
         self.recalls.hear(session);
     }
 
@@ -278,6 +289,20 @@ impl WriteLocks {
 
     pub fn is_silent(&self, session: SessionId) -> bool {
         self.recalls.is_silent(session)
+    }
+
+    /// Whether it was asked for anything by `then`, and has not spoken since.
+    pub fn is_unheard_since(&self, session: SessionId, then: Time) -> bool {
+        self.recalls.is_unheard_since(session, then)
+    }
+
+    pub fn is_probed(&self, session: SessionId) -> bool {
+        self.recalls.is_probed(session)
+    }
+
+    /// Whether it has let a deadline pass, under any leader, and has not spoken since.
+    pub fn has_strikes(&self, session: SessionId) -> bool {
+        self.recalls.has_strikes(session)
     }
 
     /// The holders that have left recalls unanswered for the eviction timeout.
@@ -293,7 +318,8 @@ impl WriteLocks {
             if self.recalls.is_silent(session) {
                 let passed =
                     self.recalls.files(session).map(|file| Obstacle::Holder(file, session));
-                self.effects.cleared.extend(passed);
+                let probed = self.recalls.is_probed(session).then_some(Obstacle::Unheard(session));
+                self.effects.cleared.extend(passed.chain(probed));
             }
         }
         self.effects.strikes = std::mem::take(&mut self.recalls.unlogged);

@@ -245,7 +245,11 @@ impl Writer<'_> {
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
-            Record::LoseWriters(writers) => writers.into_iter().for_each(|it| self.lose_writer(it)),
+            Record::LoseWriters(writers) => {
+                writers.into_iter().for_each(|it| self.lose_writer(it, false))
+            }
+            Record::DropWrites(writer) => self.lose_writer(writer, true),
+            Record::TellLoss(file) => self.tell_loss(file),
             Record::Quotas(round) => self.shard.ledger.heed(self.store, round),
             Record::Graces(all) => all.into_iter().for_each(|(account, graces)| {
                 crate::policies::set_graces(self.store, account, graces)

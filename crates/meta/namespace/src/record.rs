@@ -100,6 +100,10 @@ pub enum Record {
         skipped: u64,
         last_serial: u64,
     },
+    /// From level 5 on. As `LoseWriters`, for a session that lives. The loss is untold until a `TellLoss`.
+    DropWrites(Registration),
+    /// From level 5 on.
+    TellLoss(FileId),
 }
 
 /// How the log and the table store that no reader is missing who opened a file below level 3.

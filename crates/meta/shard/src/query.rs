@@ -50,6 +50,8 @@ pub struct Reader {
     pub registered_at: Option<u64>,
     /// The same for the record that renews its file's access time.
     pub renewed_at: Option<u64>,
+    /// Since when it has waited for a word from other writers.
+    pub listens_since: Option<Time>,
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
@@ -126,6 +128,7 @@ impl Turn<'_, '_> {
             holdings: Holdings::default(),
             registered_at: None,
             renewed_at: None,
+            listens_since: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
             alert: None,
@@ -254,8 +257,12 @@ impl Turn<'_, '_> {
             Query::Flush { ref capability, ref bytes } => {
                 Answer::Node(self.flushed(id, reader, capability, within_file(bytes)?)?)
             }
+            Query::ReportLoss { ref capability, report } => {
+                self.log_loss_report(id, reader, capability, report)?
+            }
             Query::AwaitEnd(session) if self.namespace.fences().has_ended(session) => Answer::Done,
             Query::AwaitEnd(_) => return Err(Unanswered::Refused(Refusal::Overloaded)),
+            Query::AwaitEvictions(ref writers) => self.await_evictions(id, reader, writers)?,
             Query::BeginUse { file, mode } => self.begin_use(id, reader, file, mode)?,
             Query::EndUse { file, mode } => self.end_use(id, reader, file, mode)?,
             Query::Acknowledge { file, version } => {

@@ -101,7 +101,11 @@ pub(crate) fn is_for_commit(body: &Body) -> bool {
 /// A list takes many times its encoding, if its numbers are small.
 fn request_bytes(request @ Request { caller, released, body, .. }: &Request) -> usize {
     let lists = match body {
-        Body::Query(Query::Lookup { silent, .. } | Query::Inode { silent, .. }) => held(silent),
+        Body::Query(
+            Query::Lookup { silent, .. }
+            | Query::Inode { silent, .. }
+            | Query::AwaitEvictions(silent),
+        ) => held(silent),
         Body::Query(Query::Attrs(files) | Query::Renew { open: files }) => held(files),
         Body::Query(Query::Hold { open, closed }) => held(open) + held(closed),
         Body::Query(Query::Judge(objects)) | Body::Change(_, Change::Swept(objects)) => {

@@ -1,5 +1,7 @@
 //! How operations get past other sessions' unflushed writes, and how a session comes to have some.
 
+mod losses;
+
 use std::ops::Range;
 
 use shoal_locks::{Demand, DemandId, EndedWriters, Purpose, Scope};
@@ -153,6 +155,15 @@ impl Turn<'_, '_> {
         if holdings.demand.is_some_and(|(demanded, _)| demanded != file) {
             self.withdraw(holdings);
         }
+        self.load_writers(inode);
+        let demand = Demand { id: DemandId(id.0), file, bytes, spared, purpose };
+        holdings.demand = Some((file, demand.id));
+        let cleared = self.leader.write_locks.clear(self.cx.now, &demand);
+        cleared.map_err(|obstacle| self.block_on(id, Event::Unlocked(obstacle)))
+    }
+
+    fn load_writers(&mut self, inode: &Inode) {
+        let file = inode.attr.file;
         if !self.leader.write_locks.knows(file) {
             let has_ended = |session: &SessionId| self.namespace.fences().has_ended(*session);
             let (ended, live): (Vec<_>, Vec<_>) =
@@ -161,10 +172,6 @@ impl Turn<'_, '_> {
             let holding = ended.into_iter().map(|session| (file, session)).collect();
             self.deregister_ended(EndedWriters { holding, idle: Vec::new() });
         }
-        let demand = Demand { id: DemandId(id.0), file, bytes, spared, purpose };
-        holdings.demand = Some((file, demand.id));
-        let cleared = self.leader.write_locks.clear(self.cx.now, &demand);
-        cleared.map_err(|obstacle| self.block_on(id, Event::Unlocked(obstacle)))
     }
 
     pub fn withdraw(&mut self, holdings: &mut Holdings) {

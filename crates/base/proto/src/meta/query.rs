@@ -182,6 +182,19 @@ pub enum Query {
     Rewritable(Vec<FileId>),
     /// As `RoomInTrash`, for a write to this pool that is refused. Files give way only where it could use the room.
     RoomInPool(PoolName),
+    /// From level 5 on. Answer: `Done`, once it is logged.
+    ReportLoss { capability: Capability, report: LossReport },
+    /// From level 5 on, about silent writers. Answer: `Done` once all have ended, or `EAGAIN` once one has spoken.
+    AwaitEvictions(Vec<SessionId>),
+}
+
+/// What a session has to say of a file's [lost writers](crate::LostWriters).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossReport {
+    /// It has dropped writes, and deregisters up to this generation.
+    Dropped(Generation),
+    /// A call has told a program of the loss.
+    Told,
 }
 
 impl Query {

@@ -5,6 +5,7 @@
 //! state of `data`. Nothing that waits for another client is done with any of them held.
 
 mod commits;
+mod dropping;
 mod link;
 mod locking;
 
@@ -12,18 +13,19 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use shoal_file_data::FileData;
-use shoal_proto::lock::{Releases, WHOLE_FILE};
+use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::timeouts::RESEND_PERIOD;
-use shoal_proto::{Attr, Errno, FileId};
+use shoal_proto::{Attr, FileId};
 use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use self::dropping::UnloggedLosses;
 pub use self::link::ShardLink;
 pub use self::locking::Span;
 use super::allowance::Tallies;
 use super::latest::Latest;
 use super::locker::Locker;
-use super::loss::{Loss, LossHistory};
+use super::loss::LossHistory;
 use super::permit::Permit;
 use super::state::{Activity, FileState};
 use super::write_lock::HeldBytes;
@@ -35,13 +37,14 @@ pub const ALONE: u32 = u32::MAX >> 3;
 pub struct Common {
     pub connection: Arc<Connection>,
     pub latest: Mutex<Latest>,
+    pub unlogged_losses: UnloggedLosses,
     tallies: Tallies,
 }
 
 impl Common {
     pub fn new(connection: Arc<Connection>) -> Arc<Self> {
-        let (latest, tallies) = Default::default();
-        Arc::new(Self { connection, latest, tallies })
+        let (latest, unlogged_losses, tallies) = Default::default();
+        Arc::new(Self { connection, latest, unlogged_losses, tallies })
     }
 }
 
@@ -143,52 +146,5 @@ impl OpenInode {
     /// Not for long: a reply may have been lost, or its request be waiting for what we do next.
     async fn briefly_until(&self, holds: impl Fn(&FileState) -> bool) {
         let _ = timeout(RESEND_PERIOD, self.until(holds)).await;
-    }
-
-    fn release(&self, releases: Releases) {
-        self.connection().session.release(self.file.shard(), releases);
-    }
-}
-
-/// Lost writes.
-impl OpenInode {
-    /// Whether the session has ended. If so, the writes that went with it are counted by now.
-    pub fn note_if_ended(&self) -> bool {
-        let has_ended = self.connection().session.is_ended();
-        if has_ended {
-            self.ending.call_once(|| {
-                if self.data.is_dirty() {
-                    self.losses.note(Loss::Eviction);
-                }
-            });
-        }
-        has_ended
-    }
-
-    /// Why the unflushed writes can never be committed, if it is not for the end of the session.
-    pub fn failure(&self) -> Option<Errno> {
-        self.data.failure().filter(|_| !self.note_if_ended())
-    }
-
-    /// Leaves any such failure to the handles that are open now, so that the file takes writes again.
-    pub async fn write_off(&self) {
-        if self.failure().is_none() {
-            return;
-        }
-        let _gate = self.enter(ALONE).await;
-        // This commit only gives up the objects.
-        if self.failure().is_some() && self.commit_now(None).await.is_err() {
-            // One whose outcome is unknown must not land over what is written from now on.
-            self.leave();
-            self.drop_writes();
-            self.state.lock().allowance.settle(0);
-        }
-    }
-
-    fn drop_writes(&self) {
-        if self.data.is_dirty() && !self.note_if_ended() {
-            self.losses.note(Loss::Failure(self.data.failure().unwrap_or(Errno::Io)));
-        }
-        self.data.discard();
     }
 }

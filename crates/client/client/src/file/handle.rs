@@ -4,21 +4,29 @@
 //! Invariant: only this module sees a binding whose session is known to have ended. So every call
 //! acts in the present session, or fails.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_file_data::Caching;
 use shoal_proto::meta::Intent;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId, Time};
+use tokio::time::timeout;
 
 use super::driver::OpenInode;
 use super::loss::{Loss, LossCount};
 use super::pattern::Pattern;
+use super::predecessors::Predecessors;
 use super::table::Binding;
 use crate::Client;
 use crate::budget::Budget;
 use crate::connection::unpack;
+
+/// Long enough for a shard to wait out a silent client's cache lock.
+const REPORT_WAIT: Duration = LEASE.saturating_mul(2);
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,8 +88,7 @@ pub struct File {
     pub(super) is_new: bool,
     /// Whether its sync also reports a loss that a close has.
     distrusts_closes: bool,
-    /// One was silent at its open, and it has yet to write.
-    pub(super) is_behind_a_silent_writer: AtomicBool,
+    pub(super) predecessors: Option<Box<Predecessors>>,
     /// Since when it has held some lock, if it holds any.
     pub(super) locked_at: Mutex<Time>,
     /// Since it last took one.
@@ -126,7 +133,7 @@ impl File {
     ) -> Self {
         client.begin_reporting(&attr, &binding.permit.caller, flags.rights);
         let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
-        let lost_writers = binding.inode.losses.foreign.lock().hear(&attr);
+        let lost_writers = binding.inode.losses.foreign.lock().known_at_open(&attr);
         let state = Mutex::new(HandleState {
             binding,
             earlier,
@@ -141,7 +148,7 @@ impl File {
             attr,
             is_new,
             distrusts_closes,
-            is_behind_a_silent_writer: false.into(),
+            predecessors: None,
             locked_at: Mutex::default(),
             was_refused_a_lock,
             lock_budget,
@@ -283,11 +290,22 @@ impl File {
         let due =
             inode.losses.unsynced().filter(|it| self.distrusts_closes || !it.is_told_by_close);
         let outcome = outcome.and(due.map_or(Ok(()), |it| Err(it.errno)));
-        outcome.inspect_err(|_| inode.losses.note_told_by_sync())
+        if outcome.is_err() && inode.losses.note_told_by_sync() {
+            Box::pin(self.report_told()).await;
+        }
+        outcome
     }
 
-    /// Whether `attr` or earlier attributes tell of another client's lost writes, of which this handle did not know.
-    pub(super) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> bool {
+    /// Spares other clients' later handles a loss that this one reports. A failing call is not held up long for that.
+    pub(super) async fn report_told(&self) {
+        let binding = self.bound();
+        let report = binding.inode.clone().report_told(binding.permit.clone());
+        let _else_told_twice = timeout(REPORT_WAIT, self.client.0.runtime.spawn(report)).await;
+    }
+
+    /// By how much the count of lost writers has risen, if `attr` or earlier attributes tell of another client's
+    /// loss of which this handle did not know.
+    pub(super) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> Option<Range<u64>> {
         let HandleState { binding, lost_writers, .. } = &mut *self.state.lock();
         let mut losses = binding.inode.losses.foreign.lock();
         attr.inspect(|it| _ = losses.hear(it));
@@ -300,7 +318,9 @@ impl File {
             let inode = self.latest_inode();
             // Or the loss would be noted only later, and pass for another.
             Box::pin(inode.write_off()).await;
-            inode.losses.note_told_by_close();
+            if inode.losses.note_told_by_close() {
+                Box::pin(self.report_told()).await;
+            }
         }
         outcome
     }

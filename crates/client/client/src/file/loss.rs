@@ -7,14 +7,16 @@
 //! whether or not the file is still open. A mapping's stores are lost after the last `close`, and an NFS gateway
 //! syncs through another descriptor than it wrote through.
 //!
-//! A sync covers other clients' writes too. So it fails, once for each handle, if another client has been evicted
-//! with a write lock on the file while the handle was open.
+//! A sync covers other clients' writes too. So it fails, once for each handle, if another client has dropped writes,
+//! or been evicted with a write lock on the file, while the handle was open. Writes that were dropped earlier count
+//! until a call on some client has reported them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use shoal_proto::{Attr, Errno, FileId, HashMap, SessionId};
+use shoal_proto::{Attr, Errno, FileId, HashMap, LostWriters, SessionId};
 use tokio::sync::Notify;
 
 /// Of how many files a loss is kept for the next sync.
@@ -37,7 +39,7 @@ pub struct Unsynced {
     is_told_by_syncfs: bool,
 }
 
-/// What a file's attributes have told of other clients' evictions since its first open here.
+/// What a file's attributes have told of other clients' losses since its first open here.
 #[derive(Default)]
 pub struct ForeignLosses {
     /// The most lost writers that any attributes have counted.
@@ -46,6 +48,8 @@ pub struct ForeignLosses {
     foreign: u64,
     /// That count when we last emptied the file. Nobody misses the writes from before.
     emptied: u64,
+    /// The shard may still take a loss for one that no call has reported.
+    is_untold: bool,
     /// In which the file has been open here. We know ourselves what those have lost.
     own_sessions: Vec<SessionId>,
 }
@@ -58,6 +62,9 @@ impl ForeignLosses {
 
     /// Returns the count of lost writers so far.
     pub fn hear(&mut self, attr: &Attr) -> u64 {
+        if attr.lost_writers.as_ref().is_some_and(|it| it.count >= self.heard) {
+            self.is_untold = attr.has_untold_loss;
+        }
         if let Some(lost) = attr.lost_writers.as_ref().filter(|it| it.count > self.heard) {
             if lost.count > self.heard + 1 || !self.own_sessions.contains(&lost.latest) {
                 self.foreign = lost.count;
@@ -67,13 +74,30 @@ impl ForeignLosses {
         self.heard
     }
 
+    /// How many lost writers a handle that is opened with `attr` need not report.
+    pub fn known_at_open(&mut self, attr: &Attr) -> u64 {
+        let heard = self.hear(attr);
+        let is_due =
+            |it: &&LostWriters| attr.has_untold_loss && !self.own_sessions.contains(&it.latest);
+        attr.lost_writers.as_deref().filter(is_due).map_or(heard, |it| it.count.saturating_sub(1))
+    }
+
+    pub fn take_untold(&mut self) -> bool {
+        std::mem::take(&mut self.is_untold)
+    }
+
     pub fn note_emptied(&mut self, attr: &Attr) {
         self.emptied = self.emptied.max(attr.lost_writers.as_ref().map_or(0, |it| it.count));
     }
 
-    /// Whether there is a loss to report to one who `knows` of that many lost writers, and who then knows of it.
-    pub fn tell(&self, knows: &mut u64) -> bool {
-        self.foreign > std::mem::replace(knows, self.heard).max(self.emptied)
+    pub fn heard(&self) -> u64 {
+        self.heard
+    }
+
+    /// The rise of the count, if it is to be reported to one who `knows` of that many lost writers.
+    pub fn tell(&self, knows: &mut u64) -> Option<Range<u64>> {
+        let knew = std::mem::replace(knows, self.heard);
+        (self.foreign > knew.max(self.emptied)).then_some(knew..self.heard)
     }
 }
 
@@ -164,12 +188,15 @@ impl LossHistory {
         self.all.unsynced.lock().get(&self.file).copied()
     }
 
-    pub fn note_told_by_sync(&self) {
-        self.all.unsynced.lock().remove(&self.file);
+    /// Returns whether that was the first call to tell of a loss, as does the next.
+    pub fn note_told_by_sync(&self) -> bool {
+        self.all.unsynced.lock().remove(&self.file).is_some_and(|it| !it.is_told_by_close)
     }
 
-    pub fn note_told_by_close(&self) {
-        self.all.unsynced.lock().entry(self.file).and_modify(|it| it.is_told_by_close = true);
+    pub fn note_told_by_close(&self) -> bool {
+        let mut unsynced = self.all.unsynced.lock();
+        let loss = unsynced.get_mut(&self.file);
+        loss.is_some_and(|it| !std::mem::replace(&mut it.is_told_by_close, true))
     }
 }
 

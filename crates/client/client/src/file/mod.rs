@@ -24,6 +24,7 @@ mod loss;
 mod open;
 mod pattern;
 mod permit;
+mod predecessors;
 mod read;
 mod reports;
 mod sightings;

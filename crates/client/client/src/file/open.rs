@@ -1,7 +1,6 @@
 //! Opening and creating regular files.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use shoal_proto::lock::Releases;
@@ -182,14 +181,14 @@ impl Client {
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
         }
-        // An open that cannot read asks no writer, so any may be silent.
-        let is_behind =
-            !passed_over.is_empty() || flags.rights == Rights::WRITE && opened.has_writers;
         let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
         let reopening = binding.permit.reopening();
-        let file = File::new(self.clone(), binding, attr, flags, is_new);
-        file.is_behind_a_silent_writer.store(is_behind, Relaxed);
+        let mut file = File::new(self.clone(), binding, attr, flags, is_new);
+        if file.is_writable() {
+            let (session, shard) = (&session_state.session, file.id().shard());
+            file.predecessors = files.verdicts.watch(session, shard, passed_over);
+        }
         // A census may have had it reaped since the shard answered, or since the answer was cached.
         if file.attr.links == 0 || self.censuses() != censuses {
             Box::pin(self.query(file.id().shard(), caller, reopening)).await?;

@@ -179,14 +179,22 @@ impl File {
     }
 
     /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far. It waits for a
-    /// silent one. It gives `EIO` once if one has been evicted since the open.
+    /// silent one. It gives `EIO` once if one has lost writes.
     pub async fn sync(&self) -> Result<(), Errno> {
         self.tell_by_sync(self.save().await).await?;
         let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) {
             true => None,
             false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
         };
-        if self.learn_of_lost_writers(attr.as_ref()) {
+        let has_lost = match (self.learn_of_lost_writers(attr.as_ref()), &self.predecessors) {
+            (Some(rise), Some(predecessors)) => !Box::pin(predecessors.account_for(rise)).await,
+            (rise, _) => rise.is_some(),
+        };
+        let is_untold = self.bound().inode.losses.foreign.lock().take_untold();
+        if is_untold {
+            Box::pin(self.report_told()).await;
+        }
+        if has_lost {
             tracing::warn!(file = %self.id(), "a sync has failed, as another writer was lost");
             return Err(Errno::Io);
         }
@@ -328,9 +336,8 @@ impl File {
                 self.note_eviction();
                 return Err(Errno::Io);
             }
-            // A job that restarts and waits out its dead predecessor is like one that opens the file only now.
-            if self.is_behind_a_silent_writer.swap(false, SeqCst) {
-                self.learn_of_lost_writers(None);
+            if let Some(predecessors) = &self.predecessors {
+                predecessors.note_write(inode.losses.foreign.lock().heard());
             }
             return Ok(start);
         }

@@ -36,6 +36,8 @@ struct Debtor {
     due: Time,
     /// How many whole periods it has been quiet for. `None` if it has spoken in this one.
     quiet: Option<u32>,
+    /// When it was first asked since it last spoke.
+    asked_at: Option<Time>,
 }
 
 impl Recalls {
@@ -49,19 +51,21 @@ impl Recalls {
         let debtor = self.debtors.entry(session).or_insert_with(|| {
             let due = now + RESEND_PERIOD;
             self.schedule.push_back((due, session));
-            Debtor { files: BTreeSet::new(), is_probed: false, due, quiet: Some(0) }
+            Debtor { files: BTreeSet::new(), is_probed: false, due, quiet: Some(0), asked_at: None }
         });
+        debtor.asked_at.get_or_insert(now);
         debtor.files.extend(file);
     }
 
     /// Returns whether it is to be asked now.
     pub fn probe(&mut self, now: Time, session: SessionId) -> bool {
-        let is_due = self.debtors.len() < MOST_PROBED
-            && self.debtors.get(&session).is_none_or(|it| it.files.is_empty() && !it.is_probed);
-        if is_due {
-            self.add(now, session, None);
-            self.debtors.entry(session).and_modify(|debtor| debtor.is_probed = true);
+        let debtor = self.debtors.get(&session);
+        if debtor.is_none() && self.debtors.len() >= MOST_PROBED {
+            return false;
         }
+        let is_due = debtor.is_none_or(|it| it.files.is_empty() && !it.is_probed);
+        self.add(now, session, None);
+        self.debtors.entry(session).and_modify(|debtor| debtor.is_probed = true);
         is_due
     }
 
@@ -69,15 +73,19 @@ impl Recalls {
     pub fn remove(&mut self, session: SessionId, file: FileId) -> bool {
         let Some(debtor) = self.debtors.get_mut(&session) else { return false };
         let was_owed = debtor.files.remove(&file);
-        if was_owed && debtor.files.is_empty() {
+        if was_owed && debtor.files.is_empty() && !debtor.is_probed {
             self.debtors.remove(&session);
         }
         was_owed
     }
 
+    pub fn is_probed(&self, session: SessionId) -> bool {
+        self.debtors.get(&session).is_some_and(|it| it.is_probed)
+    }
+
     pub fn hear(&mut self, session: SessionId) {
         if let Some(debtor) = self.debtors.get_mut(&session) {
-            (debtor.quiet, debtor.is_probed) = (None, false);
+            (debtor.quiet, debtor.asked_at, debtor.is_probed) = (None, None, false);
         }
         self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
     }
@@ -91,16 +99,27 @@ impl Recalls {
         }
     }
 
-    pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) {
-        self.debtors.retain(|session, _| !has_ended(*session));
+    /// Returns those of them that were being probed.
+    pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) -> Vec<SessionId> {
         let ended = self.strikes.extract_if(.., |session, _| has_ended(*session));
         self.unlogged.extend(ended.map(|(session, _)| (session, 0)));
+        let debtors = self.debtors.extract_if(.., |session, _| has_ended(*session));
+        debtors.filter(|(_, it)| it.is_probed).map(|(session, _)| session).collect()
     }
 
     /// Those with all their strikes, of which this leader has seen at least the last.
     pub fn overdue(&self) -> impl Iterator<Item = SessionId> {
         let struck_out = self.strikes.iter().filter(|(_, strikes)| **strikes >= MOST_STRIKES);
         struck_out.map(|(session, _)| *session).filter(|session| self.is_silent(*session))
+    }
+
+    /// Whether it was asked by `then`, and has not spoken since.
+    pub fn is_unheard_since(&self, session: SessionId, then: Time) -> bool {
+        self.debtors.get(&session).and_then(|it| it.asked_at).is_some_and(|at| at <= then)
+    }
+
+    pub fn has_strikes(&self, session: SessionId) -> bool {
+        self.strikes.contains_key(&session)
     }
 
     pub fn is_silent(&self, session: SessionId) -> bool {

@@ -94,14 +94,23 @@ impl Writer<'_> {
         self.discards.writers.push(WriterChange::Deregistered(file, session));
     }
 
-    pub(super) fn lose_writer(&mut self, writer: Registration) {
+    pub(super) fn lose_writer(&mut self, writer: Registration, is_untold: bool) {
         if let Some(mut inode) = self.view().inode(writer.file)
-            && self.view().registration(&inode, writer.session).is_some()
+            && let Some((generation, _)) = self.view().registration(&inode, writer.session)
+            && generation <= writer.generation
         {
             inode.attr.add_lost_writer(writer.session);
+            inode.attr.has_untold_loss |= is_untold;
             INODES.put(self.store, &writer.file, &inode);
         }
         self.deregister(writer);
+    }
+
+    pub(super) fn tell_loss(&mut self, file: FileId) {
+        if let Some(mut inode) = self.view().inode(file) {
+            inode.attr.has_untold_loss = false;
+            INODES.put(self.store, &file, &inode);
+        }
     }
 
     /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.

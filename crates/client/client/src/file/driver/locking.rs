@@ -86,6 +86,7 @@ impl OpenInode {
         ahead: Ahead,
         shares: u32,
     ) -> Result<SemaphorePermit<'_>, Errno> {
+        self.common.unlogged_losses.await_logging(self.file).await?;
         let (ended, _request) = {
             let mut state = self.state.lock();
             (state.requests().start, UnderWay(self, state.want(bytes.clone())))
@@ -95,6 +96,10 @@ impl OpenInode {
             self.briefly_until(|it| it.requests().start != ended).await;
             return Ok(self.enter(shares).await);
         };
+        // The generation may be one that a loss has begun just now.
+        if self.common.unlogged_losses.has(self.file) {
+            return Ok(self.enter(shares).await);
+        }
         let (ahead, bytes) = (if run == bytes { ahead } else { Ahead::default() }, run);
         let query = Query::Write { capability: by.capability(), generation, bytes, ahead };
         let answer = by.query(query).await;
@@ -121,7 +126,7 @@ impl OpenInode {
     ) -> Result<Answer, Errno> {
         let generation = {
             let mut state = self.state.lock();
-            state.has_lone_writer().then(|| {
+            (state.has_lone_writer() && !self.common.unlogged_losses.has(self.file)).then(|| {
                 state.write_lock.expect_registration();
                 state.write_lock.generation()
             })
@@ -174,6 +179,9 @@ impl OpenInode {
             Some(clean) => Some(clean),
             None => self.commit_now(None).await.ok().map(|()| WHOLE_FILE),
         };
+        if free.is_none() {
+            self.leave_after_loss();
+        }
         let gaps = |rest: &Range<u64>| self.data.clean_within(rest, u8::MAX.into());
         self.state.lock().give_way((file, stamp), free, gaps, self.connection().new_generation())
     }
@@ -214,6 +222,9 @@ impl OpenInode {
 
     /// Returns the generation that the shard is to hear the end of, if that was the last handle open to write.
     pub fn close_writer(&self) -> Option<Generation> {
+        if self.state.lock().writers() == 1 && self.data.is_dirty() {
+            self.leave_after_loss();
+        }
         self.state.lock().close_writer().then(|| self.drop_writes())?;
         let is_registered = self.state.lock().write_lock.may_be_registered();
         is_registered.then(|| self.deregister())

@@ -2,14 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
-use shoal_testkit::{chmod, cluster, known_bug, open, run};
+use shoal_testkit::{chmod, cluster, known_bug, open};
 
 use super::mappings::map;
-use super::stopping::while_open;
-use super::users::as_user;
 use super::{on_both, with_own_descriptors};
 
 #[test]
@@ -60,28 +58,6 @@ fn a_store_is_kept_though_another_node_has_started_the_file_since_it_was_opened(
             let synced = mapping.flush().map_err(|error| format!("msync gives {error}"));
             job.wait().unwrap();
             synced
-        });
-    });
-}
-
-#[test]
-fn a_sync_fails_if_the_commit_that_it_asks_of_another_node_is_refused() {
-    const BYTES: usize = 8 << 20;
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "file");
-    chmod(&cluster.mount(0), 0o777);
-    let syncer = as_user(1000, || open(&there));
-    let write = || {
-        let writer = as_user(1000, || open(&here));
-        writer.write_all_at(&vec![7; BYTES], 0).and(Ok(writer)).unwrap()
-    };
-    while_open(write, || {
-        run(cluster.tool("setquota -u 1000 -B 1M").arg(cluster.mount(1)));
-        known_bug::always("fsync-hides-a-refused-commit", || {
-            match (syncer.sync_all(), syncer.metadata().unwrap().len()) {
-                (Ok(()), size) if size < BYTES as u64 => Err(format!("it saved {size} bytes")),
-                _ => Ok(()),
-            }
         });
     });
 }

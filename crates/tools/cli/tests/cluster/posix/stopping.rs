@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
@@ -274,6 +274,23 @@ fn beside_a_file_that_cannot_be_saved(use_mount: impl FnOnce(&Path)) {
     while_open(write, || {
         run(cluster.tool("setquota -u 1000 -B 1M").arg(cluster.mount(1)));
         use_mount(&cluster.mount(0));
+    });
+}
+
+#[test]
+fn a_sync_fails_if_the_commit_that_it_asks_of_another_node_is_refused() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    chmod(&cluster.mount(0), 0o777);
+    let syncer = as_user(1000, || open(&there));
+    let write = || {
+        let writer = as_user(1000, || open(&here));
+        writer.write_all_at(&vec![7; BYTES], 0).and(Ok(writer)).unwrap()
+    };
+    while_open(write, || {
+        run(cluster.tool("setquota -u 1000 -B 1M").arg(cluster.mount(1)));
+        assert_eq!(rustix::fs::fsync(&syncer), Err(rustix::io::Errno::IO));
+        syncer.write_all_at(b"less", 0).and_then(|()| syncer.sync_all()).unwrap();
     });
 }
 

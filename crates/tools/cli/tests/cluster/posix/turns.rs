@@ -277,9 +277,8 @@ fn a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_op
         first.write_all_at(b"lost", 0).unwrap();
         await_eviction();
         second.write_all_at(b"kept", 4).unwrap();
-        shoal_testkit::known_bug::always("write-only-rank-misses-a-dead-rank", || {
-            second.sync_all().err().map(drop).ok_or("the sync has succeeded".into())
-        });
+        assert_eq!(errno(second.sync_all()), EIO);
+        second.sync_all().unwrap();
     });
 }
 
