@@ -1,6 +1,6 @@
 # `fsync` succeeded after another writer's eviction
 
-Rank 1. Breaks P13, P96. Fixed from level 5 on, but for [one case](write-only-rank-misses-a-dead-rank.md).
+Rank 1. Breaks P13, P96. Fixed from level 5 on.
 
 **How it showed.** An independent tester who tried suspected bugs (a model) found it. Two ranks wrote halves of a file, and one rank's node died. The other's `fsync` succeeded after 30 s, with half the file gone.
 
@@ -10,7 +10,7 @@ Rank 1. Breaks P13, P96. Fixed from level 5 on, but for [one case](write-only-ra
 A client leaves out its own sessions, whose losses it knows exactly. Before it ends its session on purpose, it deregisters its saved files.
 
 **Who is not told.** A descriptor that is opened after the eviction; one that is opened behind the silent writer, and whose first write comes after the eviction; one whose node has emptied the file since; and one that has since locked the whole file or got a lock that it had been refused. Each starts from the file as it is. To fail those would fail every job that restarts, and every successor to a dead holder's lock.
-A write-only open asks no writer, and so takes any earlier writer for silent.
+The first form of that rule forgave too much, [after a stall](pause-at-the-open-hides-a-later-death.md) and [for a write-only open](write-only-rank-misses-a-dead-rank.md).
 
 **Tried in vain.** A first form had the leader remember evicted sessions in memory, and failed only a sync that had waited. It missed a sync that began after the eviction, and any failover.
 
