@@ -25,11 +25,10 @@ pub fn shared_file() -> (World, Capability, Capability) {
     world.session = READER;
     world.query(SHARD, inode(created, Intent::Walk)).unwrap();
     world.pass(2 * LEASE);
-    world.session = OTHER;
-    let Ok(Answer::Node(node)) = world.query(SHARD, inode(created, Intent::Open(Rights::WRITE)))
-    else {
-        panic!()
-    };
+    let open = world.ask_as(OTHER, inode(created, Intent::Open(Rights::WRITE)));
+    assert!(world.poll(&open).is_none() && world.recalled().is_empty());
+    world.release(SHARD, CREATOR, Releases::Pending);
+    let Ok(Answer::Node(node)) = world.poll(&open).unwrap().result else { panic!() };
     (world, created, node.opened.unwrap().capability)
 }
 
