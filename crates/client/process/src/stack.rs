@@ -108,6 +108,7 @@ pub fn is_in(thread: u32, activity: Activity) -> Option<bool> {
         Activity::Chown => &["chown"],
         Activity::Write => &WRITE_FRAMES,
         Activity::RingRead => &[" io_read", " __io_read"],
+        Activity::OpenByName => &[" do_sys_open", " do_filp_open+", " do_file_open+"],
         Activity::Close => &["_sys_close+"],
         Activity::SyncOfAll => &[" ksys_sync", " sync_fs_one_sb"],
     };

@@ -60,6 +60,11 @@ impl<'a> Request<'a> {
         self.sb.processes.has_path(self.thread.id).await
     }
 
+    /// Whether this open may be a gateway's.
+    pub async fn may_open_by_handle(&self) -> bool {
+        !self.has_path().await && !self.is_in(Activity::OpenByName).await
+    }
+
     pub fn is_confined_root(&self, wanted: Capability) -> bool {
         self.sb.is_confined_root(&self.caller, self.thread.id, wanted)
     }

@@ -4,29 +4,24 @@
 //! Invariant: only this module sees a binding whose session is known to have ended. So every call
 //! acts in the present session, or fails.
 
-use std::ops::Range;
+mod telling;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_file_data::Caching;
 use shoal_proto::meta::Intent;
-use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId, Time};
-use tokio::time::timeout;
 
 use super::driver::OpenInode;
-use super::loss::{Loss, LossCount};
+use super::loss::{Authorship, Loss, LossCount};
 use super::pattern::Pattern;
 use super::predecessors::Predecessors;
 use super::table::Binding;
 use crate::Client;
 use crate::budget::Budget;
 use crate::connection::unpack;
-
-/// Long enough for a shard to wait out a silent client's cache lock.
-const REPORT_WAIT: Duration = LEASE.saturating_mul(2);
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,8 +81,8 @@ pub struct File {
     pub(super) flags: OpenFlags,
     pub(super) attr: Attr,
     pub(super) is_new: bool,
-    /// Whether its sync also reports a loss that a close has.
-    distrusts_closes: bool,
+    /// Whether its syncs speak for programs that have written through other handles.
+    is_gateways: bool,
     pub(super) predecessors: Option<Box<Predecessors>>,
     /// Since when it has held some lock, if it holds any.
     pub(super) locked_at: Mutex<Time>,
@@ -110,6 +105,8 @@ struct HandleState {
     /// has read under the lock may be out of date, and what it would write is the second half of
     /// something whose first half is gone.
     is_evicted: bool,
+    /// From its first write on.
+    author: Option<Authorship>,
     /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
     write_backs: usize,
 }
@@ -139,15 +136,16 @@ impl File {
             earlier,
             lost_writers,
             is_evicted: false,
+            author: None,
             write_backs: 0,
         });
-        let (distrusts_closes, was_refused_a_lock, lock_budget, pattern) = Default::default();
+        let (is_gateways, was_refused_a_lock, lock_budget, pattern) = Default::default();
         Self {
             client,
             flags,
             attr,
             is_new,
-            distrusts_closes,
+            is_gateways,
             predecessors: None,
             locked_at: Mutex::default(),
             was_refused_a_lock,
@@ -216,16 +214,6 @@ impl File {
         self.is_writable() && (is_failing || self.losses() > self.state.lock().earlier.total())
     }
 
-    /// Whether the file has lost writes of which no sync has told.
-    pub fn has_unsynced_loss(&self) -> bool {
-        self.bound().inode.losses.unsynced().is_some()
-    }
-
-    /// Has the next sync report such a loss even if a close has. A gateway closes files where it has nobody to tell.
-    pub fn distrust_closes(&mut self) {
-        self.distrusts_closes = true;
-    }
-
     /// Whether its owner takes a lock for held that was taken through this handle, lost or not.
     pub fn holds_lock(&self) -> bool {
         self.bound().holds_locks()
@@ -281,48 +269,6 @@ impl File {
         state.earlier.evictions = evictions;
         state.is_evicted |= told < evictions && self.is_writable();
         if told < evictions { Err(Errno::Io) } else { Ok(()) }
-    }
-
-    /// The last step of a sync's `outcome`: it fails for any loss that is still to be reported.
-    pub(super) async fn tell_by_sync(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
-        let inode = self.latest_inode();
-        Box::pin(inode.write_off()).await;
-        let due =
-            inode.losses.unsynced().filter(|it| self.distrusts_closes || !it.is_told_by_close);
-        let outcome = outcome.and(due.map_or(Ok(()), |it| Err(it.errno)));
-        if outcome.is_err() && inode.losses.note_told_by_sync() {
-            Box::pin(self.report_told()).await;
-        }
-        outcome
-    }
-
-    /// Spares other clients' later handles a loss that this one reports. A failing call is not held up long for that.
-    pub(super) async fn report_told(&self) {
-        let binding = self.bound();
-        let report = binding.inode.clone().report_told(binding.permit.clone());
-        let _else_told_twice = timeout(REPORT_WAIT, self.client.0.runtime.spawn(report)).await;
-    }
-
-    /// By how much the count of lost writers has risen, if `attr` or earlier attributes tell of another client's
-    /// loss of which this handle did not know.
-    pub(super) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> Option<Range<u64>> {
-        let HandleState { binding, lost_writers, .. } = &mut *self.state.lock();
-        let mut losses = binding.inode.losses.foreign.lock();
-        attr.inspect(|it| _ = losses.hear(it));
-        losses.tell(lost_writers)
-    }
-
-    /// The last step of a close's `outcome`.
-    pub async fn tell_by_close(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
-        if outcome.is_err() {
-            let inode = self.latest_inode();
-            // Or the loss would be noted only later, and pass for another.
-            Box::pin(inode.write_off()).await;
-            if inode.losses.note_told_by_close() {
-                Box::pin(self.report_told()).await;
-            }
-        }
-        outcome
     }
 
     /// What the present session has of the file, through any handle. Asks nobody.

@@ -31,11 +31,14 @@ pub struct Losses {
     pub noted: Notify,
 }
 
-/// A file's latest loss, which no `fsync` has reported.
+/// A file's latest loss, of which some sync has yet to tell.
 #[derive(Clone, Copy)]
-pub struct Unsynced {
-    pub errno: Errno,
-    pub is_told_by_close: bool,
+struct Unsynced {
+    errno: Errno,
+    /// How many of a gateway's syncs must still fail.
+    owed_to_gateway: usize,
+    /// By a close, or by a gateway's sync.
+    is_told: bool,
     is_told_by_syncfs: bool,
 }
 
@@ -121,6 +124,38 @@ pub struct LossCount {
     pub evictions: u64,
     failures: u64,
     latest_failure: Option<Errno>,
+    /// How many [`Authorship`]s have met no loss.
+    intact_authors: usize,
+    /// How many have, and have not been told by a call of their own.
+    stricken_authors: usize,
+}
+
+/// Counts an open handle among those that have written to its file.
+pub struct Authorship {
+    history: Arc<LossHistory>,
+    /// The total of losses at the handle's open, for as long as it counts.
+    since: Option<u64>,
+}
+
+impl Authorship {
+    /// The handle's own sync or close has failed.
+    pub fn note_told(&mut self) {
+        let mut count = self.history.count.lock();
+        if self.since.take_if(|since| *since < count.total()).is_some() {
+            count.stricken_authors -= 1;
+        }
+    }
+}
+
+impl Drop for Authorship {
+    fn drop(&mut self) {
+        let mut count = self.history.count.lock();
+        match self.since {
+            Some(since) if since < count.total() => count.stricken_authors -= 1,
+            Some(_) => count.intact_authors -= 1,
+            None => {}
+        }
+    }
 }
 
 impl Losses {
@@ -136,7 +171,7 @@ impl Losses {
 
     /// The files that have lost writes of which no sync or close has told.
     pub fn untold(&self) -> Vec<FileId> {
-        let is_untold = |it: &Unsynced| !it.is_told_by_close && !it.is_told_by_syncfs;
+        let is_untold = |it: &Unsynced| !it.is_told && !it.is_told_by_syncfs;
         self.unsynced.lock().iter().filter(|it| is_untold(it.1)).map(|it| *it.0).collect()
     }
 
@@ -148,18 +183,22 @@ impl Losses {
         }
     }
 
-    fn keep(&self, file: FileId, errno: Errno) {
+    fn keep(&self, file: FileId, errno: Errno, authors: usize) {
         let mut unsynced = self.unsynced.lock();
         if unsynced.len() >= MOST_UNSYNCED {
-            unsynced.retain(|_, it| !it.is_told_by_close);
+            unsynced.retain(|_, it| !it.is_told);
             while unsynced.len() > MOST_UNSYNCED / 2 {
                 unsynced.pop_first().inspect(|(file, _)| {
                     tracing::error!(inode = file.0, "writes are lost, and no sync will tell");
                 });
             }
         }
-        unsynced
-            .insert(file, Unsynced { errno, is_told_by_close: false, is_told_by_syncfs: false });
+        let owed_to_gateway =
+            (authors + unsynced.get(&file).map_or(0, |it| it.owed_to_gateway)).max(1);
+        unsynced.insert(
+            file,
+            Unsynced { errno, owed_to_gateway, is_told: false, is_told_by_syncfs: false },
+        );
     }
 }
 
@@ -180,23 +219,50 @@ impl LossHistory {
                 errno
             }
         };
-        self.all.keep(self.file, errno);
+        let authors = std::mem::take(&mut count.intact_authors);
+        count.stricken_authors += authors;
+        self.all.keep(self.file, errno, authors);
         self.all.noted.notify_waiters();
     }
 
-    pub fn unsynced(&self) -> Option<Unsynced> {
+    /// A handle that has met a loss since its open does not count: its write is refused.
+    pub fn add_author(self: &Arc<Self>, at_open: &LossCount) -> Authorship {
+        let mut count = self.count.lock();
+        let since = Some(count.total()).filter(|it| *it == at_open.total());
+        count.intact_authors += usize::from(since.is_some());
+        Authorship { history: self.clone(), since }
+    }
+
+    fn unsynced(&self) -> Option<Unsynced> {
         self.all.unsynced.lock().get(&self.file).copied()
     }
 
+    /// A loss that no sync or close has reported.
+    pub fn untold(&self) -> Option<Errno> {
+        self.unsynced().filter(|it| !it.is_told).map(|it| it.errno)
+    }
+
+    /// A loss of which one of a gateway's clients may not know.
+    pub fn due_to_gateway(&self) -> Option<Errno> {
+        let count = self.count();
+        let open = (count.stricken_authors > 0).then(|| count.latest_failure.unwrap_or(Errno::Io));
+        self.unsynced().map(|it| it.errno).or(open)
+    }
+
     /// Returns whether that was the first call to tell of a loss, as does the next.
-    pub fn note_told_by_sync(&self) -> bool {
-        self.all.unsynced.lock().remove(&self.file).is_some_and(|it| !it.is_told_by_close)
+    pub fn note_told_by_sync(&self, is_gateways: bool) -> bool {
+        let mut unsynced = self.all.unsynced.lock();
+        let Some(loss) = unsynced.remove(&self.file) else { return false };
+        if is_gateways && let owed_to_gateway @ 1.. = loss.owed_to_gateway - 1 {
+            unsynced.insert(self.file, Unsynced { owed_to_gateway, is_told: true, ..loss });
+        }
+        !loss.is_told
     }
 
     pub fn note_told_by_close(&self) -> bool {
         let mut unsynced = self.all.unsynced.lock();
         let loss = unsynced.get_mut(&self.file);
-        loss.is_some_and(|it| !std::mem::replace(&mut it.is_told_by_close, true))
+        loss.is_some_and(|it| !std::mem::replace(&mut it.is_told, true))
     }
 }
 

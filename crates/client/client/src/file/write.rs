@@ -162,6 +162,7 @@ impl File {
         len: usize,
         merge: Merge<'_>,
     ) -> Result<(), Errno> {
+        self.note_write();
         let written = async {
             self.binding().await?;
             let _writing_back = self.begin_write_back();
@@ -181,6 +182,7 @@ impl File {
     /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far. It waits for a
     /// silent one. It gives `EIO` once if one has lost writes.
     pub async fn sync(&self) -> Result<(), Errno> {
+        self.renew_for_gateway().await;
         self.tell_by_sync(self.save().await).await?;
         let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) {
             true => None,
@@ -267,6 +269,7 @@ impl File {
         }
         let is_piece = matches!(manner, Manner::PieceOf(_));
         let Some(span) = self.span(&edit, is_piece)? else { return Ok(self.size()) };
+        self.note_write();
         // A long write's next piece may be waiting for the page that is written back.
         let awaits_long_writes = !is_piece && !matches!(edit, Edit::Merge { .. });
         let len = match edit {

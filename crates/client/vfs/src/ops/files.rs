@@ -61,16 +61,18 @@ impl Files {
             true => Some(Box::pin(self.start(file)).await?),
             false => None,
         };
-        let (charge, mut file) = match sb.handoffs.take(thread.id, caller.uid, file, how.rights) {
+        let handoff = sb.handoffs.take(thread.id, caller.uid, file, how.rights);
+        let is_preloaded = handoff.is_some();
+        let (charge, mut file) = match handoff {
             Some(handoff) => (handoff.charge, handoff.file),
             None => (
                 sb.users.get(caller.uid).charge_handle()?,
                 sb.client.open(caller, file, how).await?,
             ),
         };
-        // One who opens files by their handles is a gateway, whose clients never hear of a `close`.
-        if file.has_unsynced_loss() && !Box::pin(request.is_by_name(ino)).await {
-            file.distrust_closes();
+        let may_lose = file.is_writable() || file.has_unsynced_loss();
+        if may_lose && !is_preloaded && Box::pin(request.may_open_by_handle()).await {
+            file.serve_gateway();
         }
         self.install((thread.id, caller.uid), file, flags, charge, run).await
     }

@@ -219,6 +219,8 @@ pub enum Activity {
     SyncOfAll,
     /// A `close`, as opposed to an exit, an `execve` or a `dup2`.
     Close,
+    /// Any call that opens a path, as `creat` and a 32-bit program's `open` do.
+    OpenByName,
 }
 
 /// How hard [`Processes::working_directories`] looks.

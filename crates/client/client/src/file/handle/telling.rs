@@ -1,0 +1,100 @@
+//! Which losses a handle's sync or close reports, beyond those that the handle has had itself.
+//!
+//! An NFS gateway writes through one descriptor for each of its clients, and syncs through another for all of them.
+//! Nothing tells whose sync it is. So it fails while any handle is open that has lost writes, and at least once for
+//! each such handle.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_proto::timeouts::LEASE;
+use shoal_proto::{Attr, Errno};
+use tokio::time::timeout;
+
+use super::{File, HandleState};
+use crate::file::loss::Authorship;
+
+/// Long enough for a shard to wait out a silent client's cache lock.
+const REPORT_WAIT: Duration = LEASE.saturating_mul(2);
+
+impl File {
+    /// Whether a gateway's sync would fail now.
+    pub fn has_unsynced_loss(&self) -> bool {
+        self.bound().inode.losses.due_to_gateway().is_some()
+    }
+
+    /// Its syncs are those of a gateway, whose clients hear of no close.
+    pub fn serve_gateway(&mut self) {
+        self.is_gateways = true;
+    }
+
+    pub(in crate::file) fn note_write(&self) {
+        let HandleState { binding, author, earlier, .. } = &mut *self.state.lock();
+        author.get_or_insert_with(|| binding.inode.losses.add_author(earlier));
+    }
+
+    /// The first step of a sync. A gateway may never close the handle through which it syncs. If that has not
+    /// written, it has lost nothing, and goes on as one that is opened now.
+    pub(in crate::file) async fn renew_for_gateway(&self) {
+        if self.is_gateways {
+            Box::pin(self.latest_inode().write_off()).await;
+            let state = &mut *self.state.lock();
+            if state.author.is_none() {
+                // `bound` finds a lost lock again.
+                (state.earlier, state.is_evicted) = (state.binding.inode.losses.count(), false);
+            }
+        }
+    }
+
+    /// The last step of a sync's `outcome`: it fails for any loss that is still to be reported.
+    pub(in crate::file) async fn tell_by_sync(
+        &self,
+        outcome: Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        let inode = self.latest_inode();
+        Box::pin(inode.write_off()).await;
+        let due = match self.is_gateways {
+            true => inode.losses.due_to_gateway(),
+            false => inode.losses.untold(),
+        };
+        let outcome = outcome.and(due.map_or(Ok(()), Err));
+        if outcome.is_ok() {
+            return outcome;
+        }
+        self.state.lock().author.iter_mut().for_each(Authorship::note_told);
+        if inode.losses.note_told_by_sync(self.is_gateways) {
+            Box::pin(self.report_told()).await;
+        }
+        outcome
+    }
+
+    /// Spares other clients' later handles a loss that this one reports. A failing call is not held up long for that.
+    pub(in crate::file) async fn report_told(&self) {
+        let binding = self.bound();
+        let report = binding.inode.clone().report_told(binding.permit.clone());
+        let _else_told_twice = timeout(REPORT_WAIT, self.client.0.runtime.spawn(report)).await;
+    }
+
+    /// By how much the count of lost writers has risen, if `attr` or earlier attributes tell of another client's
+    /// loss of which this handle did not know.
+    pub(in crate::file) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> Option<Range<u64>> {
+        let HandleState { binding, lost_writers, .. } = &mut *self.state.lock();
+        let mut losses = binding.inode.losses.foreign.lock();
+        attr.inspect(|it| _ = losses.hear(it));
+        losses.tell(lost_writers)
+    }
+
+    /// The last step of a close's `outcome`.
+    pub async fn tell_by_close(&self, outcome: Result<(), Errno>) -> Result<(), Errno> {
+        if outcome.is_err() {
+            let inode = self.latest_inode();
+            // Or the loss would be noted only later, and pass for another.
+            Box::pin(inode.write_off()).await;
+            self.state.lock().author.iter_mut().for_each(Authorship::note_told);
+            if inode.losses.note_told_by_close() {
+                Box::pin(self.report_told()).await;
+            }
+        }
+        outcome
+    }
+}
