@@ -6,12 +6,14 @@
 //!
 //! `linux` is the port through which the daemon sees and changes what the kernel holds. It has `notify` for
 //! notifications, `own_mount` for calls on the mount itself, and `twins` for the private mount of mappings.
+//! `failing_file` has an older kernel's `syncfs` give an error.
 
 mod affinity;
 mod backlog;
 mod connection;
 mod convert;
 mod dispatch;
+mod failing_file;
 mod interrupts;
 mod linux;
 mod mount;

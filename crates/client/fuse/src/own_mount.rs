@@ -62,9 +62,13 @@ pub fn find(device: Device, ino: Ino) -> Option<OwnedFd> {
 
 /// Any inode that the kernel holds of the mount of `top`, by `O_PATH`. It takes `CAP_DAC_READ_SEARCH`.
 pub fn by_number(top: &OwnedFd, ino: Ino) -> Option<OwnedFd> {
+    open_by_number(top, ino, libc::O_PATH)
+}
+
+pub fn open_by_number(top: &OwnedFd, ino: Ino, flags: i32) -> Option<OwnedFd> {
     let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     let handle = [12, FILEID_INO64_GEN, (ino.0 >> 32) as u32, ino.0 as u32, 0];
-    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    let flags = flags | libc::O_CLOEXEC;
     // SAFETY: `handle` is a `struct file_handle` with the 12 bytes that it says, and the descriptor is new.
     unsafe { own(libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), &handle, flags)) }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
@@ -26,6 +26,7 @@ use crate::backlog::Payload;
 use crate::connection::{FUSE_HAS_SYNCFS, agree};
 use crate::convert::{self, dentry, permissions, thread};
 use crate::dispatch::Dispatcher;
+use crate::failing_file;
 use crate::interrupts::Interrupts;
 use crate::linux::BARRIER_XATTR;
 use crate::replies::{Reply, errno};
@@ -163,6 +164,9 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if dir == failing_file::INODE {
+            return reply.entry(&Duration::ZERO, &failing_file::attributes(), fuser::Generation(0));
+        }
         // Only a file handle leads to these two.
         if let dots @ (b"." | b"..") = name.as_bytes() {
             let is_parent = dots == b"..";
@@ -186,6 +190,9 @@ impl Filesystem for Requests {
         open: Option<FileHandle>,
         reply: ReplyAttr,
     ) {
+        if inode == failing_file::INODE {
+            return reply.attr(&Duration::ZERO, &failing_file::attributes());
+        }
         serve!(self.names, request, reply, |vfs, thread| match open {
             Some(handle) => Box::pin(vfs.attributes.get_through(thread, Handle(handle.0))).await,
             None => vfs.attributes.get(thread, Ino(inode.0)).await,
@@ -329,6 +336,10 @@ impl Filesystem for Requests {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if inode == failing_file::INODE {
+            // No other file has this handle, so its release does nothing.
+            return reply.opened(FileHandle(u64::MAX), FopenFlags::FOPEN_NOFLUSH);
+        }
         serve!(self.names, request, reply, |vfs, thread| {
             vfs.files.open(thread, Ino(inode.0), flags.0).await
         });
@@ -372,7 +383,7 @@ impl Filesystem for Requests {
     fn read(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
@@ -380,6 +391,9 @@ impl Filesystem for Requests {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if inode == failing_file::INODE {
+            return reply.data(&vec![0; size as usize]);
+        }
         let (thread, handle, len) = (thread(request), Handle(handle.0), size as usize);
         serve!(self.bytes => reader.and(Some(thread.id)), reply, |vfs| match reader {
             Some(_) => vfs.reads.read(thread, handle, offset, len).await,
@@ -391,7 +405,7 @@ impl Filesystem for Requests {
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         bytes: &[u8],
@@ -400,6 +414,9 @@ impl Filesystem for Requests {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        if inode == failing_file::INODE {
+            return reply.error(fuser::Errno::EIO);
+        }
         let (vfs, thread, handle) = (self.bytes.vfs(), thread(request), Handle(handle.0));
         let (flags, is_unprivileged) =
             (flags.0, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));

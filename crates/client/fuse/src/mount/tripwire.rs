@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -19,18 +19,21 @@ use fuser::{
     ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request, WriteFlags,
 };
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{Mode, OFlags, major, minor, openat};
 use rustix::param::page_size;
 use shoal_process::machine::kernel_is_at_least;
 use shoal_proto::Kind;
 use shoal_vfs::{Ino, Stat};
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::dispatch::Slot;
-use crate::{connection, convert};
+use crate::{connection, convert, failing_file};
 
 const FILE: INodeNo = INodeNo(2);
+/// The way to the failing file leads through the mount's root, and so may need a metadata server.
+const FAILING_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Tripwire(Arc<Wire>);
 
@@ -92,7 +95,22 @@ impl Wire {
             return is_armed_again;
         };
         let saved = self.runtime.block_on(self.disarmed.run_until_cancelled(vfs.files.sync_all(0)));
+        if matches!(saved, Some(Err(_)))
+            && let Err(error) = self.fail_all_callers()
+        {
+            tracing::warn!(%error, "only one caller of `syncfs` will hear of lost writes");
+        }
         is_armed_again && saved == Some(Ok(()))
+    }
+
+    fn fail_all_callers(&self) -> io::Result<()> {
+        let Some(metadata) = self.device.lock().as_ref().map(File::metadata) else { return Ok(()) };
+        let number = metadata?.rdev();
+        let fail = move || failing_file::fail_write_back((major(number), minor(number)));
+        let failed = self.disarmed.run_until_cancelled(self.runtime.spawn_blocking(fail));
+        self.runtime
+            .block_on(async { timeout(FAILING_LIMIT, failed).await })?
+            .unwrap_or(Ok(Ok(())))?
     }
 }
 
