@@ -167,7 +167,7 @@ impl Body {
                 | Query::Names { .. }
                 | Query::Glance { .. }
                 | Query::OwnNames { .. } => "list",
-                Query::TestLock { .. } | Query::Waiting(_) => "testlock",
+                Query::TestLock { .. } | Query::Waiting(_) | Query::TakenOver { .. } => "testlock",
                 Query::Watch(_) | Query::Alert(_) => "watch",
                 Query::Renew { .. }
                 | Query::Hold { .. }

@@ -26,6 +26,7 @@ use shoal_state_machine::{Read, Store};
 use crate::content::Budget;
 use crate::fences;
 use crate::file_locks::FileLocks;
+use crate::forfeits::Forfeits;
 use crate::ledger::{Charge, xattr_charge};
 use crate::record::ALL_READERS;
 use crate::replies::Replies;
@@ -165,6 +166,10 @@ impl Namespace {
     /// Whether any session has a file lock here.
     pub fn has_locks(&self) -> bool {
         !self.locks.is_empty()
+    }
+
+    pub fn forfeits(&self) -> &Forfeits {
+        self.locks.forfeits()
     }
 
     /// Whether there is work for a [`Record::FreeLocks`].

@@ -19,6 +19,7 @@ use shoal_state_machine::{Read, Store};
 
 use crate::content::Budget;
 use crate::delegations::{Delegate, Delegations};
+use crate::forfeits::Forfeits;
 use crate::tables::{FILE_LOCKS, REPLACING};
 
 /// The most locks of one owner on one file. One unlock may end them all.
@@ -49,6 +50,7 @@ pub struct FileLocks {
     /// As in [`REPLACING`].
     replacing: BTreeMap<FileId, HeldLock>,
     delegations: Delegations,
+    forfeits: Forfeits,
 }
 
 impl Owner {
@@ -106,6 +108,10 @@ impl FileLocks {
         let is_full = self.counts.get(&owner).is_some_and(|count| count + added > OWNER_LOCKS)
             || self.by_owner.len() + added > SHARD_LOCKS;
         if is_full { Err(Errno::NoLocks) } else { Ok(()) }
+    }
+
+    pub fn forfeits(&self) -> &Forfeits {
+        &self.forfeits
     }
 
     pub fn delegations(&self) -> &Delegations {
@@ -245,10 +251,14 @@ impl FileLocks {
             let Some(&session) = self.departed.first() else { return };
             let first = self.by_owner.range(Owner::first_key(session)..).next();
             if let Some((&(owner, _), &lock)) = first.filter(|((it, _), _)| it.session == session) {
+                self.forfeits.add(owner.file, HeldLock { session, lock });
                 self.remove(store, owner, lock);
             } else if let Some((_, file)) =
                 self.delegations.first_from(session).filter(|(it, _)| *it == session)
             {
+                if let Some(delegation) = self.delegations.get(file, session) {
+                    self.forfeits.add_delegate(Delegate { file, session, delegation });
+                }
                 self.delegations.remove(store, file, session);
             }
             if self.next_holder(session) != Some(session) {

@@ -12,6 +12,7 @@ mod export;
 mod fact;
 mod fences;
 mod file_locks;
+mod forfeits;
 mod ledger;
 mod modified;
 pub mod plan;

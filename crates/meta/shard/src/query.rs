@@ -342,6 +342,10 @@ impl Turn<'_, '_> {
                 Answer::Page(self.glance(id, reader, dir, after.as_ref())?)
             }
             Query::Stripe { dir, cut } => self.stripe_in_cut(id, reader, dir, cut)?,
+            Query::TakenOver { file, lock, holder } => {
+                let was_held = self.namespace.forfeits().has_rival(file, holder, lock);
+                was_held.then_some(Answer::Done).ok_or(Errno::NotFound)?
+            }
             Query::TestLock { file, lock, wait } => {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }

@@ -186,6 +186,9 @@ pub enum Query {
     ReportLoss { capability: Capability, report: LossReport },
     /// From level 5 on, about silent writers. Answer: `Done` once all have ended, or `EAGAIN` once one has spoken.
     AwaitEvictions(Vec<SessionId>),
+    /// From level 5 on. Answer: `Done` if `holder` is known to have ended with a lock that stood in the way of
+    /// this one, or else `ENOENT`.
+    TakenOver { file: FileId, lock: FileLock, holder: SessionId },
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).

@@ -7,7 +7,6 @@
 mod telling;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use shoal_file_data::Caching;
@@ -86,8 +85,6 @@ pub struct File {
     pub(super) predecessors: Option<Box<Predecessors>>,
     /// Since when it has held some lock, if it holds any.
     pub(super) locked_at: Mutex<Time>,
-    /// Since it last took one.
-    pub(super) was_refused_a_lock: AtomicBool,
     pub(super) lock_budget: Option<Budget>,
     pub(super) pattern: Mutex<Pattern>,
     state: Mutex<HandleState>,
@@ -139,7 +136,7 @@ impl File {
             author: None,
             write_backs: 0,
         });
-        let (is_gateways, was_refused_a_lock, lock_budget, pattern) = Default::default();
+        let (is_gateways, lock_budget, pattern) = Default::default();
         Self {
             client,
             flags,
@@ -148,7 +145,6 @@ impl File {
             is_gateways,
             predecessors: None,
             locked_at: Mutex::default(),
-            was_refused_a_lock,
             lock_budget,
             pattern,
             state,

@@ -10,10 +10,8 @@ mod grant;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::{Attr, Errno, FileId, Time};
 
@@ -57,7 +55,6 @@ impl File {
             let turn = self.turn(&binding.inode, lock).await?;
             let undoing = turn.undoing(lock);
             let locked = binding.lock(turn, lock).await;
-            self.was_refused_a_lock.fetch_or(locked == Err(Errno::WouldBlock), Relaxed);
             // One that was granted unheard has ended with its session, and has guarded nothing.
             if locked.is_ok() || !binding.has_ended() {
                 break locked.and(Ok((binding, undoing)))?;
@@ -65,12 +62,7 @@ impl File {
         };
         let grant = LockGrant::new(binding.clone(), undoing);
         let attr = grant.undo_on_error(self.ask_live_writers().await).await?;
-        // One who takes over from an evicted holder starts from the file as it is, like one who opens it now.
-        let is_whole =
-            lock.family == LockFamily::Flock || lock.first == 0 && lock.last >= MAX_FILE_BYTES - 1;
-        if self.was_refused_a_lock.swap(false, Relaxed) || is_whole {
-            self.learn_of_lost_writers(attr.as_ref());
-        }
+        Box::pin(self.note_takeover(lock, attr.as_ref())).await;
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(grant) }
     }

@@ -47,8 +47,8 @@ struct Unsynced {
 pub struct ForeignLosses {
     /// The most lost writers that any attributes have counted.
     heard: u64,
-    /// That count as of the latest that was not ours.
-    foreign: u64,
+    /// As of the latest that may not have been ours.
+    foreign: LostWriters,
     /// That count when we last emptied the file. Nobody misses the writes from before.
     emptied: u64,
     /// The shard may still take a loss for one that no call has reported.
@@ -70,7 +70,7 @@ impl ForeignLosses {
         }
         if let Some(lost) = attr.lost_writers.as_ref().filter(|it| it.count > self.heard) {
             if lost.count > self.heard + 1 || !self.own_sessions.contains(&lost.latest) {
-                self.foreign = lost.count;
+                self.foreign = **lost;
             }
             self.heard = lost.count;
         }
@@ -97,10 +97,15 @@ impl ForeignLosses {
         self.heard
     }
 
+    /// Another client's loss, if there is just one beyond those that a handle `knows` of.
+    pub fn only_one_since(&self, knows: u64) -> Option<LostWriters> {
+        Some(self.foreign).filter(|it| it.count.checked_sub(1) == Some(knows.max(self.emptied)))
+    }
+
     /// The rise of the count, if it is to be reported to one who `knows` of that many lost writers.
     pub fn tell(&self, knows: &mut u64) -> Option<Range<u64>> {
         let knew = std::mem::replace(knows, self.heard);
-        (self.foreign > knew.max(self.emptied)).then_some(knew..self.heard)
+        (self.foreign.count > knew.max(self.emptied)).then_some(knew..self.heard)
     }
 }
 

@@ -7,8 +7,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use shoal_proto::lock::FileLock;
+use shoal_proto::meta::Query;
 use shoal_proto::timeouts::LEASE;
-use shoal_proto::{Attr, Errno};
+use shoal_proto::{Attr, Errno, LostWriters};
 use tokio::time::timeout;
 
 use super::{File, HandleState};
@@ -82,6 +84,24 @@ impl File {
         let mut losses = binding.inode.losses.foreign.lock();
         attr.inspect(|it| _ = losses.hear(it));
         losses.tell(lost_writers)
+    }
+
+    /// One who has got `lock` from an evicted holder starts from the file as it is, and need not hear of that
+    /// holder's writes.
+    pub(in crate::file) async fn note_takeover(&self, lock: FileLock, attr: Option<&Attr>) {
+        let lost = {
+            let HandleState { binding, lost_writers, .. } = &*self.state.lock();
+            let mut losses = binding.inode.losses.foreign.lock();
+            attr.inspect(|it| _ = losses.hear(it));
+            losses.only_one_since(*lost_writers)
+        };
+        let Some(LostWriters { count, latest: holder }) = lost else { return };
+        let (file, caller) = (self.id(), self.caller());
+        let query = Query::TakenOver { file, lock, holder };
+        if self.client.query(file.shard(), &caller, query).await.is_ok() {
+            let known = &mut self.state.lock().lost_writers;
+            *known = count.max(*known);
+        }
     }
 
     /// The last step of a close's `outcome`.
