@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_client::{Client, File, OpenFlags};
 use shoal_kernel_model::ModelMount;
-use shoal_proto::lock::{FileLock, LockMode};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno};
@@ -107,12 +107,73 @@ fn a_sync_fails_if_another_writer_was_evicted_since_the_open_whatever_came_betwe
     }
 }
 
+/// As [`open_before_a_death`], but the writer had this lock, and has been evicted.
+fn open_before_an_eviction(
+    cluster: &mut Cluster,
+    writer: &User,
+    other: &User,
+    lock: Option<FileLock>,
+) -> [Rc<File>; 2] {
+    let held = writer.run(cluster, async move |client| {
+        let file = open(client, "/file").await;
+        if let Some(lock) = lock {
+            file.try_lock(lock).await.unwrap();
+        }
+        file
+    });
+    let [ours, _unflushed] = open_before_a_death(cluster, writer, other);
+    cluster.world.run_for(45_000);
+    [ours, held]
+}
+
+const HEADER: FileLock = FileLock { family: LockFamily::Fcntl, last: 7, ..FLOCK };
+
+#[test]
+fn a_lock_hides_no_evicted_writer_that_held_none() {
+    for lock in
+        [FLOCK, FileLock { mode: LockMode::Shared, ..FLOCK }, FileLock { last: u64::MAX, ..HEADER }]
+    {
+        tell(|cluster, writer, other| {
+            let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, None);
+            let ours =
+                other.run(cluster, async move |_| ours.try_lock(lock).await.and(Ok(ours)).unwrap());
+            assert_eq!(sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
+        });
+    }
+}
+
+#[test]
+fn a_lock_that_was_refused_hides_an_evicted_writer_only_if_that_one_held_those_bytes() {
+    let record = FileLock { first: 100, last: 199, ..HEADER };
+    for (wanted, synced) in [(HEADER, Err(Errno::Io)), (record, Ok(()))] {
+        tell(|cluster, writer, other| {
+            let theirs = write(cluster, writer);
+            let _theirs = writer.run(cluster, async move |_| {
+                theirs.try_lock(record).await.and(Ok(theirs)).unwrap()
+            });
+            let neighbour = FileLock { owner: 2, ..HEADER };
+            let ours = other.run(cluster, async move |client| {
+                let ours = open(client, "/file").await;
+                ours.try_lock(neighbour).await.unwrap();
+                assert_eq!(ours.try_lock(wanted).await, Err(Errno::WouldBlock));
+                ours
+            });
+            let _open = open_before_an_eviction(cluster, writer, other, None);
+            let ours = other.run(cluster, async move |_| {
+                ours.try_lock(FileLock { mode: LockMode::Unlocked, ..neighbour }).await.unwrap();
+                ours.try_lock(wanted).await.and(Ok(ours)).unwrap()
+            });
+            assert_eq!(sync_twice(cluster, other, ours), [synced, Ok(())]);
+        });
+    }
+}
+
 #[test]
 fn a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over() {
     for empties in [false, true] {
         tell(|cluster, writer, other| {
-            let [ours, _theirs] = open_before_a_death(cluster, writer, other);
-            cluster.world.run_for(45_000);
+            let [ours, _theirs] =
+                open_before_an_eviction(cluster, writer, other, (!empties).then_some(FLOCK));
             other.run(cluster, async move |_| {
                 let empty = SetAttr { size: Some(0), ..SetAttr::default() };
                 match empties {

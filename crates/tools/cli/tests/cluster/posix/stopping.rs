@@ -321,12 +321,7 @@ fn each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved() {
             let callers = [(); 8].map(|()| threads.spawn(|| (0..25).filter(succeeds).count()));
             callers.into_iter().map(|it| it.join().unwrap()).sum()
         });
-        match super::kernel_is_at_least(6, 18) || !super::kernel_is_at_least(6, 6) {
-            true => assert_eq!(successes, 0),
-            false => known_bug::always("overlapping-syncfs-misses-the-error", || {
-                (successes == 0).then_some(()).ok_or(format!("{successes} of 200 calls succeeded"))
-            }),
-        }
+        assert_eq!(successes, 0);
     });
 }
 

@@ -1,8 +1,9 @@
 //! Nodes take turns at a file. Whatever ends a turn passes on all that was written or stored in it.
 
-use std::ffi::CString;
+mod gateways;
+
 use std::fs::{self, File};
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, chown};
 use std::path::Path;
 use std::process::Command;
@@ -171,55 +172,6 @@ fn stores_that_are_lost_after_the_last_close_fail_the_next_fsync() {
         drop(mapping);
         let later = open(&path);
         assert_eq!([errno(later.sync_all()), later.sync_all().map_or(-1, |()| 0)], [EDQUOT, 0]);
-    });
-}
-
-/// As an NFS gateway opens a file for each request.
-fn open_by_handle(path: &Path) -> File {
-    let (name, root) = (CString::new(path.to_str().unwrap()).unwrap(), path.parent().unwrap());
-    let (root, mut handle, mut mount) = (File::open(root).unwrap(), [128u32; 34], 0);
-    // SAFETY: `handle` is a `file_handle` with room for 128 bytes, and the new descriptor is ours.
-    unsafe {
-        let (cwd, handle) = (libc::AT_FDCWD, handle.as_mut_ptr());
-        libc::syscall(libc::SYS_name_to_handle_at, cwd, name.as_ptr(), handle, &raw mut mount, 0);
-        let opened =
-            libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle, libc::O_RDWR);
-        assert!(opened >= 0, "{}", std::io::Error::last_os_error());
-        File::from_raw_fd(opened as i32)
-    }
-}
-
-#[test]
-fn a_gateways_later_descriptor_reports_what_an_eviction_took_even_after_a_close_has() {
-    let cluster = cluster!(mounts: 2);
-    let [kept, closed] = ["kept", "closed"].map(|name| cluster.mount(0).join(name));
-    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
-        let [still_open, first] = [&kept, &closed].map(open);
-        [&still_open, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
-        await_eviction();
-        assert!(nix::unistd::close(first).is_err());
-        open(&closed).sync_all().unwrap();
-        for path in [&kept, &closed] {
-            assert_eq!(errno(open_by_handle(path).sync_all()), EIO);
-            open_by_handle(path).sync_all().unwrap();
-        }
-    });
-}
-
-#[test]
-fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
-    let cluster = cluster!(mounts: 2);
-    let [replaced, served] = ["replaced", "served"].map(|name| cluster.mount(0).join(name));
-    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
-        let [output, first] = [&replaced, &served].map(open);
-        [&output, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
-        await_eviction();
-        assert_eq!(errno(first.write_at(b"more", 0)), EIO);
-        // As at an exit, the kernel drops the error.
-        rustix::io::dup2(File::open("/dev/null").unwrap(), &mut output.into()).unwrap();
-        let second = open_by_handle(&served);
-        drop(first);
-        assert_eq!([open(&replaced), second].map(|it| it.sync_all().is_err()), [true; 2]);
     });
 }
 

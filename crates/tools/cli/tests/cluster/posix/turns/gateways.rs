@@ -1,0 +1,117 @@
+//! An NFS gateway confirms no lost write to any of its clients, and saves the file again afterwards.
+//!
+//! As Ganesha does, these tests write through one descriptor for each client, and sync through another.
+
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use libc::EIO;
+use shoal_testkit::{cluster, open};
+
+use crate::posix::eviction::with_eviction;
+use crate::posix::{errno, on_both};
+
+/// As an NFS gateway opens a file for each request.
+fn open_by_handle(path: &Path) -> File {
+    let (name, root) = (CString::new(path.to_str().unwrap()).unwrap(), path.parent().unwrap());
+    let (root, mut handle, mut mount) = (File::open(root).unwrap(), [128u32; 34], 0);
+    // SAFETY: `handle` is a `file_handle` with room for 128 bytes, and the new descriptor is ours.
+    unsafe {
+        let (cwd, handle) = (libc::AT_FDCWD, handle.as_mut_ptr());
+        libc::syscall(libc::SYS_name_to_handle_at, cwd, name.as_ptr(), handle, &raw mut mount, 0);
+        let opened =
+            libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle, libc::O_RDWR);
+        assert!(opened >= 0, "{}", std::io::Error::last_os_error());
+        File::from_raw_fd(opened as i32)
+    }
+}
+
+#[test]
+fn a_gateways_later_descriptor_reports_what_an_eviction_took_even_after_a_close_has() {
+    let cluster = cluster!(mounts: 2);
+    let [kept, closed] = ["kept", "closed"].map(|name| cluster.mount(0).join(name));
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let [still_open, first] = [&kept, &closed].map(open);
+        [&still_open, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        assert!(nix::unistd::close(first).is_err());
+        open(&closed).sync_all().unwrap();
+        for path in [&kept, &closed] {
+            assert_eq!(errno(open_by_handle(path).sync_all()), EIO);
+            open_by_handle(path).sync_all().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
+    let cluster = cluster!(mounts: 2);
+    let [replaced, served] = ["replaced", "served"].map(|name| cluster.mount(0).join(name));
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let [output, first] = [&replaced, &served].map(open);
+        [&output, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        assert_eq!(errno(first.write_at(b"more", 0)), EIO);
+        // As at an exit, the kernel drops the error.
+        rustix::io::dup2(File::open("/dev/null").unwrap(), &mut output.into()).unwrap();
+        let second = open_by_handle(&served);
+        drop(first);
+        assert_eq!([open(&replaced), second].map(|it| it.sync_all().is_err()), [true; 2]);
+    });
+}
+
+#[test]
+fn a_gateways_syncs_fail_until_all_clients_that_have_lost_writes_have_closed_the_file() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let (clients, kept) = ([open(&here), open_by_handle(&here)], open_by_handle(&here));
+        clients.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        let later = open_by_handle(&here);
+        for client in clients {
+            assert_eq!([&kept, &later, &later].map(|it| it.sync_all().is_err()), [true; 3]);
+            drop(client);
+        }
+        let next = open_by_handle(&here);
+        next.write_all_at(b"saved", 0).unwrap();
+        kept.sync_all().and(later.sync_all()).unwrap();
+        cluster.kill("mount0");
+    });
+    assert_eq!(fs::read(there).unwrap(), b"saved");
+}
+
+#[test]
+fn a_gateway_that_has_closed_its_clients_descriptors_fails_one_sync_for_each() {
+    let cluster = cluster!(mounts: 2);
+    let path = cluster.mount(0).join("file");
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let (clients, kept) = ([open(&path), open_by_handle(&path)], open_by_handle(&path));
+        clients.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        drop(clients);
+        assert_eq!([(); 3].map(|()| kept.sync_all().is_err()), [true, true, false]);
+    });
+}
+
+#[test]
+fn a_program_that_saves_again_by_creat_or_preloaded_is_not_taken_for_a_gateway() {
+    let cluster = cluster!(mounts: 2);
+    let paths = ["creat", "preloaded"].map(|name| cluster.mount(0).join(name));
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let files = paths.each_ref().map(open);
+        files.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        await_eviction();
+        assert_eq!(files.map(|it| nix::unistd::close(it).is_err()), [true; 2]);
+    });
+    let name = CString::new(paths[0].to_str().unwrap()).unwrap();
+    // SAFETY: `name` is a C string, and the new descriptor is ours.
+    let again = unsafe { File::from_raw_fd(libc::creat(name.as_ptr(), 0o644)) };
+    let by_creat = again.write_all_at(b"saved", 0).and_then(|()| again.sync_all());
+    let mut dd = crate::preload::preloaded().command("dd");
+    dd.args(["if=/dev/zero", "count=1", "conv=fsync"]).arg(format!("of={}", paths[1].display()));
+    assert_eq!([by_creat.is_ok(), dd.status().unwrap().success()], [true; 2]);
+}
