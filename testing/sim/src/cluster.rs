@@ -37,7 +37,7 @@ pub struct Cluster {
     pub keeps_marks: bool,
     pub pools: BTreeMap<Host, PoolName>,
     strain: Option<Strain>,
-    roster: Roster,
+    pub roster: Roster,
     keys: ServerKeys,
     shards_per_server: u16,
 }

@@ -119,6 +119,7 @@ pub struct Nemesis {
     undos: Vec<(Millis, Undo)>,
     old_drives: BTreeMap<Host, Drive>,
     damaged: Vec<Role>,
+    drained: Option<Role>,
     pub blows: Vec<Blow>,
 }
 
@@ -133,7 +134,15 @@ impl Nemesis {
             repertoire.extend([Fault::LostTable; 2]);
         }
         let (old_drives, blows) = (BTreeMap::new(), Vec::new());
-        Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), blows }
+        Self {
+            repertoire,
+            is_patient,
+            undos: Vec::new(),
+            old_drives,
+            damaged: Vec::new(),
+            drained: None,
+            blows,
+        }
     }
 
     pub fn add_full_disks(&mut self) {
@@ -186,6 +195,11 @@ impl Nemesis {
             cluster.workload.set_lull(next_fault.is_none());
         }
         cluster.world.network.set_hiccup_odds(u32::MAX);
+        // Five replicas need five servers. So the operator does what the status asks for, and the drain must end.
+        let has_spare = cluster.hosts_of(Some(Role::Meta)).len() > cluster.roster.replicas.get();
+        if self.drained == Some(Role::Meta) && !has_spare {
+            cluster.add_server(Role::Meta);
+        }
     }
 
     fn strike(&mut self, cluster: &mut Cluster) {
@@ -291,6 +305,7 @@ impl Nemesis {
                 match fault {
                     Fault::Growth => cluster.add_server(role),
                     _ if servers.len() > 3 => {
+                        self.drained = Some(role);
                         cluster.operate(servers[rng.usize(..servers.len())], Verb::Drain)
                     }
                     _ => return,
