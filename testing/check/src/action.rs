@@ -170,6 +170,14 @@ impl Action {
         )
     }
 
+    /// That of a call on a file that stays open between calls.
+    pub fn descriptor(&self) -> Option<u64> {
+        match self {
+            Self::Cells { descriptor, .. } | Self::Shared { descriptor, .. } => Some(*descriptor),
+            _ => None,
+        }
+    }
+
     /// To write, which makes the file if there is none.
     pub fn opens_shared_file(&self) -> bool {
         matches!(self, Self::Shared { op: shoal_shared_file::Op::Open { writes: true }, .. })

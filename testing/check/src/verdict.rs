@@ -6,7 +6,7 @@ use std::fmt;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use shoal_proto::timeouts::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, SESSION_LEASE};
 
 use crate::clock::{Nanos, SECOND, nanos, seconds};
 use crate::history::{Disturbance, Excuse, History, Record};
@@ -213,22 +213,36 @@ impl Verdict {
 }
 
 impl History {
-    /// A killed client's session ends an eviction's time after the fault, and twice that if the managers are away.
+    /// Each failed sync of a descriptor takes a fault of its own, of a client that had made or written the file.
+    /// A session outlasts a fault's start by its lease, and a killed client's by up to two evictions' time.
     fn may_have_awaited_an_evicted_writer(&self, record: &Record) -> bool {
-        let span = record.start - 2 * nanos(EVICTION_TIMEOUT)..self.given_up(record);
         let on_file = || self.records.iter().filter(|it| it.action.path() == record.action.path());
         // A file's creator gets its write lock.
         let made_by =
             on_file().filter(|it| it.action.opens_shared_file()).map(Record::acknowledged).min();
         let may_create = |it: &Record| it.action.opens_shared_file() && Some(it.start) <= made_by;
-        let is_lost_write = |other: &Record| {
-            let since_write = span.start.max(other.start)..span.end;
-            other.client != record.client
-                && other.start < span.end
-                && (other.action.writes() || may_create(other))
-                && self.may_have_evicted(other.client, &since_write)
+        let descriptor = |it: &Record| Some((it.client, it.action.descriptor()?));
+        let has_failed_before = |it: &&Record| {
+            descriptor(it).is_some_and(|it| Some(it) == descriptor(record))
+                && it.action.syncs()
+                && it.outcome.result == "EIO"
+                && it.start < record.start
+                && !self.is_excused(it, Excuse::Client(it.client))
         };
-        record.action.syncs() && on_file().any(is_lost_write)
+        let failures = Vec::from_iter(on_file().filter(has_failed_before).map(|it| it.start));
+        let first = failures.iter().copied().min().unwrap_or(record.start);
+        let span =
+            first - 2 * nanos(EVICTION_TIMEOUT)..self.given_up(record) - nanos(SESSION_LEASE);
+        let is_lost_write = |fault: &Disturbance, other: &Record| {
+            other.client != record.client
+                && fault.excuse == Excuse::Client(other.client)
+                && other.start < self.given_up(record)
+                && (other.action.writes() || may_create(other))
+                && fault.meets(&(span.start.max(other.start)..span.end))
+        };
+        let losses =
+            self.disturbances.iter().filter(|fault| on_file().any(|it| is_lost_write(fault, it)));
+        record.action.syncs() && failures.len() < losses.count()
     }
 
     pub fn subjects(&self) -> Vec<(Topic, Subject<'_>)> {

@@ -4,15 +4,17 @@
 //! on its file must wait, does not bring the run to a halt.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use futures_util::future::join_all;
 use shoal_client::Client;
 use shoal_proto::map::Role;
+use shoal_proto::meta::Query;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
-use shoal_proto::{Caller, Errno};
+use shoal_proto::{Caller, Errno, FileId, SessionId};
 use shoal_session::Session;
 use shoal_shared_file::{
     Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, Tally, judge,
@@ -55,12 +57,17 @@ struct Record {
     last_time: Nanos,
     failure: Option<String>,
     failed_syncs: Vec<FailedSync>,
+    /// Those in which each descriptor's calls have begun or ended.
+    sessions: BTreeMap<u64, BTreeSet<SessionId>>,
+    /// Those of them that the audit has found ended. It asks only if a sync has failed.
+    evicted: BTreeSet<SessionId>,
 }
 
 /// It has given `EIO` on a client that has kept its session, which only another writer's eviction allows.
 #[derive(Debug)]
 struct FailedSync {
     file: u64,
+    descriptor: u64,
     host: Host,
     at: Millis,
 }
@@ -69,6 +76,7 @@ struct FailedSync {
 struct Descriptor<'a> {
     files: &'a SharedFiles,
     host: Host,
+    client: &'a Client,
     file: u64,
     number: u64,
     opened_in: Session,
@@ -171,7 +179,8 @@ impl SharedFiles {
         }
     }
 
-    /// Whether another client has made or written the file, and has then been killed or met the long outage.
+    /// Each failed sync of a descriptor takes an evicted session of its own, of another client that has made or
+    /// written the file, and has then been killed or met the long outage.
     fn is_excused(&self, sync: &FailedSync, calls: &[Call], blows: &[Blow]) -> bool {
         let made_by = calls.iter().map(|it| it.end).min();
         let takes_lock = |it: &Call| match it.op {
@@ -180,7 +189,7 @@ impl SharedFiles {
             Op::Close | Op::Sync | Op::Size | Op::Read { .. } => false,
         };
         let is_rival = |it: &&Call| takes_lock(it) && it.client != sync.host.0 as u32;
-        calls.iter().filter(is_rival).any(|write| {
+        let struck = calls.iter().filter(is_rival).filter(|write| {
             let written = (write.start / MILLISECOND) as Millis;
             let kills = |it: &Blow| {
                 matches!(it.fault, Fault::Kill | Fault::PowerLoss)
@@ -190,7 +199,12 @@ impl SharedFiles {
             let outage = self.workload.long_outage.get();
             blows.iter().any(kills)
                 || outage.is_some_and(|(from, until)| written <= until && from < sync.at)
-        })
+        });
+        let Record { failed_syncs, sessions, evicted, .. } = &*self.record.borrow();
+        let sessions = struck.flat_map(|write| sessions[&write.descriptor].intersection(evicted));
+        let so_far =
+            failed_syncs.iter().filter(|it| it.descriptor == sync.descriptor && it.at <= sync.at);
+        so_far.count() <= BTreeSet::from_iter(sessions).len()
     }
 
     /// A write that a hiccup holds up until a cut comes does not arrive either, and nor is it read if
@@ -235,10 +249,31 @@ impl SharedFiles {
                     descriptor.call(op).await;
                 }
             }
+            this.find_evicted(&client).await;
             client.close().await;
             done.set(true);
         });
         cluster.world.run_until(STALL_LIMIT, || is_done.get())
+    }
+
+    async fn find_evicted(&self, client: &Client) {
+        if self.record.borrow().failed_syncs.is_empty() {
+            return;
+        }
+        let sessions =
+            BTreeSet::from_iter(self.record.borrow().sessions.values().flatten().copied());
+        let if_ended = async |session| {
+            let (shard, query) = (FileId::ROOT.shard(), Query::AwaitEnd(session));
+            let ended = client.session().query(shard, Caller::root(), Vec::new(), query);
+            timeout(Duration::from_millis(RECONNECTION), ended)
+                .await
+                .ok()?
+                .result
+                .ok()
+                .and(Some(session))
+        };
+        let evicted = join_all(sessions.into_iter().map(if_ended)).await;
+        self.record.borrow_mut().evicted.extend(evicted.into_iter().flatten());
     }
 
     fn habit(&self, file: u64) -> Habit {
@@ -291,7 +326,7 @@ impl SharedFiles {
         let mut inner = LibraryDescriptor::new(client, path, self.habit(file).cell_bytes);
         inner.locker = self.syncs_by_unlocking.then_some(record.descriptors);
         let (number, opened_in) = (record.descriptors, client.session());
-        Descriptor { files: self, host, file, number, opened_in, inner }
+        Descriptor { files: self, host, client, file, number, opened_in, inner }
     }
 
     /// No two are the same, so the calls of one millisecond keep their order.
@@ -303,6 +338,11 @@ impl SharedFiles {
 }
 
 impl Descriptor<'_> {
+    fn note_session(&self) {
+        let sessions = &mut self.files.record.borrow_mut().sessions;
+        sessions.entry(self.number).or_default().insert(self.client.session().id());
+    }
+
     async fn call(&mut self, op: Op) -> Option<Answer> {
         let Self { files, host, file, number: descriptor, .. } = *self;
         let (client, start, began) = (host.0 as u32, files.now(), files.workload.now());
@@ -312,7 +352,9 @@ impl Descriptor<'_> {
             calls.push(Call { client, descriptor, op, start, end: NEVER, answer: None });
             calls.len() - 1
         };
+        self.note_session();
         let result = self.inner.call(op).await;
+        self.note_session();
         tracing::debug!(file, descriptor, began, ?op, ?result, "a call on a shared file");
         let (end, record) = (files.now(), &mut *files.record.borrow_mut());
         let call = &mut record.calls.get_mut(&file).expect("it has this call")[index];
@@ -320,9 +362,12 @@ impl Descriptor<'_> {
             Ok(answer) => (call.end, call.answer) = (end, Some(answer)),
             Err(Errno::NotFound) if op == (Op::Open { writes: false }) => {}
             Err(errno) if files.workload.excuses(errno, &self.opened_in, began) => {}
-            Err(Errno::Io) if op == Op::Sync => {
-                record.failed_syncs.push(FailedSync { file, host, at: files.workload.now() })
-            }
+            Err(Errno::Io) if op == Op::Sync => record.failed_syncs.push(FailedSync {
+                file,
+                descriptor,
+                host,
+                at: files.workload.now(),
+            }),
             Err(errno) => {
                 record.failure.get_or_insert(format!("file {file}: {errno:?} at {end}: {call:?}"));
             }

@@ -122,12 +122,30 @@ fn a_failed_sync_is_excused_only_by_a_client_that_wrote_and_was_then_struck() {
         tale.calls(1, &[OPEN, before]);
         tale.strike(excuse);
         tale.calls(1, after);
+        tale.calls(0, &[Call::Size; 25]);
         tale.call(0, Call::Sync).outcome.result = "EIO".into();
         assert_eq!(
             tale.story.broken().contains(&Promise::Available),
             is_wrong,
             "{before:?}, {after:?}"
         );
+    }
+}
+
+#[test]
+fn a_fault_excuses_one_failed_sync_of_a_descriptor_and_none_before_it_can_have_evicted() {
+    for (faults, seconds, failures, is_wrong) in
+        [(1, 25, 1, false), (1, 5, 1, true), (1, 25, 2, true), (2, 25, 2, false)]
+    {
+        let mut tale = Tale::of(Topic::PlainReaders);
+        tale.call(0, CREATE);
+        for _ in 0..faults {
+            tale.calls(1, &[OPEN, write(0, 5)]);
+            tale.strike(Excuse::Client(1));
+        }
+        tale.calls(0, &vec![Call::Size; seconds]);
+        (0..failures).for_each(|_| tale.call(0, Call::Sync).outcome.result = "EIO".into());
+        assert_eq!(tale.story.broken().contains(&Promise::Available), is_wrong);
     }
 }
 
