@@ -26,8 +26,11 @@ pub fn shared_file() -> (World, Capability, Capability) {
     world.query(SHARD, inode(created, Intent::Walk)).unwrap();
     world.pass(2 * LEASE);
     let open = world.ask_as(OTHER, inode(created, Intent::Open(Rights::WRITE)));
-    assert!(world.poll(&open).is_none() && world.recalled().is_empty());
-    world.release(SHARD, CREATOR, Releases::Pending);
+    // The creator answers the open's probe.
+    while world.poll(&open).is_none() {
+        world.tick();
+        world.release(SHARD, CREATOR, Releases::Pending);
+    }
     let Ok(Answer::Node(node)) = world.poll(&open).unwrap().result else { panic!() };
     (world, created, node.opened.unwrap().capability)
 }

@@ -12,7 +12,7 @@ use memmap2::MmapMut;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use procfs::process::Process;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run, signal};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, open, run, signal};
 
 use super::mappings::map;
 use super::users::as_user;
