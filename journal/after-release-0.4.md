@@ -37,7 +37,7 @@ Independent readers (models) compared the changed tests with the old ones. These
 
 | test | what it no longer shows |
 |---|---|
-| The judges in `testing/check/src/verdict.rs` and `testing/sim/src/shared_files.rs` | That a sync gives `EIO` only once, and only after a writer's eviction. They require a struck client that had made or written the file, but no proof of its eviction, and they excuse a repeat. |
+| The judge in `testing/check/src/verdict.rs` | That a sync gives `EIO` only after a writer's eviction. For each failure of a descriptor it requires a fault, at least 20 s earlier, of a client that had made or written the file. The record has no proof of an eviction. |
 | `on_a_full_metadata_disk_a_create_waits_…` | That a shard's first `ENOSPC` comes as soon as nothing is left to free. The shard cannot see what others keep, and waits 80 s. Later creates must be refused at once. |
 | `a_scan_through_a_mount_…` | That a scan lists no directory. It asks that only of small ones, since [long ones are now read from a listing](bugs/scan-misses-renamed-name.md). |
 | `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |

@@ -8,7 +8,7 @@ Rank 1. Breaks P5, P13. Fixed.
 
 **Fix.** [A loss stays on record](syncfs-hides-lost-stores.md) until a sync has reported it. A gateway may also close a file where it has nobody to tell. So a descriptor that was opened by a file handle reports even a loss that a `close` has reported.
 
-**What is left.** As on a local disk, one failed sync uses the record up. If two NFS clients have lost writes to one file and the gateway has closed their descriptors, only the first to commit is told.
+**What was left.** One failed sync used the record up, so that [a second client was not told](gateway-tells-only-one-client.md).
 
 **Test.** `a_gateways_later_descriptor_reports_what_an_eviction_took_even_after_a_close_has`.
 

@@ -1,11 +1,15 @@
-# After one loss, a gateway fails every later commit of that file
+# After one loss, a gateway failed every later commit of that file
 
-Rank 3. Breaks P7. Open.
+Rank 3. Breaks P7. Fixed.
 
 **How it showed.** An independent tester of the newest fixes (a model) had a gateway's mount evicted while an NFS client had uncommitted writes. For 240 s, 25 of 25 new NFS clients then got `EIO` from `fsync` of that file. No confirmed data was lost.
 
-**Cause,** by reading. A writable descriptor that was open at a loss fails until it is closed. Ganesha seems to commit through one that it caches, and that no client's close ends.
+**Cause.** A writable descriptor that was open at a loss fails until it is closed. Ganesha's `vfs_commit2` syncs through one descriptor for all clients, which no client's close ends.
 
-**Fix.** None is in this release. A descriptor by handle that has never written could report a loss only once.
+**Fix.** A descriptor that was opened by handle and has never written has lost nothing. Its sync goes on as that of one which is opened now, and [fails only for clients that may not know of the loss](gateway-tells-only-one-client.md).
 
-**Test.** None.
+**What is left.** By reading, Ganesha also writes through that descriptor for NFSv3, so that it still fails until it is closed.
+
+**Test.** `a_gateways_syncs_fail_until_all_clients_that_have_lost_writes_have_closed_the_file`.
+
+**Cost,** by counting. The mount must know how each writable descriptor was opened. That is one read of `/proc/PID/syscall` for each such open of an existing file.
