@@ -104,6 +104,7 @@ struct HandleState {
     is_evicted: bool,
     /// From its first write on.
     author: Option<Authorship>,
+    _counted: Arc<()>,
     /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
     write_backs: usize,
 }
@@ -129,6 +130,7 @@ impl File {
         let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
         let lost_writers = binding.inode.losses.foreign.lock().known_at_open(&attr);
         let state = Mutex::new(HandleState {
+            _counted: binding.inode.losses.handles.clone(),
             binding,
             earlier,
             lost_writers,

@@ -112,6 +112,8 @@ impl ForeignLosses {
 pub struct LossHistory {
     count: Mutex<LossCount>,
     pub foreign: Mutex<ForeignLosses>,
+    /// Each open handle has a clone.
+    pub handles: Arc<()>,
     file: FileId,
     all: Arc<Losses>,
 }
@@ -133,6 +135,8 @@ pub struct LossCount {
     intact_authors: usize,
     /// How many have, and have not been told by a call of their own.
     stricken_authors: usize,
+    /// The total of losses when all of those were last known to have been told.
+    all_told_at: u64,
 }
 
 /// Counts an open handle among those that have written to its file.
@@ -146,7 +150,7 @@ impl Authorship {
     /// The handle's own sync or close has failed.
     pub fn note_told(&mut self) {
         let mut count = self.history.count.lock();
-        if self.since.take_if(|since| *since < count.total()).is_some() {
+        if self.since.take_if(|since| *since < count.total()) >= Some(count.all_told_at) {
             count.stricken_authors -= 1;
         }
     }
@@ -155,7 +159,7 @@ impl Authorship {
 impl Drop for Authorship {
     fn drop(&mut self) {
         let mut count = self.history.count.lock();
-        match self.since {
+        match self.since.filter(|since| *since >= count.all_told_at) {
             Some(since) if since < count.total() => count.stricken_authors -= 1,
             Some(_) => count.intact_authors -= 1,
             None => {}
@@ -167,8 +171,9 @@ impl Losses {
     pub fn of(self: &Arc<Self>, file: FileId) -> Arc<LossHistory> {
         let mut files = self.files.lock();
         files.get(&file).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (count, foreign) = Default::default();
-            let history = Arc::new(LossHistory { count, foreign, file, all: self.clone() });
+            let (count, foreign, handles) = Default::default();
+            let history =
+                Arc::new(LossHistory { count, foreign, handles, file, all: self.clone() });
             files.insert(file, Arc::downgrade(&history));
             history
         })
@@ -262,6 +267,15 @@ impl LossHistory {
             unsynced.insert(self.file, Unsynced { owed_to_gateway, is_told: true, ..loss });
         }
         !loss.is_told
+    }
+
+    /// A gateway's sync has failed through a handle that has not written. If just one other is open, it was
+    /// that one's client who asked.
+    pub fn note_told_by_proxy(&self) {
+        let mut count = self.count.lock();
+        if Arc::strong_count(&self.handles) - 1 == 2 && self.unsynced().is_none() {
+            (count.stricken_authors, count.all_told_at) = (0, count.total());
+        }
     }
 
     pub fn note_told_by_close(&self) -> bool {

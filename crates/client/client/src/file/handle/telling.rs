@@ -1,8 +1,8 @@
 //! Which losses a handle's sync or close reports, beyond those that the handle has had itself.
 //!
 //! An NFS gateway writes through one descriptor for each of its clients, and syncs through another for all of them.
-//! Nothing tells whose sync it is. So it fails while any handle is open that has lost writes, and at least once for
-//! each such handle.
+//! With several clients, nothing tells whose sync it is. So it fails while any handle is open that has lost writes,
+//! and at least once for each such handle.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -64,7 +64,11 @@ impl File {
             return outcome;
         }
         self.state.lock().author.iter_mut().for_each(Authorship::note_told);
-        if inode.losses.note_told_by_sync(self.is_gateways) {
+        let is_first = inode.losses.note_told_by_sync(self.is_gateways);
+        if self.is_gateways && self.state.lock().author.is_none() {
+            inode.losses.note_told_by_proxy();
+        }
+        if is_first {
             Box::pin(self.report_told()).await;
         }
         outcome

@@ -41,10 +41,6 @@ fn a_gateways_later_descriptor_reports_what_an_eviction_took_even_after_a_close_
         open(&closed).sync_all().unwrap();
         for path in [&kept, &closed] {
             assert_eq!(errno(open_by_handle(path).sync_all()), EIO);
-        }
-        assert_eq!(errno(open_by_handle(&kept).sync_all()), EIO);
-        drop(still_open);
-        for path in [&kept, &closed] {
             open_by_handle(path).sync_all().unwrap();
         }
     });
