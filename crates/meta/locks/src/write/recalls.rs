@@ -85,7 +85,11 @@ impl Recalls {
 
     pub fn hear(&mut self, session: SessionId) {
         if let Some(debtor) = self.debtors.get_mut(&session) {
-            (debtor.quiet, debtor.asked_at, debtor.is_probed) = (None, None, false);
+            (debtor.quiet, debtor.asked_at) = (None, None);
+            // Or its next deadline would begin only with the next period.
+            if std::mem::take(&mut debtor.is_probed) && debtor.files.is_empty() {
+                self.debtors.remove(&session);
+            }
         }
         self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
     }

@@ -70,6 +70,8 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
     meanwhile();
     cluster.resume("mount0");
     witness.finish();
+    // The witness's exit waits for no server. From a change the mount surely learns of its eviction.
+    let _may_be_refused = std::os::unix::fs::chown(cluster.mount(0).join("witness"), Some(0), None);
 }
 
 /// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.
