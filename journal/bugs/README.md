@@ -26,12 +26,12 @@ Loses confirmed data, or is a serious security hole.
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | **not reached** | yes |
+| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
-| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | **not reached** | yes |
-| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | **not reached** | yes |
+| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
+| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | fixed |  |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
@@ -46,8 +46,9 @@ Loses confirmed data, or is a serious security hole.
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
-| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed; its page names a case that is left |  |
+| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
 | [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
+| [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed; its page names a case that is left |  |
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
@@ -91,7 +92,8 @@ Loses confirmed data, or is a serious security hole.
 | [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
 | [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
-| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | **not reached**; two cures failed, and another is left to try | yes |
+| [unrelated-lock-hides-a-dead-writer](unrelated-lock-hides-a-dead-writer.md) | new | fixed; its page names a case that is left |  |
+| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |  |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
 | [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
@@ -188,7 +190,7 @@ A crash, a hang, or a stall beyond a promise.
 | [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
-| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | **not reached** | none |
+| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
 | [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
@@ -213,7 +215,7 @@ A crash, a hang, or a stall beyond a promise.
 | [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |  |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
-| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out, and it has no test |  |
+| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
@@ -283,7 +285,7 @@ A wrong error, or another broken promise.
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
 | [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
-| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | **not reached** | none |
+| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |  |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
@@ -442,7 +444,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) | P28, P30 | **open** |
-| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) | P5 | **open** before Linux 6.18 |
+| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) | P5 | fixed |
 | [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
 | [A read of over 1 MiB could mix two writes](long-read-is-torn.md) | P39 | **partly fixed** |
 | [A reader on another node never saw new bytes](reader-never-sees-more.md) | P30, P36 | **partly fixed** |
