@@ -43,6 +43,4 @@ Independent readers (models) compared the changed tests with the old ones. These
 | `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |
 | `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
 | `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |
-| `…_gets_a_sixth_server` | That the backup stays whole for 120 s. It looks once. |
-| `the_good_blocks_of_written_off_objects_…` | That the objects written off are just the unreadable ones |
 | `the_names_of_queued_…` | That lookups run ahead where they share requests. Any 50 requests pass. |

@@ -250,9 +250,9 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
-| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | fixed |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |

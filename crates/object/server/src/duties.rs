@@ -385,7 +385,7 @@ impl Duties {
                     .exposed_in(group)
                     .any(|(it, count)| count > 0 && self.has_exposed(it))
         };
-        let exposed = self.exposure.unhealthy(self.map.as_deref());
+        let exposed: u64 = self.exposure.exposed().values().sum();
         ObjectReport {
             incarnation: self.incarnation,
             epoch: self.map().map_or(0, |map| map.epoch),

@@ -7,24 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::Pools;
-use shoal_proto::spread::{Promise, Spread};
+use shoal_proto::spread::Spread;
 
 /// Beyond this many, an object that is committed is missed until the next look.
 const MOST_NEW: usize = 1 << 16;
 
 /// So many fragments of each placement, or fewer. One with none is looked at again all the same.
 pub type Counts = BTreeMap<Placement, u64>;
-
-/// The fragments that a look at the store has found to be this server's to rewrite.
-#[derive(Default)]
-pub struct Found {
-    pub left: Counts,
-    /// Those of them whose rewrite could not begin.
-    pub held_up: Counts,
-}
 
 /// Invariant: a fragment is counted before its put is answered, or its group's survey ends. Only a
 /// look at the store takes it out again. Otherwise the cluster could be healthy with it.
@@ -33,8 +24,6 @@ pub struct Exposure {
     pools: Pools,
     safe: Counts,
     exposed: Counts,
-    /// Of the exposed, those that the last look had to leave, for want of room on the disks or in the backup.
-    held_up: Counts,
     /// Those that were exposed when a writer put them, and that no file has been seen to refer to.
     new: BTreeSet<(Placement, ObjectId)>,
 }
@@ -68,10 +57,8 @@ impl Exposure {
         self.new.remove(&(object.placement, object.id));
     }
 
-    /// Takes in what a look at the store has found of the fragments that were `counted` when it began.
-    pub fn recount(&mut self, counted: Counts, Found { left, mut held_up }: Found) {
-        self.held_up.retain(|placement, _| !counted.contains_key(placement));
-        self.held_up.append(&mut held_up);
+    /// Of the fragments that were `counted` when a look at the store began, it has found these `left`.
+    pub fn recount(&mut self, counted: Counts, left: &Counts) {
         for (placement, before) in counted {
             let Some(now) = self.exposed.remove(&placement) else { continue };
             match (now.saturating_sub(before), left.get(&placement)) {
@@ -84,26 +71,6 @@ impl Exposure {
 
     pub fn exposed(&self) -> &Counts {
         &self.exposed
-    }
-
-    /// How many fragments keep the cluster from being healthy.
-    ///
-    /// Release 0.4 left objects with one parity fragment as they were. Those that cannot be rewritten count only
-    /// from level 5 on, or an upgrade that waits for health at each step would never get there.
-    pub fn unhealthy(&self, map: Option<&ClusterMap>) -> u64 {
-        let can_wait = |placement: Placement| {
-            let map = map.filter(|map| !map.has_level(Level::FIVE))?;
-            let group = map.groups.get(placement.group)?;
-            let promise = self.pools.resolve(map.groups.pool_of(group)).promise;
-            let earlier = Promise { least_parity: 1, ..promise };
-            let is_unsafe =
-                earlier.exposes(placement, &Spread::of(&map.nodes, group).after_exile());
-            self.held_up.get(&placement).copied().filter(|_| !is_unsafe)
-        };
-        self.exposed
-            .iter()
-            .map(|(&it, count)| count.saturating_sub(can_wait(it).unwrap_or(0)))
-            .sum()
     }
 
     pub fn exposed_in(&self, group: PlacementGroupId) -> impl Iterator<Item = (Placement, u64)> {

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use crate::backup::Costs;
 use crate::collect::judge;
-use crate::exposure::{Counts, Found};
+use crate::exposure::Counts;
 use crate::packs::Packs;
 use crate::server::Server;
 use crate::store::{keys_of, stored_bytes};
@@ -37,8 +37,8 @@ pub async fn run(server: &Server, session: &Session, packs: &Packs<'_>) {
         let due = server.duties.lock().due_rewrites();
         for group in due {
             let counted = Counts::from_iter(server.duties.lock().exposure.exposed_in(group));
-            if let Some(found) = rewriter.look(group, &counted).await {
-                server.duties.lock().exposure.recount(counted, found);
+            if let Some(left) = rewriter.look(group, &counted).await {
+                server.duties.lock().exposure.recount(counted, &left);
             }
         }
         sleep(PAUSE + REST_PER_FRAGMENT * std::mem::take(&mut rewriter.listed)).await;
@@ -55,8 +55,8 @@ struct Rewriter<'a> {
 impl Rewriter<'_> {
     /// Rewrites what it can of a group's objects with these placements, and counts those that are this
     /// server's to rewrite.
-    async fn look(&mut self, group: PlacementGroupId, exposed: &Counts) -> Option<Found> {
-        let (mut found, mut after) = (Found::default(), None);
+    async fn look(&mut self, group: PlacementGroupId, exposed: &Counts) -> Option<Counts> {
+        let (mut left, mut after) = (Counts::new(), None);
         loop {
             let mut page = self.server.store.list(keys_of(group, after), PAGE_ITEMS).await.ok()?;
             self.listed = self.listed.saturating_add(page.parts.len() as u32);
@@ -65,23 +65,23 @@ impl Rewriter<'_> {
             let map = self.server.map()?;
             for part in &page.parts {
                 if map.groups.get(group)?.retires(part.object.placement.positions) {
-                    found.left.entry(part.object.placement).or_default();
+                    left.entry(part.object.placement).or_default();
                 }
             }
             page.parts.retain(|&part| self.server.duties.lock().must_rewrite(part));
-            self.rewrite(&map, page.parts, &mut found).await;
+            self.rewrite(&map, page.parts, &mut left).await;
             if page.next.is_none() {
-                return Some(found);
+                return Some(left);
             }
             after = page.next;
         }
     }
 
-    /// Counts those that a file referred to, or is about to. Any other that is pending is
+    /// Counts in `left` those that a file referred to, or is about to. Any other that is pending is
     /// most likely garbage, and must not keep the cluster from being healthy for its readers' grace.
-    async fn rewrite(&self, map: &ClusterMap, parts: Vec<Part>, found: &mut Found) {
+    async fn rewrite(&self, map: &ClusterMap, parts: Vec<Part>, left: &mut Counts) {
         let (claims, unread) = self.packs.claims(parts).await;
-        unread.iter().for_each(|part| *found.left.entry(part.object.placement).or_default() += 1);
+        unread.iter().for_each(|part| *left.entry(part.object.placement).or_default() += 1);
         let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
         let mut costs = Costs::new();
         for (part, ids) in &claims {
@@ -103,7 +103,7 @@ impl Rewriter<'_> {
             if !matches!(verdict, Some(Verdict::Dead | Verdict::Retained)) {
                 let exposure = &mut self.server.duties.lock().exposure;
                 let counts = verdict != Some(&Verdict::Pending) || exposure.is_new(part.object);
-                *found.left.entry(part.object.placement).or_default() += u64::from(counts);
+                *left.entry(part.object.placement).or_default() += u64::from(counts);
                 if verdict == Some(&Verdict::Live) {
                     exposure.note_live(part.object);
                 }
@@ -114,8 +114,6 @@ impl Rewriter<'_> {
             if has_room && !ids.is_empty() {
                 let pack = part.object.is_pack().then_some(id);
                 moves.entry((id.file, pack)).or_default().extend(ids);
-            } else if verdict == Some(&Verdict::Live) {
-                *found.held_up.entry(part.object.placement).or_default() += 1;
             }
         }
         let packs = self.packs;

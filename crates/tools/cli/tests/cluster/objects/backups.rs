@@ -11,7 +11,7 @@ use std::thread;
 use serde_json::json;
 use shoal_local::Cluster;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_testkit::{Shape, cluster, open, path_of, run};
+use shoal_testkit::{Shape, cluster, known_bug, open, path_of, run};
 
 use super::packs::{FILE_BYTES, FILES, write_together};
 use super::*;
@@ -443,6 +443,9 @@ fn the_good_blocks_of_written_off_objects_outlive_a_growth_and_a_restart() {
         Vec::from_iter(files.clone().flat_map(pieces).filter(is_readable))
     };
     let before = readable();
+    let is_whole =
+        |number| before.iter().filter(|it| it.0 == number).count() as u64 == bytes / PIECE;
+    assert!(!files.clone().any(is_whole), "a readable object was written off");
     assert!(before.len() as u64 > files.end * bytes / PIECE / 2, "{}", before.len());
 
     run(cluster.tool("local up --object 5 --dir").arg(cluster.local().dir()));
@@ -500,7 +503,14 @@ fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
     // Which of the two comes depends on how full this machine's disk is.
     let has_grown = || status()["servers"].to_string().contains("object5") && is_healthy(&cluster);
     eventually("the rewriting ends or waits", TIMEOUT, || asks() || has_grown());
-    assert_ne!(status()["backup"]["whole"], false);
+    // Servers that are held up look again every few seconds.
+    for _ in 0..120 {
+        assert_ne!(status()["backup"]["whole"], false);
+        if has_grown() {
+            break;
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
 
     run(cluster.shoal("backup --retain 10G").arg(cluster.scratch("next")));
     eventually("healthy", TIMEOUT, || is_healthy(&cluster));
@@ -526,14 +536,34 @@ fn a_backup_holds_up_no_step_of_an_upgrade_though_old_files_lack_their_second_pa
     run(cluster.shoal("backup --retain 1M").arg(cluster.scratch("backup")));
 
     let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
-    for node in upgraded.nodes().iter().rev() {
-        upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
-        shoal("status --wait 60");
+    let upgrade = |role| {
+        for node in upgraded.nodes().iter().filter(|node| node.role == role) {
+            upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
+        }
+    };
+    let status = || outcome(&cluster, "status").0;
+    for role in [Role::Manager, Role::Meta] {
+        upgrade(role);
+        shoal("status --wait 120");
     }
+    upgrade(Role::Object);
+    let advises = || status()["problems"].to_string().contains("finish the upgrade");
+    eventually("status says how to go on", TIMEOUT, advises);
+    known_bug::always("backup-stalls-the-upgrade", || {
+        let is_healthy = outcome(&cluster, "status --wait 20").0["healthy"] == true;
+        is_healthy.then_some(()).ok_or_else(|| "status --wait failed".into())
+    });
     assert_ne!(exposed(), 0);
     assert_eq!(cluster.json("status")["backup"]["whole"], true);
 
-    shoal("upgrade --level 5");
+    eventually("every server has the new release", TIMEOUT, || {
+        Command::new(program)
+            .args(["upgrade", "--level", "5", "--config"])
+            .arg(cluster.config())
+            .status()
+            .unwrap()
+            .success()
+    });
     shoal(&format!("backup --retain 10G {}", cluster.scratch("next").display()));
     shoal("status --wait 120");
     assert_eq!(exposed(), 0);
