@@ -45,13 +45,8 @@ pub use crate::fields::Device;
 pub use crate::lock_records::LockRecords;
 use crate::mount_table::Confinement;
 pub use crate::workers::Workers;
+use crate::workers::{LONG_LOOK, SHORT_LOOK};
 use crate::working_directories::WorkingDirectories;
-
-/// For a look that only saves time.
-const SHORT_LOOK: Duration = Duration::from_millis(100);
-/// For one on which a call's atomicity depends. A process's memory cannot be read while a page fault of its waits,
-/// perhaps for this very call.
-const LONG_LOOK: Duration = Duration::from_secs(10);
 
 /// The core on which `thread` last ran. This waits while `thread` is in the midst of `execve`.
 pub fn last_core(thread: u32) -> Option<usize> {

@@ -23,7 +23,7 @@ use crate::credentials::user_of;
 use crate::descriptors::{all_used_files, mapped_files, open_files, path_of};
 use crate::fields::Device;
 use crate::machine::runtime_directory;
-use crate::{LONG_LOOK, Workers};
+use crate::workers::{LONG_LOOK, Workers};
 
 /// How often it is checked whether anybody still has such a descriptor.
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);

@@ -12,6 +12,11 @@ use tokio::time::timeout;
 
 use crate::syscall;
 
+/// For a look that only saves time.
+pub(crate) const SHORT_LOOK: Duration = Duration::from_millis(100);
+/// For one on which a call's atomicity depends. A process's memory cannot be read while a page fault of its waits,
+/// perhaps for this very call.
+pub(crate) const LONG_LOOK: Duration = Duration::from_secs(10);
 const THREADS_PER_USER: usize = 16;
 
 #[derive(Default)]
