@@ -59,7 +59,7 @@ By reading, a small mapping is dearer because its first fault reads ahead by 1 M
 
 - [`sendfile` can miss a store](bugs/sendfile-misses-stores.md) for a moment, on some kernels.
 - Shared mappings need Linux 6.9 and the host's `CAP_SYS_ADMIN`, where 6.6 was enough.
-- A writable mapping whose descriptor is closed does not keep its node from running the file. The daemon could refuse that, but the twin's release may be late, and a program that was just linked would then not start. [It now does](bugs/exec-beside-closed-mapping.md).
+- A writable mapping whose descriptor is closed does not keep its node from running the file. The daemon could refuse that, but the twin's release may be late, and a program that was just linked would then not start. [A trial showed that](bugs/exec-beside-closed-mapping.md).
 - By reading: `sync_file_range` on a descriptor does not reach its mappings, and only one overlay fits on top of a mount.
 
 ## An independent check

@@ -250,13 +250,14 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
+| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
-| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | fixed |  |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |

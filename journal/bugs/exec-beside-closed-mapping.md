@@ -1,13 +1,11 @@
-# A node ran a file that it had mapped to store
+# A node runs a file that it has mapped to store
 
-Rank 4. Breaks P32, P78. Fixed.
+Rank 4. Breaks P32, P78. Given up.
 
 **How it showed.** The author of [the twins](../twins.md) (a model) named it as a cost. In the test, `execve` succeeded beside an untouched mapping whose descriptor was closed.
 
 **Cause.** The kernel counts such a mapping as a writer of the twin alone. A shard learns of it only at its first page.
 
-**Fix.** A start gives `ETXTBSY` while a writable handle has its file on the twin. A program that was just linked must start though its release is on the way. So the start waits for the twin's queued requests, and for 250 ms more, as the kernel may hold a release back behind write-backs.
+**Tried, and taken out** (b547c3e7). A start gave `ETXTBSY` while a writable handle had its file on the twin. It first waited 250 ms for the twin's release, which the kernel may hold back behind write-backs. That [refused programs that nobody had mapped](fresh-program-is-busy.md), in plain use. No wait is long enough, since the daemon cannot tell a late release from a mapping.
 
-**Test.** `an_untouched_mapping_of_a_closed_descriptor_keeps_its_own_node_from_running_the_file` failed without the fix.
-
-**Cost.** That refusal takes 250 ms. A release that is held back for longer gives [a wrong one](late-release-gives-etxtbsy.md).
+**Test.** `an_untouched_mapping_of_a_closed_descriptor_keeps_its_own_node_from_running_the_file` is an expected failure.

@@ -351,11 +351,6 @@ impl OpenFile {
         self.state.lock().stage == Stage::Released(Half::Descriptor)
     }
 
-    /// Whether a descriptor or a mapping keeps its file on the twin.
-    pub fn holds_twin(&self) -> bool {
-        matches!(self.state.lock().stage, Stage::Both | Stage::Released(Half::Descriptor))
-    }
-
     /// Returns whether that was the handle's last release.
     pub fn release(&self, half: Half) -> bool {
         let (stage, _run) = {

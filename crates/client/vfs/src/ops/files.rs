@@ -29,8 +29,6 @@ const MOST_NAMED: usize = 100;
 /// which is too seldom for one that comes and goes.
 const OBSTACLE_PATIENCE: Duration = Duration::from_secs(2);
 const OBSTACLE_PAUSE: Duration = Duration::from_millis(1);
-/// The kernel may hold a release back behind write-backs, where no barrier finds it.
-const RELEASE_PATIENCE: Duration = Duration::from_millis(250);
 /// `O_LARGEFILE` as the kernel has it. In the C library of a 64-bit program it is zero.
 const LARGE_FILE: i32 = if cfg!(target_arch = "aarch64") { 0o400000 } else { 0o100000 };
 
@@ -58,7 +56,7 @@ impl Files {
         // The kernel refuses a running program's writers on this node, and the hold on all others. It comes first,
         // so that the file cannot change after the open.
         let run = match how.rights == Rights::EXECUTE {
-            true => Some(Box::pin(self.start(file)).await?),
+            true => Some(Box::pin(sb.client.hold_program(file)).await?),
             false => None,
         };
         let handoff = sb.handoffs.take(thread.id, caller.uid, file, how.rights);
@@ -75,24 +73,6 @@ impl Files {
             file.serve_gateway();
         }
         self.install((thread.id, caller.uid), file, flags, charge, run).await
-    }
-
-    /// The kernel counts a mapping as a writer of the twin alone, and no shard knows of one that is untouched.
-    async fn start(&self, program: FileId) -> Result<RunHold, Errno> {
-        let is_mapped = || {
-            let inode = self.sb.open_inode(program.into());
-            inode.is_some_and(|it| it.mappable_for_writing().iter().any(|open| open.holds_twin()))
-        };
-        let patience = Instant::now() + RELEASE_PATIENCE;
-        while is_mapped() {
-            let is_last = Instant::now() > patience;
-            self.sb.kernel.await_twin_requests().await;
-            if is_last && is_mapped() {
-                return Err(Errno::TextBusy);
-            }
-            sleep(RELEASE_PATIENCE / 100).await;
-        }
-        self.sb.client.hold_program(program).await
     }
 
     /// The kernel has found the name absent, but another client may have made it since.

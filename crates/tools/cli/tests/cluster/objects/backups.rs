@@ -504,9 +504,10 @@ fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
     let has_grown = || status()["servers"].to_string().contains("object5") && is_healthy(&cluster);
     eventually("the rewriting ends or waits", TIMEOUT, || asks() || has_grown());
     // Servers that are held up look again every few seconds.
-    for _ in 0..120 {
+    let began = std::time::Instant::now();
+    loop {
         assert_ne!(status()["backup"]["whole"], false);
-        if has_grown() {
+        if has_grown() || began.elapsed() > Duration::from_secs(120) {
             break;
         }
         std::thread::sleep(Duration::from_secs(1));

@@ -157,7 +157,11 @@ fn an_untouched_mapping_of_a_closed_descriptor_keeps_its_own_node_from_running_t
     run(&mut Command::new(&program));
     with_own_descriptors(|| {
         let mapping = map(&open(&program));
-        assert_eq!(errno(Command::new(&program).status()), libc::ETXTBSY);
+        shoal_testkit::known_bug::always("exec-beside-closed-mapping", || {
+            let refusal = Command::new(&program).status().err().ok_or("it ran")?;
+            assert_eq!(refusal.raw_os_error(), Some(libc::ETXTBSY));
+            Ok(())
+        });
         drop(mapping);
         run(&mut Command::new(&program));
     });
