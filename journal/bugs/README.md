@@ -201,7 +201,7 @@ A crash, a hang, or a stall beyond a promise.
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [read-starved-by-commits](read-starved-by-commits.md) | list | **not reached** | yes |
-| [reads-wait-for-lost-map](../../testing/README.md) | list | **not reached** | none |
+| [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
 | [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |

@@ -8,6 +8,6 @@ Rank 4. Bears on P121 and P146. Fixed, as far as it is a bug. From the list of k
 
 **Fix.** `shoal status` says that the pool cannot be removed, and to resume its servers or add others. Removing a pool would be a new feature, and stays a limit in the manual.
 
-**Test.** `a_pool_whose_servers_are_all_drained_or_lost_keeps_its_files_and_holds_up_no_other`.
+**Test.** `a_pool_whose_servers_are_all_drained_or_lost_keeps_its_files_and_holds_up_no_other` failed without the fix, on the advice alone.
 
 **Cost.** None.
