@@ -12,5 +12,6 @@ A caller outside the daemon's PID namespace has no stack to show, and may be eit
 **The bug is left for an outsider in a directory whose names collide,** which by calculation is 1% of those with 4,600 names. Beyond 65,536 names the daemon does not compare.
 
 **Test.** `a_32_bit_program_gets_cookies_that_fit_its_offsets`, and `a_32_bit_program_outside_the_daemons_container_gets_cookies_that_fit_its_offsets`, which both failed without their fixes. Also `a_listing_that_an_outsider_opens_again_and_resumes_shows_each_lasting_name_once`. Only x86 was run.
+Expected to fail: `an_outsider_gets_cookies_of_32_bits_though_two_names_share_a_short_hash`.
 
 **Cost.** One look at a stack for each listing. An outsider's listing hashes its names once more.

@@ -262,6 +262,30 @@ fn a_users_store_into_a_mapping_leaves_setuid_though_root_is_squashed() {
 }
 
 #[test]
+fn a_held_directory_can_be_used_after_its_move_to_a_place_that_is_shut_to_a_squashed_root() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    chmod(&here, 0o733);
+    reconfigure(&cluster, |config| config.squash_root = true);
+    let is_squashed = || fs::read_dir(&here).is_err();
+    eventually("the mount has heard of it", Duration::from_secs(60), is_squashed);
+    let held = as_user(1000, || {
+        ["job", "shut"].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+        fs::write(there.join("job/input"), "").unwrap();
+        chmod(&there.join("job"), 0o755);
+        chmod(&there.join("shut"), 0o700);
+        let held = shoal_testkit::hold(&here.join("job"));
+        fs::rename(there.join("job"), there.join("shut/job")).unwrap();
+        held
+    });
+    let found = as_user(1001, || fs::metadata(shoal_testkit::path_of(&held).join("input")));
+    shoal_testkit::known_bug::always("moved-directory-estale", || {
+        let found = found.inspect_err(|it| assert_eq!(it.raw_os_error(), Some(libc::ESTALE)));
+        found.map(drop).map_err(|it| it.to_string())
+    });
+}
+
+#[test]
 fn an_open_directory_can_be_read_whatever_its_mode_has_become_though_root_is_squashed() {
     let cluster = cluster!(mounts: 1);
     let (owner, reader, top) = (1000, 1001, cluster.mount(0));

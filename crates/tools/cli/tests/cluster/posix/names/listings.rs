@@ -10,7 +10,7 @@ use rustix::fs::RawDir;
 use shoal_testkit::{TestCluster, cluster};
 
 /// Up to 100 names after `cookie`, which is moved past them.
-fn resume(dir: &Path, cookie: &mut u64) -> Vec<String> {
+pub fn resume(dir: &Path, cookie: &mut u64) -> Vec<String> {
     let (mut dir, mut buffer) = (File::open(dir).unwrap(), [MaybeUninit::uninit(); 4096]);
     dir.seek(SeekFrom::Start(*cookie)).unwrap();
     let (mut entries, mut names) = (RawDir::new(dir, &mut buffer), Vec::new());

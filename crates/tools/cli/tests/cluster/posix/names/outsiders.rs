@@ -1,5 +1,6 @@
 //! Calls from outside the daemon's container, whose threads it cannot look at.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, chown, fchown};
 
@@ -55,6 +56,23 @@ fn a_32_bit_program_outside_the_daemons_container_gets_cookies_that_fit_its_offs
     let cluster = cluster!(mounts: 1);
     let _daemon = remount_from_a_container(&cluster);
     super::listings::list_in_a_32_bit_program(&cluster);
+}
+
+/// The daemon cannot tell this test from a 32-bit program.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outsider_gets_cookies_of_32_bits_though_two_names_share_a_short_hash() {
+    let cluster = cluster!(mounts: 1);
+    let (_daemon, mut seen) = (remount_from_a_container(&cluster), HashMap::new());
+    let key = cluster.client().await.map().name_key;
+    let twins = (0u32..).map(|it| it.to_string()).find_map(|name| {
+        Some([seen.insert(key.hash_bytes(name.as_bytes()).0 >> 34, name.clone())?, name])
+    });
+    twins.unwrap().iter().for_each(|it| fs::write(cluster.mount(0).join(it), "").unwrap());
+    let mut cookie = 0;
+    assert_eq!(super::listings::resume(&cluster.mount(0), &mut cookie).len(), 4);
+    known_bug::always("listing-fails-in-32-bit-programs", || {
+        i32::try_from(cookie).map(drop).map_err(|_| format!("a cookie is {cookie}"))
+    });
 }
 
 /// Every other request goes to a daemon that can tell that the caller has 64 bits.
