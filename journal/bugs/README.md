@@ -277,7 +277,7 @@ A wrong error, or another broken promise.
 | [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
 | [marks-false-alarm](marks-false-alarm.md) | list | **given up** | none |
 | [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
-| [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | none |
+| [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
