@@ -136,3 +136,21 @@ fn a_time_that_is_set_outlasts_the_writes_before_it_and_no_write_after_it() {
         }
     });
 }
+
+#[test]
+fn a_commits_wait_for_a_leader_does_not_move_the_time() {
+    // The commit waits at the server that is left, or else at its client.
+    for left in [1, 0] {
+        tell(|cluster, writer, other| {
+            let (written, file) = (write(cluster, writer, 0, 1), writer.file.clone());
+            let servers = cluster.hosts_of(Some(Role::Meta));
+            servers[left..].iter().for_each(|it| cluster.kill(*it));
+            cluster.world.run_for(PAUSE);
+            let saved = writer.user.begin(async move |_| file.save().await.unwrap());
+            assert!(!cluster.world.run_until(PAUSE, || !saved.is_empty()));
+            servers[left..].iter().for_each(|it| cluster.start(*it));
+            assert!(cluster.world.run_until(60_000, || !saved.is_empty()));
+            assert_modified_at(cluster, other, written);
+        });
+    }
+}

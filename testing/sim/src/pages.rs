@@ -9,7 +9,7 @@ use shoal_client::{Client, File, Manner};
 use shoal_proto::Caller;
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::eviction::{open, tell};
@@ -64,12 +64,7 @@ impl Play {
         let file = open(client, "/file").await;
         while !self.is_over.get() {
             sleep(Duration::from_millis(rng.u64(..300))).await;
-            let called = Instant::now();
             self.change(client, &file, &mut rng).await;
-            if file.is_beside_pages() {
-                file.save().await.unwrap();
-                file.announce(called).await.unwrap();
-            }
             let is_right = self.pages.borrow().as_ref().is_none_or(|it| *it == *self.file.borrow());
             assert!(is_right, "the pages are old");
         }
@@ -80,10 +75,7 @@ impl Play {
         let (end, offset) = (start + rng.usize(1..MOST_BYTES / 2), start as u64);
         match rng.u8(..6) {
             0 => {
-                let (cut, called) =
-                    (SetAttr { size: Some(offset), ..SetAttr::default() }, Instant::now());
-                let version = file.set_attr(cut).await.unwrap().version;
-                client.announce(file.id(), version, called).await.unwrap();
+                file.set_attr(SetAttr { size: Some(offset), ..SetAttr::default() }).await.unwrap();
                 model.resize(start, 0);
             }
             1 => {

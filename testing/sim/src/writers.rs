@@ -1,6 +1,7 @@
 //! Who sees a writer's unflushed bytes, and what that may cost: whichever server or client falls silent.
 
 mod failing_servers;
+mod overtaken_stats;
 mod slow_writers;
 
 use std::cell::Cell;

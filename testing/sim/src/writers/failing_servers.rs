@@ -138,3 +138,30 @@ fn die_in_handover(delay: Millis) -> impl Fn(&mut Cluster, Host) -> Millis {
         FOR_GOOD
     }
 }
+
+/// Without the managers nobody stands either end of the link down.
+#[test]
+fn a_reader_misses_nothing_when_a_relay_has_long_been_cut_off_from_a_leader() {
+    const CUT: Millis = 10_000;
+    for victim in 0..3 {
+        tell_of(SEEDS, |cluster| {
+            let [writer, reader] = users(cluster);
+            let files = writer.run(cluster, write);
+            let ids = Vec::from_iter(files.iter().map(|(file, _)| file.id()));
+            cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|it| cluster.kill(it));
+            let servers = cluster.hosts_of(Some(Role::Meta));
+            let (one, other) = ([servers[victim]], [servers[(victim + 1) % servers.len()]]);
+            cluster.part(&one, &other);
+            cluster.world.run_for(CUT);
+            let mut sizes = reader.begin(async move |client| {
+                join_all(ids.into_iter().map(|file| size_of(client, file))).await
+            });
+            cluster.world.run_for(CUT);
+            cluster.reunite(&one, &other);
+            assert!(cluster.world.run_until(60_000, || !sizes.is_empty()));
+            writer.run(cluster, async |_| drop(files));
+            let sizes = sizes.try_recv().unwrap();
+            assert!(sizes.iter().all(|it| *it == BYTES.len() as u64), "{sizes:?}");
+        });
+    }
+}

@@ -248,3 +248,18 @@ async fn a_read_across_large_segments_ends_beside_a_writer_that_keeps_syncing() 
             .or(Err("it takes over 120 s".into()))
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_whose_objects_are_collected_gives_none_of_a_later_write() {
+    const PIECE: usize = 1 << 20;
+    let (servers, shard, far) = (Servers::start(3), Shard::new(1), SEGMENT_BYTES as usize);
+    let writer = Handle::open(&servers, &shard);
+    writer.save(far, &vec![1; PIECE]).await;
+    let reader = Handle::open(&servers, &shard).file;
+    let mut snapshot = reader.snapshot(&shard, 1..(far + PIECE) as u64).await.unwrap();
+    reader.read_snapshot(&shard, Caching::Cached, &mut snapshot, 1).await.unwrap();
+    servers.disks().for_each(|mut disk| disk.fragments.clear());
+    writer.save(far, &vec![2; PIECE]).await;
+    let rest = reader.read_snapshot(&shard, Caching::Cached, &mut snapshot, far).await;
+    assert_eq!(rest.map(|it| it.last().copied()), Err(Errno::Io));
+}

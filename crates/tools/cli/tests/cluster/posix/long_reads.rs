@@ -1,15 +1,18 @@
 //! A read that the kernel cuts into several requests shows the file as of one instant.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{IoSliceMut, Read, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::thread;
+use std::time::Duration;
 
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut, MmapOptions};
+use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{cluster, known_bug, open};
 
-use super::{can_map_shared, on_both};
+use super::whole_writes::Ring;
+use super::{PAGE, await_fault_in, can_map_shared, on_both};
 
 const MIB: usize = 1 << 20;
 
@@ -50,6 +53,61 @@ fn a_read_of_more_pieces_than_fit_in_a_request_shows_one_write() {
     assert_never_torn(1000 * 100, |mut file, bytes| {
         let mut pieces = Vec::from_iter(bytes.chunks_mut(100).map(IoSliceMut::new));
         file.rewind().and(file.read_vectored(&mut pieces)).unwrap()
+    });
+}
+
+/// Has `read` fill a buffer of `len` bytes from a file that has not changed since its open. The call waits for the
+/// buffer's last page while the file is overwritten, and for `stall` more. Returns whether it shows both values.
+fn is_torn_by_a_stall(
+    len: usize,
+    stall: Duration,
+    read: impl FnOnce(&File, &mut [u8]) -> usize + Send,
+) -> bool {
+    let cluster = cluster!(mounts: 2);
+    let (path, backing) = (cluster.mount(0).join("file"), cluster.mount(1).join("buffer"));
+    fs::write(&path, vec![1; len]).and_then(|()| fs::write(&backing, vec![0; len])).unwrap();
+    // SAFETY: nobody changes that file.
+    let mut bytes = unsafe { MmapOptions::new().map_copy(&File::open(backing).unwrap()) }.unwrap();
+    bytes.advise(Advice::Random).unwrap();
+    bytes[..len - PAGE].fill(0);
+    let reader = File::open(&path).unwrap();
+    cluster.pause("mount1");
+    thread::scope(|threads| {
+        threads.spawn(|| assert_eq!(read(&reader, &mut bytes), len));
+        await_fault_in("fuse_file_read_iter");
+        open(&path).write_all_at(&vec![2; len], 0).unwrap();
+        thread::sleep(stall);
+        cluster.resume("mount1");
+    });
+    bytes.iter().any(|it| *it != bytes[0])
+}
+
+fn read_in_tiny_pieces(mut file: &File, bytes: &mut [u8]) -> usize {
+    file.read_vectored(&mut Vec::from_iter(bytes.chunks_mut(8).map(IoSliceMut::new))).unwrap()
+}
+
+#[test]
+fn a_read_of_tiny_pieces_shows_no_part_of_the_first_write_since_its_open() {
+    assert!(!is_torn_by_a_stall(2 * PAGE, Duration::ZERO, read_in_tiny_pieces));
+}
+
+#[test]
+fn a_read_that_stalls_for_longer_than_the_readers_grace_shows_one_write() {
+    let stall = READER_GRACE + Duration::from_secs(2);
+    assert!(!is_torn_by_a_stall(2 * PAGE, stall, read_in_tiny_pieces));
+}
+
+#[test]
+fn a_long_read_through_io_uring_shows_one_write() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let read = |file: &File, bytes: &mut [u8]| Ring::new().unwrap().read(file, bytes) as usize;
+    known_bug::always("long-read-torn", || {
+        match is_torn_by_a_stall(2 * MIB, Duration::ZERO, read) {
+            true => Err("it has parts of two writes".into()),
+            false => Ok(()),
+        }
     });
 }
 

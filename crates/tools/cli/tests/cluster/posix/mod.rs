@@ -4,6 +4,7 @@ mod acls;
 mod calls;
 mod coherence;
 mod crossings;
+mod evicted_mappers;
 mod eviction;
 mod holes;
 mod lock_ends;
@@ -22,6 +23,7 @@ mod shared_pages;
 mod splices;
 mod stopping;
 pub mod suites;
+mod times;
 mod turns;
 mod twins;
 mod undelete;
@@ -121,6 +123,15 @@ fn remount_from_a_container(cluster: &TestCluster) -> Daemon {
     let (daemon, mount) = std::thread::scope(|threads| threads.spawn(inside).join().unwrap());
     move_mount(mount, "", CWD, cluster.mount(0), MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH).unwrap();
     daemon
+}
+
+/// Waits until one of our threads sleeps in a page fault under this function of the kernel's.
+fn await_fault_in(function: &str) {
+    eventually("the call waits for a page", Duration::from_secs(60), || {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let mut stacks = threads.flat_map(|it| std::fs::read_to_string(it.path().join("stack")));
+        stacks.any(|it| it.contains(function) && it.contains("handle_mm_fault"))
+    });
 }
 
 /// Gives this thread and its children a table of mounts that no other test changes. Of Shoal's mounts only `kept` stays in it.

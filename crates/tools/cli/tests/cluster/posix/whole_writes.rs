@@ -203,12 +203,25 @@ impl Ring {
         self.run_at(IORING_OP_WRITE, file, bytes, offset, flags)
     }
 
+    /// As `pread` at offset 0.
+    pub fn read(&self, file: &File, bytes: &mut [u8]) -> i32 {
+        const IORING_OP_READ: u8 = 22;
+        self.run_at(IORING_OP_READ, file, std::ptr::from_mut(bytes), 0, 0)
+    }
+
     /// The result of a request that only reads `bytes`.
     pub fn run(&self, operation: u8, file: &File, bytes: &[u8], flags: i32) -> i32 {
         self.run_at(operation, file, bytes, 0, flags)
     }
 
-    fn run_at(&self, operation: u8, file: &File, bytes: &[u8], offset: u64, flags: i32) -> i32 {
+    fn run_at(
+        &self,
+        operation: u8,
+        file: &File,
+        bytes: *const [u8],
+        offset: u64,
+        flags: i32,
+    ) -> i32 {
         let Self(ring, parameters) = self;
         let [tail, taken, posted, results] = [11, 20, 21, 25].map(|it| parameters[it] as usize);
         // SAFETY: the queues and their entries are laid out as io_uring_setup(2) says. We wait for the request.
@@ -218,7 +231,7 @@ impl Ring {
             entry[0] = operation;
             entry[4..8].copy_from_slice(&file.as_raw_fd().to_ne_bytes());
             entry[8..16].copy_from_slice(&offset.to_ne_bytes());
-            entry[16..24].copy_from_slice(&(bytes.as_ptr() as u64).to_ne_bytes());
+            entry[16..24].copy_from_slice(&(bytes.cast::<u8>() as u64).to_ne_bytes());
             entry[24..28].copy_from_slice(&(bytes.len() as u32).to_ne_bytes());
             entry[28..32].copy_from_slice(&flags.to_ne_bytes());
             let result = results + 16 * usize::from(queues[tail] % 2) + 8;

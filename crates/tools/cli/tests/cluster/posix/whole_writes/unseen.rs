@@ -13,7 +13,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open, run};
 
 use super::{LARGE, MIB, PATIENCE, Ring, await_word_of_eviction, first_committed, on_both, race};
 use crate::posix::eviction::with_eviction;
-use crate::posix::{errno, fixture, remount_from_a_container};
+use crate::posix::{await_fault_in, errno, fixture, remount_from_a_container};
 
 /// Tries again after each `EAGAIN`, and returns how many there were.
 fn append(ring: &Ring, file: &File, bytes: &[u8]) -> usize {
@@ -259,7 +259,7 @@ fn an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_besid
     cluster.pause("mount1");
     thread::scope(|threads| {
         threads.spawn(|| append(&Ring::new().unwrap(), &file, &record.unwrap()));
-        eventually("the append has begun", PATIENCE, waits_for_bytes_to_write);
+        await_fault_in("fuse_file_write_iter");
         assert_eq!(file.metadata().unwrap().len(), 1);
         cluster.resume("mount1");
     });
@@ -267,13 +267,6 @@ fn an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_besid
         "ab" => Ok(()),
         log => Err(format!("the log has {log:?}")),
     });
-}
-
-/// Whether some thread's write is in a page fault.
-fn waits_for_bytes_to_write() -> bool {
-    let threads = fs::read_dir("/proc/self/task").unwrap().flatten();
-    let mut stacks = threads.flat_map(|it| fs::read_to_string(it.path().join("stack")));
-    stacks.any(|it| it.contains("fuse_file_write_iter") && it.contains("handle_mm_fault"))
 }
 
 #[test]
