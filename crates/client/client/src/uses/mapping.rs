@@ -40,6 +40,11 @@ impl Client {
 }
 
 impl MappingHold {
+    /// Returns once it holds in the present session. An eviction ends it until then.
+    pub async fn renew(&self) -> Result<(), Errno> {
+        self.0.client.log_use(self.0.key).await
+    }
+
     pub fn acknowledger(&self) -> Acknowledger {
         let Hold { ref client, key: (file, _), id } = self.0;
         Acknowledger { client: client.clone(), file, hold: id }

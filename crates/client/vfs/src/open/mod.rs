@@ -54,6 +54,8 @@ pub struct OpenInode {
     refetches: Refetches,
     /// With a hold, the version up to which this mount has caught up with others' changes.
     caught_up: AtomicU64,
+    /// The session in which a lock has last found the hold logged, and no page behind.
+    kept_up_in: Mutex<Option<SessionId>>,
     /// Set by the first open that can be mapped for writing.
     has_had_mappable: Mutex<bool>,
     /// How many losses of the file's writes the pages have been voided for.
@@ -154,6 +156,7 @@ impl OpenInode {
             first_fetch: OnceCell::new(),
             refetches: Refetches::default(),
             caught_up,
+            kept_up_in: Mutex::default(),
             has_had_mappable,
             voided_losses,
             opens,

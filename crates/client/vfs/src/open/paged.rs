@@ -55,17 +55,25 @@ impl Paged {
         join_all(self.all().into_iter().map(publish)).await.into_iter().collect()
     }
 
-    /// After `thread` has taken a lock on the file `locked`, which refreshes itself. A mapping holder's pages are
-    /// never behind.
+    /// After `thread` has taken a lock on the file `locked`, which refreshes itself. A mapping holder's pages do
+    /// not fall behind, but only for as long as the session lasts in which they have caught up.
     pub async fn refresh_others(&self, thread: u32, locked: FileId) -> Result<(), Errno> {
         self.has_had_lock.store(true, SeqCst);
         let refresh = async |inode: Arc<OpenInode>| {
-            let node = inode.client.ask_live_writers(&Caller::root(), inode.file).await?;
-            let Some(node) = node else { return Ok(()) };
-            inode.catch_up(thread, node.attr).await.map(drop)
+            let (session, hold) = (inode.client.session().id(), inode.hold.get());
+            if *inode.kept_up_in.lock() == Some(session) {
+                return Ok(());
+            }
+            if let Some(hold) = hold {
+                unless_gone(hold.renew().await)?;
+            }
+            if let Some(node) = inode.client.ask_live_writers(&Caller::root(), inode.file).await? {
+                inode.catch_up(thread, node.attr).await?;
+                *inode.kept_up_in.lock() = hold.and(node.passed_over.is_empty().then_some(session));
+            }
+            Ok(())
         };
-        let others =
-            self.all().into_iter().filter(|it| it.file != locked && !it.hold.initialized());
+        let others = self.all().into_iter().filter(|it| it.file != locked);
         join_all(others.map(refresh)).await.into_iter().collect()
     }
 
