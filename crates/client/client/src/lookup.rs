@@ -57,7 +57,7 @@ impl Client {
         for _ in 0..RACES {
             let node = self.node_at(caller, dir, name, Intent::Stat).await?;
             match self.complete(caller, node.attr).await {
-                Err(Errno::Stale) => {}
+                Ok(Attr { links: 0, .. }) | Err(Errno::Stale) => {}
                 result => return result,
             }
         }
@@ -260,7 +260,24 @@ impl Client {
             attr = stripes[0].1.clone();
             attr.merge_stripes(stripes[1..].iter().map(|(_, stripe)| stripe));
         } else if attr.kind == Kind::File {
+            let answered = attr.clone();
             self.current().files.reconcile(&mut attr);
+            if attr != answered {
+                return Box::pin(self.confirm_links(caller, attr)).await;
+            }
+        }
+        Ok(attr)
+    }
+
+    /// For attributes to which our own writes have been added. A link or an unlink ends no write lock, so it may
+    /// have come between the shard's answer and those writes.
+    async fn confirm_links(&self, caller: &Caller, mut attr: Attr) -> Result<Attr, Errno> {
+        for _ in 0..RACES {
+            let later = self.committed(caller, attr.file).await?;
+            if later.links == attr.links {
+                break;
+            }
+            attr = later;
         }
         Ok(attr)
     }
