@@ -109,6 +109,18 @@ impl Client {
         self.complete(caller, self.node(caller, file, Intent::Stat).await?.attr).await
     }
 
+    /// Whether this client has writes to `file` whose commit will move its times.
+    pub fn has_unsettled_times(&self, file: FileId) -> bool {
+        self.current().files.get(file).is_some_and(|it| it.data.is_dirty())
+    }
+
+    /// Commits those. A failure is for the file's handles to report.
+    pub async fn settle_times(&self, file: FileId) {
+        if let Some(inode) = self.current().files.get(file).filter(|it| it.data.is_dirty()) {
+            Box::pin(inode.save()).await;
+        }
+    }
+
     /// A directory's stripes, its home first. The `size` of each is its number of names.
     pub async fn stripes(
         &self,

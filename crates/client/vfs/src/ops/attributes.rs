@@ -128,7 +128,11 @@ impl Attributes {
     /// of call alone cannot tell that less would do: in the midst of an `open`, an overlay may make a `stat`.
     fn cached_for_any_purpose(&self, request: &Request<'_>, ino: Ino) -> Option<Attr> {
         let (sb, file, thread) = (&*self.sb, self.sb.file(ino), request.thread.id);
-        if sb.is_cached() || request.own.is_some() || request.lookups.retry.is_some() {
+        if sb.is_cached()
+            || request.own.is_some()
+            || request.lookups.retry.is_some()
+            || sb.client.has_unsettled_times(file)
+        {
             return None;
         }
         self.watches.note_use();
@@ -230,6 +234,7 @@ impl Attributes {
     async fn stat(&self, request: &Request<'_>, ino: Ino) -> Result<InodeReply, Errno> {
         let (sb, file) = (&*self.sb, self.sb.file(ino));
         let stat = async {
+            sb.client.settle_times(file).await;
             sb.catch_up(request.thread.id, sb.client.stat(&request.caller, file).await?).await
         };
         let attr = match unless_gone(stat.await)? {

@@ -108,7 +108,13 @@ impl Bypass {
     }
 
     pub async fn stat(&self, peer: &Peer, dir: FileId, name: &Name) -> Result<StatAndAcl, Errno> {
-        self.show(self.sb.client.stat_at(&peer.caller, dir, name).await?).await
+        let (client, caller) = (&self.sb.client, &peer.caller);
+        let mut attr = client.stat_at(caller, dir, name).await?;
+        if client.has_unsettled_times(attr.file) {
+            client.settle_times(attr.file).await;
+            attr = Box::pin(client.stat_at(caller, dir, name)).await?;
+        }
+        self.show(attr).await
     }
 
     /// What a `stat` of `path` would give, if the cache has that, and for how long it holds.
