@@ -11,7 +11,7 @@ use shoal_config::RoutePolicy;
 use shoal_proto::flow::Class;
 use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::meta::{Refusal, Reply};
+use shoal_proto::meta::{Commit, Refusal, Reply};
 use shoal_proto::relay::{Envelope, ToRelay};
 use shoal_proto::timeouts::{
     CONNECTION_TIMEOUT, CREDIT_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD, RETRY_PERIOD,
@@ -224,6 +224,8 @@ impl<W: Wires> Retrier<W> {
     pub fn connected(&mut self, now: Time, server: NodeId) {
         if let Some(link) = self.links.get_mut(server) {
             link.is_up = true;
+            let is_kept_back = |it: &Call| it.via == Some(server) && it.flow.class == Class::Bulk;
+            self.calls.select(is_kept_back).into_iter().for_each(|seq| self.send(now, seq, server));
             self.avoid_doubt(now);
         }
     }
@@ -348,9 +350,14 @@ impl<W: Wires> Retrier<W> {
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
         call.due = now + RETRY_PERIOD.mul_f64(self.skew);
         let Call { shard, flow, is_create, may_share, .. } = *call;
+        // In the queue of a connection that is being made, a commit would not learn how long it has waited.
+        if flow.class == Class::Bulk && self.links.get_mut(server).is_some_and(|it| !it.is_up) {
+            return;
+        }
+        let request = Commit::after_wait(&call.request, now - call.first_sent);
         let head = ToRelay::Request(Envelope { shard, seq, flow, is_create, may_share });
         let send = if self.pairing.awaits_partner(now, call) { W::send_soon } else { W::send };
-        if !send(&mut self.wires, server, head, &call.request) {
+        if !send(&mut self.wires, server, head, &request) {
             self.refused(now, seq);
         }
     }

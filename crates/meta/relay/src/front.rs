@@ -7,6 +7,7 @@ use bytes::Bytes;
 use metrics::{Histogram, histogram};
 use shoal_proto::data::SMALL_COMMIT_BYTES;
 use shoal_proto::flow::{Class, Flow};
+use shoal_proto::meta::Commit;
 use shoal_proto::relay::Envelope;
 use shoal_proto::timeouts::RELAY_HOLD;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, Time};
@@ -42,6 +43,14 @@ pub struct Held {
 }
 
 impl Held {
+    /// The request, as it is to be passed on `now`.
+    pub fn copy(&self, now: Time) -> Bytes {
+        match self.class() {
+            Class::Bulk => Commit::after_wait(&self.request, now - self.since),
+            _ => self.request.clone(),
+        }
+    }
+
     fn class(&self) -> Class {
         self.envelope.flow.class
     }

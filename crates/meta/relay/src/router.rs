@@ -572,7 +572,7 @@ impl<W: Wires> Router<W> {
         held.place = Place::With(leader);
         held.riders.extend(riders.iter().map(|rider| (rider.session, rider.seq)));
         let hop = Hop::Request { session, envelope, riders: riders.into() };
-        let (request, linger) = (held.request.clone(), Linger::of(flow.class, lane, load));
+        let (request, linger) = (held.copy(now), Linger::of(flow.class, lane, load));
         self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
     }
 

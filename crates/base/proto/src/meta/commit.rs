@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use super::{Body, Change, Request};
 use crate::data::Extent;
 use crate::lock::Generation;
+use crate::{Timestamp, codec};
 
 /// Makes a session's writes to one file visible, all or none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,13 +40,26 @@ crate::optional_fields!(Commit { last_write, returns });
 /// When the last of a commit's writes was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LastWrite {
-    /// So long before the request was first sent. Clients tell this, so that no client's clock is stored.
+    /// So long before this copy of the request was sent. Clients tell this, so that no client's clock is stored.
     Ago(Duration),
     /// By the leader's clock. The leader logs this, so that its own waits do not count.
     At(Timestamp),
 }
 
 impl Commit {
+    /// The encoded `request`, to be sent after it has `waited` so long. If it is a commit, its last write is older by that.
+    pub fn after_wait(request: &Bytes, waited: Duration) -> Bytes {
+        if !waited.is_zero()
+            && let Ok(mut decoded) = codec::decode::<Request>(request)
+            && let Body::Change(_, Change::Commit { commit, .. }) = &mut decoded.body
+            && let Some(LastWrite::Ago(age)) = &mut commit.last_write
+        {
+            *age = age.saturating_add(waited);
+            return codec::encode(&decoded).into();
+        }
+        request.clone()
+    }
+
     /// The file data that it carries itself.
     pub fn inline_bytes(&self) -> u64 {
         self.extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum()
