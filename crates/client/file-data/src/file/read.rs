@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use shoal_proto::Errno;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
+use shoal_proto::{Errno, Time};
 use tokio::time::sleep;
 
 use super::{FileData, Link};
@@ -23,20 +23,32 @@ type View = (Range<u64>, Vec<Extent>);
 
 /// What is yet to be read of some bytes as they were at one instant. Objects never change, so their
 /// extents are enough.
-pub struct Snapshot(View);
+pub struct Snapshot {
+    view: View,
+    /// The file's [`FileData::edition`] just before.
+    edition: (u64, Time),
+    has_begun: bool,
+}
 
 impl FileData {
     pub async fn snapshot(&self, link: &impl Link, bytes: Range<u64>) -> Result<Snapshot, Errno> {
-        self.view(link, bytes).await.map(Snapshot)
+        let edition = self.edition();
+        Ok(Snapshot { view: self.view(link, bytes).await?, edition, has_begun: false })
+    }
+
+    /// Changes with each commit, and with each write of ours.
+    fn edition(&self) -> (u64, Time) {
+        let state = self.state.lock();
+        (state.committed.attr.version, state.last_write.0)
     }
 
     /// The next `len` bytes of a snapshot, fewer only at its end. If its objects have been collected,
-    /// the rest of it is taken anew.
+    /// the rest of it is taken anew, unless that might not match the part that has been read.
     pub async fn read_snapshot(
         &self,
         link: &impl Link,
         caching: Caching,
-        Snapshot((rest, extents)): &mut Snapshot,
+        Snapshot { view: (rest, extents), edition, has_begun }: &mut Snapshot,
         len: usize,
     ) -> Result<Bytes, Errno> {
         loop {
@@ -45,11 +57,14 @@ impl FileData {
             let within = Vec::from_iter(segments::clip(extents, &range));
             match self.data.0.reader.gather(link.capability(), caching, &range, &within).await {
                 Ok(bytes) => {
-                    rest.start = range.end;
+                    (rest.start, *has_begun) = (range.end, true);
                     return Ok(bytes);
                 }
                 Err(errno) => {
                     (*rest, *extents) = self.other_view(link, rest, extents).await?.ok_or(errno)?;
+                    if std::mem::replace(edition, self.edition()) != *edition && *has_begun {
+                        return Err(errno);
+                    }
                 }
             }
         }

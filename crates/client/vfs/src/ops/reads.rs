@@ -83,7 +83,7 @@ impl Reads {
         let (file, earlier) = (open.file(), self.unfinished.lock().remove(&thread.id));
         if earlier.is_none() && !is_worth_a_look(file, offset, len) {
             let bytes = file.read_whole(offset, len).await?;
-            // The read may have brought a later version.
+            // The read may have brought a larger size.
             if !is_worth_a_look(file, offset, len) {
                 return Ok(bytes);
             }
@@ -106,27 +106,27 @@ impl Reads {
         let bytes = Box::pin(file.read_snapshot(&mut snapshot, len)).await?;
         // A short answer ends the call.
         if bytes.len() == len && end < call.end {
-            let (file, rest, _expiry) = (file.id(), end..call.end, self.expiry(thread.id));
+            let (file, rest, _expiry) =
+                (file.id(), end..call.end, self.expiry(thread, offset..end));
             self.unfinished.lock().insert(thread.id, LongRead { file, rest, snapshot, _expiry });
         }
         Ok(bytes)
     }
 
-    fn expiry(&self, thread: u32) -> AbortOnDropHandle<()> {
-        let calls = self.unfinished.clone();
+    /// For the call whose latest request was for `served`.
+    fn expiry(&self, thread: Thread, served: Range<u64>) -> AbortOnDropHandle<()> {
+        let (calls, sb) = (self.unfinished.clone(), self.sb.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(READER_GRACE).await;
-            calls.lock().remove(&thread);
+            while sb.processes.long_read(thread, served.clone()).await.is_some() {
+                sleep(READER_GRACE).await;
+            }
+            calls.lock().remove(&thread.id);
         }))
     }
 }
 
-/// Whether more of a request's call may follow. Only a vector of many small pieces is cut into small
-/// requests, and a look would slow every small read. So those are looked for only in a file that is changing.
+/// Whether more of a request's call may follow.
 fn is_worth_a_look(file: &File, offset: u64, len: usize) -> bool {
-    let limits = RequestLimits::of_this_machine();
-    let has_changed = || file.version() != Some(file.attr().version);
-    limits.may_cut_vector(len)
-        && offset + len as u64 <= file.size()
-        && (limits.may_cut_vector_of_pages(len) || has_changed())
+    RequestLimits::of_this_machine().may_cut_vector(len) && offset + len as u64 <= file.size()
 }
