@@ -35,7 +35,7 @@ pub enum Ask {
 
 pub struct Call {
     pub shard: ShardId,
-    /// Encoded once, so that every copy is the same request.
+    /// Encoded once, so that every copy is the same request, but for a commit's age.
     pub request: Bytes,
     pub flow: Flow,
     pub is_create: bool,

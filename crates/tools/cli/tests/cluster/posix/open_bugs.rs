@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, Write};
-use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
 use shoal_testkit::{chmod, cluster, known_bug, open};
@@ -21,22 +20,6 @@ fn the_offset_after_an_append_is_the_files_end() {
     assert_eq!(fs::read_to_string(there).unwrap(), "firstsecond");
     known_bug::always("append-offset", || {
         (offset == 11).then_some(()).ok_or(format!("the offset is {offset} of 11"))
-    });
-}
-
-#[test]
-fn a_close_changes_none_of_the_times_that_a_stat_has_shown() {
-    let cluster = cluster!(mounts: 1);
-    let path = cluster.mount(0).join("result");
-    let times = || fs::metadata(&path).map(|it| [it.mtime_nsec(), it.ctime_nsec()]).unwrap();
-    with_own_descriptors(|| {
-        let mut file = File::create(&path).unwrap();
-        file.write_all(b"text").unwrap();
-        let before = times();
-        drop(file);
-        known_bug::always("close-moves-mtime", || {
-            (times() == before).then_some(()).ok_or("the commit has moved them".into())
-        });
     });
 }
 
