@@ -398,10 +398,17 @@ impl<W: Wires> Router<W> {
         }
     }
 
-    /// Whether a server has fallen silent, and its sessions may not have found another yet.
+    /// Whether a server has fallen silent, and its sessions may not have found another yet. They need not look for
+    /// one at all while the managers hear theirs.
     fn may_have_lost_a_relay(&self, now: Time) -> bool {
-        let doubtful = ANNOUNCEMENT_OVERDUE..HEARTBEAT_DEADLINE;
-        self.announcements.values().any(|last| doubtful.contains(&(now - *last)))
+        let Some(known) = &self.map else { return true };
+        let mut others =
+            known.map().nodes.iter().filter(|(id, it)| it.role == Role::Meta && **id != self.me);
+        others.any(|(id, node)| {
+            let silence = self.announcements.get(id).map_or(Duration::MAX, |last| now - *last);
+            silence >= ANNOUNCEMENT_OVERDUE
+                && (node.up && !node.gone || silence < HEARTBEAT_DEADLINE)
+        })
     }
 
     fn send_back(&mut self, now: Time, (session, seq): Key, reply: &Hop, payload: &Bytes) {

@@ -38,6 +38,14 @@ struct Debtor {
     quiet: Option<u32>,
     /// When it was first asked since it last spoke.
     asked_at: Option<Time>,
+    /// After how many of those it is silent.
+    patience: u32,
+}
+
+impl Debtor {
+    fn is_silent(&self) -> bool {
+        self.quiet >= Some(self.patience)
+    }
 }
 
 impl Recalls {
@@ -51,7 +59,14 @@ impl Recalls {
         let debtor = self.debtors.entry(session).or_insert_with(|| {
             let due = now + RESEND_PERIOD;
             self.schedule.push_back((due, session));
-            Debtor { files: BTreeSet::new(), is_probed: false, due, quiet: Some(0), asked_at: None }
+            Debtor {
+                files: BTreeSet::new(),
+                is_probed: false,
+                due,
+                quiet: Some(0),
+                asked_at: None,
+                patience: SILENT_AFTER,
+            }
         });
         debtor.asked_at.get_or_insert(now);
         debtor.files.extend(file);
@@ -85,7 +100,7 @@ impl Recalls {
 
     pub fn hear(&mut self, session: SessionId) {
         if let Some(debtor) = self.debtors.get_mut(&session) {
-            (debtor.quiet, debtor.asked_at) = (None, None);
+            (debtor.quiet, debtor.asked_at, debtor.patience) = (None, None, SILENT_AFTER);
             // Or its next deadline would begin only with the next period.
             if std::mem::take(&mut debtor.is_probed) && debtor.files.is_empty() {
                 self.debtors.remove(&session);
@@ -94,12 +109,10 @@ impl Recalls {
         self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
     }
 
-    /// The next period will not be its last.
+    /// It does not become silent in the next period. Its strikes still count, or a dead holder might never be evicted.
     pub fn excuse(&mut self, session: SessionId) {
-        if let Some(Debtor { quiet: Some(quiet), .. }) = self.debtors.get_mut(&session)
-            && *quiet < SILENT_AFTER
-        {
-            *quiet = (SILENT_AFTER - 2).min(*quiet);
+        if let Some(debtor) = self.debtors.get_mut(&session).filter(|it| !it.is_silent()) {
+            debtor.patience = debtor.patience.max(debtor.quiet.unwrap_or(0) + 2);
         }
     }
 
@@ -114,7 +127,10 @@ impl Recalls {
     /// Those with all their strikes, of which this leader has seen at least the last.
     pub fn overdue(&self) -> impl Iterator<Item = SessionId> {
         let struck_out = self.strikes.iter().filter(|(_, strikes)| **strikes >= MOST_STRIKES);
-        struck_out.map(|(session, _)| *session).filter(|session| self.is_silent(*session))
+        let is_quiet = |it: &Debtor| it.quiet >= Some(SILENT_AFTER);
+        struck_out
+            .map(|(session, _)| *session)
+            .filter(move |it| self.debtors.get(it).is_some_and(is_quiet))
     }
 
     /// Whether it was asked by `then`, and has not spoken since.
@@ -127,7 +143,7 @@ impl Recalls {
     }
 
     pub fn is_silent(&self, session: SessionId) -> bool {
-        self.debtors.get(&session).is_some_and(|debtor| debtor.quiet >= Some(SILENT_AFTER))
+        self.debtors.get(&session).is_some_and(Debtor::is_silent)
     }
 
     /// A session to ask again, and for which files.
