@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use shoal_client::{Client, File, OpenFlags};
+use shoal_client::{Client, File, Manner, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Request;
 use shoal_proto::map::Role;
@@ -105,8 +105,9 @@ fn a_creator_that_empties_its_file_announces_its_writes_to_a_mapper_that_has_com
         let _hold = mapper.run(cluster, async move |it| it.hold_mapping(id, 0).await.unwrap());
         cluster.world.run_for(3000);
         let mut announced = writer.begin(async move |_| {
-            file.set_attr(SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
-            file.write(0, b"new").await.and(file.save().await).unwrap();
+            let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+            file.set_attr_as(&file.caller(), empty).await.unwrap();
+            file.write_as(Manner::Plain, Some(0), b"new").await.and(file.save().await).unwrap();
             file.announce(Instant::now()).await
         });
         cluster.world.run_for(3000);

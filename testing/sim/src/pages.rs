@@ -64,13 +64,13 @@ impl Play {
         let file = open(client, "/file").await;
         while !self.is_over.get() {
             sleep(Duration::from_millis(rng.u64(..300))).await;
-            self.change(client, &file, &mut rng).await;
+            self.change(&file, &mut rng).await;
             let is_right = self.pages.borrow().as_ref().is_none_or(|it| *it == *self.file.borrow());
             assert!(is_right, "the pages are old");
         }
     }
 
-    async fn change(&self, client: &Client, file: &File, rng: &mut Rng) {
+    async fn change(&self, file: &File, rng: &mut Rng) {
         let (mut model, start) = (self.file.take(), rng.usize(..MOST_BYTES / 2));
         let (end, offset) = (start + rng.usize(1..MOST_BYTES / 2), start as u64);
         match rng.u8(..6) {

@@ -157,6 +157,17 @@ impl Client {
         file: FileId,
         set: SetAttr,
     ) -> Result<Attr, Errno> {
+        let truncates = set.size.is_some();
+        self.announce_if(truncates, Box::pin(self.set_attr_unannounced(caller, file, set))).await
+    }
+
+    /// The same for a caller who [announces](Self::announce) a truncation itself.
+    pub async fn set_attr_unannounced(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        set: SetAttr,
+    ) -> Result<Attr, Errno> {
         self.set_attr_with(caller, file, set, None).await
     }
 

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use shoal_proto::meta::Query;
-use shoal_proto::{Caller, Errno, FileId, level3};
+use shoal_proto::{Attr, Caller, Errno, FileId, level3};
 use tokio::time::Instant;
 
 use super::driver::OpenInode;
@@ -21,6 +21,19 @@ impl Client {
     pub async fn publish_all(&self, called: Instant) -> Result<(), Errno> {
         let all = self.current().files.written();
         join_all(all.iter().map(|inode| inode.publish(self, called))).await.into_iter().collect()
+    }
+
+    /// Makes a `change` of attributes, and announces it if it `truncates`.
+    pub(crate) async fn announce_if(
+        &self,
+        truncates: bool,
+        change: impl Future<Output = Result<Attr, Errno>>,
+    ) -> Result<Attr, Errno> {
+        let (called, attr) = (Instant::now(), change.await?);
+        if truncates {
+            self.announce(attr.file, attr.version, called).await?;
+        }
+        Ok(attr)
     }
 
     /// Returns once the other clients that [map](crate::MappingHold) the file have acknowledged this version,
@@ -63,6 +76,19 @@ impl File {
             true => inode.announce(&self.client, *inode.data.versions().end(), called).await,
             false => inode.publish(&self.client, called).await,
         }
+    }
+
+    /// Makes an `edit` of the file's bytes, and returns once other clients' mappings show it.
+    pub(super) async fn published<T, F: Future<Output = Result<T, Errno>>>(
+        &self,
+        edit: impl FnOnce() -> F,
+    ) -> Result<T, Errno> {
+        let (called, outcome) = (Instant::now(), edit().await?);
+        if self.is_beside_pages() {
+            Box::pin(self.save()).await?;
+            Box::pin(self.announce(called)).await?;
+        }
+        Ok(outcome)
     }
 
     /// Returns once other clients' mappings show all that this client has written to the file, through any handle.

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use shoal_proto::lock::Releases;
 use shoal_proto::meta::{Change, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
-use tokio::time::Instant;
 
 use super::handle::{File, OpenFlags};
 use super::table::Binding;
@@ -200,9 +199,9 @@ impl Client {
 impl File {
     /// What `O_TRUNC` does.
     pub async fn empty(&mut self) -> Result<(), Errno> {
-        let (empty, called) = (SetAttr { size: Some(0), ..SetAttr::default() }, Instant::now());
+        let empty = SetAttr { size: Some(0), ..SetAttr::default() };
         self.attr = Box::pin(self.set_attr(empty)).await?;
-        Box::pin(self.client.announce(self.id(), self.attr.version, called)).await.map(drop)
+        Ok(())
     }
 }
 

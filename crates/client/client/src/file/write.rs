@@ -47,10 +47,11 @@ enum Edit<'a> {
 impl File {
     /// As [`Client::set_attr`](crate::Client::set_attr), but a file that is open to write can be truncated whatever its mode.
     pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
-        self.set_attr_as(&self.caller(), set).await
+        let (caller, truncates) = (self.caller(), set.size.is_some());
+        self.client.announce_if(truncates, Box::pin(self.set_attr_as(&caller, set))).await
     }
 
-    /// The same for whoever has been given the handle.
+    /// The same for whoever has been given the handle. The caller must announce a truncation.
     pub async fn set_attr_as(&self, caller: &Caller, set: SetAttr) -> Result<Attr, Errno> {
         if let Some(attr) = Box::pin(self.grow_with_commit(caller, &set)).await? {
             return Ok(attr);
@@ -103,10 +104,10 @@ impl File {
 
     pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let offset = (!self.flags.append).then_some(offset);
-        self.write_as(Manner::Plain, offset, bytes).await.map(drop)
+        self.published(|| self.write_as(Manner::Plain, offset, bytes)).await.map(drop)
     }
 
-    /// Writes at `offset`, or else appends. Returns where.
+    /// Writes at `offset`, or else appends. Returns where. The caller must [publish](Self::publish) it.
     pub async fn write_as(
         &self,
         manner: Manner<'_>,
@@ -130,12 +131,13 @@ impl File {
 
     /// Writes after every write that has returned on any client, and says where that is.
     pub async fn append(&self, bytes: &[u8]) -> Result<u64, Errno> {
-        self.write_as(Manner::Plain, None, bytes).await
+        self.published(|| self.write_as(Manner::Plain, None, bytes)).await
     }
 
     /// Makes a hole. The size stays.
     pub async fn punch(&self, offset: u64, len: u64) -> Result<(), Errno> {
-        self.punch_for(&WriteCall::default(), offset, len).await
+        let call = WriteCall::default();
+        self.published(|| self.punch_for(&call, offset, len)).await
     }
 
     pub async fn punch_for(&self, call: &WriteCall, offset: u64, len: u64) -> Result<(), Errno> {
@@ -144,7 +146,8 @@ impl File {
 
     /// Makes the file at least `size` bytes long.
     pub async fn allocate(&self, size: u64) -> Result<(), Errno> {
-        self.allocate_for(&WriteCall::default(), size).await
+        let call = WriteCall::default();
+        self.published(|| self.allocate_for(&call, size)).await
     }
 
     pub async fn allocate_for(&self, call: &WriteCall, size: u64) -> Result<(), Errno> {

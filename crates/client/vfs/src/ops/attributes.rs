@@ -277,7 +277,7 @@ impl Attributes {
         let change = Box::pin(async {
             match &open {
                 Some(open) => open.file().set_attr_as(&request.caller, change).await,
-                None => sb.client.set_attr(&request.caller, file, change).await,
+                None => sb.client.set_attr_unannounced(&request.caller, file, change).await,
             }
         });
         // Also if the file is not open. It may be mapped before the truncation has landed.
