@@ -153,7 +153,7 @@ impl Body {
                 | Query::Migrate(_) => "open",
                 Query::Lookup { .. } | Query::Absent { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
-                Query::Segments { .. } => "segments",
+                Query::Segments { .. } | Query::Extents { .. } => "segments",
                 Query::Write { .. } | Query::Room { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) | Query::ReportLoss { .. } => "flush",
                 Query::BeginUse { .. } | Query::EndUse { .. } => "use",

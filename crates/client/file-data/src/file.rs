@@ -48,6 +48,14 @@ pub trait Link: Sync {
         count: u32,
     ) -> impl Future<Output = Result<SegmentPage, Errno>> + Send;
 
+    /// Sends `Query::Extents`. `None` if the shard cannot answer that.
+    fn extents(
+        &self,
+        _bytes: Range<u64>,
+    ) -> impl Future<Output = Result<Option<SegmentPage>, Errno>> + Send {
+        std::future::ready(Ok(None))
+    }
+
     /// Sends `Change::Commit`.
     fn commit(&self, commit: Commit) -> impl Future<Output = Result<Committed, Errno>> + Send;
 }

@@ -1,7 +1,7 @@
 //! Reading a shard's store, or a snapshot of it.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
-use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
+use shoal_proto::{Attr, Entry, FileId, Name, SessionId, codec};
 use shoal_state_machine::Read;
 
 use crate::segment::Root;
@@ -95,6 +95,30 @@ impl View<'_> {
             ControlFlow::Continue(())
         });
         (roots.into_iter().map(|root| root.read(self.0, file)).collect(), next)
+    }
+
+    /// As [`Self::segments`] for all that `bytes` touch, with only what lies within those. `None` if that passes `budget`.
+    pub fn extents(
+        self,
+        inode: &Inode,
+        bytes: &Range<u64>,
+        mut budget: u64,
+    ) -> Option<(Vec<Segment>, u64)> {
+        let (mut next, end) = (bytes.start / SEGMENT_BYTES, bytes.end.div_ceil(SEGMENT_BYTES));
+        let mut all = Vec::new();
+        while next < end {
+            let some;
+            (some, next) = self.segments(inode, next, end, budget);
+            for mut segment in some {
+                let within =
+                    segment.extents.iter().filter_map(|it| it.clip(bytes.start, bytes.end));
+                segment.extents = within.collect();
+                budget =
+                    budget.checked_sub(SEGMENT_WEIGHT + codec::encoded_len(&segment) as u64)?;
+                all.push(segment);
+            }
+        }
+        Some((all, next))
     }
 
     pub(crate) fn root(self, inode: &Inode, index: u64) -> Option<Root> {

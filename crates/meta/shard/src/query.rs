@@ -24,6 +24,8 @@ use crate::waits::{Event, OpId};
 
 /// Segments are added to an answer until they pass this.
 const SEGMENTS_BYTES: u64 = 1 << 20;
+/// The most that the extents of one read may take. A frame has room for it.
+const EXTENTS_BYTES: u64 = 16 << 20;
 /// How long the answer to a waiting `TestLock` is held back.
 const LOCK_WAIT: Duration = Duration::from_secs(1);
 
@@ -248,6 +250,13 @@ impl Turn<'_, '_> {
                 let inode = self.opened(id, reader, capability, Rights(0))?;
                 let end = first.saturating_add(count.into());
                 let (segments, next) = self.view().segments(&inode, first, end, SEGMENTS_BYTES);
+                Answer::Segments { attr: inode.attr, segments, next }
+            }
+            Query::Extents { ref capability, ref bytes } => {
+                let (inode, bytes) =
+                    (self.opened(id, reader, capability, Rights(0))?, within_file(bytes)?);
+                let found = self.view().extents(&inode, &bytes, EXTENTS_BYTES);
+                let (segments, next) = found.ok_or(Errno::TooLarge)?;
                 Answer::Segments { attr: inode.attr, segments, next }
             }
             Query::Write { ref capability, generation, ref bytes, ahead } => {

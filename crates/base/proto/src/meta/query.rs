@@ -189,6 +189,9 @@ pub enum Query {
     /// From level 5 on. Answer: `Done` if `holder` is known to have ended with a lock that stood in the way of
     /// this one, or else `ENOENT`.
     TakenOver { file: FileId, lock: FileLock, holder: SessionId },
+    /// From level 5 on. The committed extents within `bytes`, all in one answer. Answer: `Segments` that have only
+    /// those, or `EFBIG` if they do not fit.
+    Extents { capability: Capability, bytes: Range<u64> },
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).

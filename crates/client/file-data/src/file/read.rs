@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
+use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Errno, Time};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{FileData, Link};
 use crate::Caching;
@@ -154,12 +155,21 @@ impl FileData {
         }
         let Range { start, end } = segments::indexes(range);
         // Each page is asked for from its first segment. A read shows one version, so if they are of
-        // several, all are asked for again and at once, which leaves a commit little time to come between.
+        // several, the shard is asked for just its extents. Failing that, all pages are asked for again and
+        // at once, which leaves a commit little time to come between.
+        let began = Instant::now();
         let mut firsts = vec![start];
         let mut pages: Vec<SegmentPage> = Vec::new();
         loop {
             pages.push(self.page(link, firsts[pages.len()]..end).await?);
             while pages.iter().any(|page| page.attr.version != pages[0].attr.version) {
+                if let Some(whole) = Box::pin(link.extents(range.clone())).await? {
+                    self.refresh(&whole.attr, None);
+                    return Ok(size_and_extents(&[whole], range));
+                }
+                if began.elapsed() >= CALL_TIMEOUT {
+                    return Err(Errno::TimedOut);
+                }
                 pages =
                     try_join_all(firsts.iter().map(|first| self.page(link, *first..end))).await?;
             }
@@ -172,9 +182,7 @@ impl FileData {
                 _ => break,
             }
         }
-        let found = pages.iter().flat_map(|page| &page.segments);
-        let extents = found.flat_map(|segment| segments::clip(&segment.extents, range));
-        Ok((pages[0].attr.size, extents.collect()))
+        Ok(size_and_extents(&pages, range))
     }
 
     /// The first of these segments, and as many after it as the shard sends along.
@@ -208,4 +216,11 @@ impl FileData {
         }
         self.data.0.reader.prefetch(link.capability(), caching, &ahead, &extents);
     }
+}
+
+/// `pages` are of one version, and cover `range`.
+fn size_and_extents(pages: &[SegmentPage], range: &Range<u64>) -> (u64, Vec<Extent>) {
+    let found = pages.iter().flat_map(|page| &page.segments);
+    let extents = found.flat_map(|segment| segments::clip(&segment.extents, range));
+    (pages[0].attr.size, extents.collect())
 }

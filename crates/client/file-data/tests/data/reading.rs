@@ -1,5 +1,6 @@
 //! What a read fetches, and when.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_file_data::{Link, SegmentPage, Sought};
@@ -232,6 +233,13 @@ async fn a_read_across_large_segments_ends_beside_a_writer_that_keeps_syncing() 
             page
         }
 
+        async fn extents(&self, _: Range<u64>) -> Result<Option<SegmentPage>, Errno> {
+            self.0.file().has_large_segments = false;
+            let both = self.segments(0, 2).await;
+            self.0.file().has_large_segments = true;
+            both.map(Some)
+        }
+
         async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
             self.0.commit(commit).await
         }
@@ -243,10 +251,7 @@ async fn a_read_across_large_segments_ends_beside_a_writer_that_keeps_syncing() 
     let (reader, busy) = (Handle::open(&servers, &shard), Busy(shard.clone()));
     let read = reader.file.read(&busy, Caching::Cached, start, 2);
     let read = tokio::time::timeout(Duration::from_secs(120), read).await;
-    shoal_testkit::known_bug::always("read-starved-by-commits", || {
-        read.map(|bytes| assert_eq!(bytes.unwrap(), &b"aa"[..]))
-            .or(Err("it takes over 120 s".into()))
-    });
+    assert_eq!(read.unwrap().unwrap(), &b"aa"[..]);
 }
 
 #[tokio::test(start_paused = true)]

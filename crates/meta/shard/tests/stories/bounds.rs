@@ -210,3 +210,20 @@ fn a_sessions_end_logs_and_stores_little_however_many_others_live() {
         assert_eq!(answer == Err(Refusal::Evicted), has_ended);
     }
 }
+
+#[test]
+fn the_extents_of_a_read_come_in_one_answer_unless_no_frame_holds_them() {
+    const SOME: u64 = 10_000;
+    let (mut world, capability) = world_with_vast_file();
+    let mut ask = |query| match world.query(SHARD, query)? {
+        Answer::Segments { segments, next, .. } => {
+            Ok((segments.iter().flat_map(|it| &it.extents).count() as u64, next))
+        }
+        other => panic!("{other:?}"),
+    };
+    assert!(ask(Query::Segments { capability, first: 0, count: SOME as u32 }).unwrap().1 < SOME);
+    let within = |bytes| Query::Extents { capability, bytes };
+    assert_eq!(ask(within(1..SOME * SEGMENT_BYTES)), Ok((SOME - 1, SOME)));
+    assert_eq!(ask(within(0..MANY * SEGMENT_BYTES)), Err(Refusal::from(Errno::TooLarge)));
+    assert!(ask(within(0..u64::MAX)).is_err());
+}

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shoal_file_data::{Link, SegmentPage};
+use shoal_proto::level::Level;
 use shoal_proto::lock::Generation;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
 use shoal_proto::quota::BytesLeft;
@@ -43,6 +44,12 @@ impl<'a> ShardLink<'a> {
         self.common.connection.query(capability.file.shard(), caller, query).await.map_err(errno)
     }
 
+    async fn page(self, query: Query) -> Result<SegmentPage, Errno> {
+        unpack!(self.query(query).await?, Segments { attr, segments, next } => {
+            SegmentPage { attr, segments, next }
+        })
+    }
+
     /// The file as last committed, if the cache has it. A shard lets us cache an inode only while
     /// nobody else has a write lock on it.
     pub fn cached(self) -> Option<Node> {
@@ -69,10 +76,17 @@ impl Link for ShardLink<'_> {
     }
 
     async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
-        let query = Query::Segments { capability: self.capability(), first, count };
-        unpack!(self.query(query).await?, Segments { attr, segments, next } => {
-            SegmentPage { attr, segments, next }
-        })
+        self.page(Query::Segments { capability: self.capability(), first, count }).await
+    }
+
+    async fn extents(&self, bytes: Range<u64>) -> Result<Option<SegmentPage>, Errno> {
+        if !self.common.connection.session.map().has_level(Level::FIVE) {
+            return Ok(None);
+        }
+        match self.page(Query::Extents { capability: self.capability(), bytes }).await {
+            Err(Errno::TooLarge) => Ok(None),
+            page => page.map(Some),
+        }
     }
 
     async fn commit(&self, mut commit: Commit) -> Result<Committed, Errno> {
