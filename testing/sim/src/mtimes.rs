@@ -142,15 +142,19 @@ fn a_commits_wait_for_a_leader_does_not_move_the_time() {
     // The commit waits at the server that is left, or else at its client.
     for left in [1, 0] {
         tell(|cluster, writer, other| {
-            let (written, file) = (write(cluster, writer, 0, 1), writer.file.clone());
-            let servers = cluster.hosts_of(Some(Role::Meta));
+            writer.write(cluster, "new");
+            let (file, servers) = (writer.file.clone(), cluster.hosts_of(Some(Role::Meta)));
+            // Any of them may be the next leader, and their clocks differ by seconds.
+            let written = Vec::from_iter(servers.iter().map(|it| cluster.world.wall_clock(*it)));
             servers[left..].iter().for_each(|it| cluster.kill(*it));
             cluster.world.run_for(PAUSE);
             let saved = writer.user.begin(async move |_| file.save().await.unwrap());
             assert!(!cluster.world.run_until(PAUSE, || !saved.is_empty()));
             servers[left..].iter().for_each(|it| cluster.start(*it));
             assert!(cluster.world.run_until(60_000, || !saved.is_empty()));
-            assert_modified_at(cluster, other, written);
+            let (found, drift) = (modified(cluster, other), 2 * TOLERANCE);
+            let is_near = |it: &Timestamp| (*it - drift..*it + drift).contains(&found);
+            assert!(written.iter().any(is_near), "{found:?} for a write at {written:?}");
         });
     }
 }
