@@ -7,6 +7,7 @@ Rank 2. Breaks P11, P30. Fixed.
 **Cause.** A shard excused a writer's silence only for 6.8 s after another server had fallen quiet, in which that server's clients would find another relay. But they have no reason to, if they still reach theirs.
 
 **Fix.** The excuse lasts for as long as the map calls the quiet server up. The managers end it, by standing one end of the link down, or by marking the server down, whose clients then leave.
+A first form ended the excuse as soon as the server was heard again, and failed the test. The link's other direction may mend later, so the excuse now lasts 6.8 s more.
 An excused writer still collects strikes. Otherwise a dead one would block other writers for as long as the managers and one server were away.
 
 **Test.** `a_reader_misses_nothing_when_a_relay_has_long_been_cut_off_from_a_leader`.

@@ -159,6 +159,8 @@ pub struct Router<W> {
     announced: Time,
     /// When each other server last announced itself.
     announcements: BTreeMap<NodeId, Time>,
+    /// A link that has long been cut mends one way at a time. Until then it may still carry no recall.
+    mending_until: Time,
 }
 
 impl<W: Wires> Router<W> {
@@ -184,6 +186,7 @@ impl<W: Wires> Router<W> {
             old_clients_until: Time::default(),
             announced: Time::default(),
             announcements: BTreeMap::new(),
+            mending_until: Time::default(),
         }
     }
 
@@ -333,8 +336,12 @@ impl<W: Wires> Router<W> {
             }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
-                if server != self.me {
-                    self.announcements.insert(server, now);
+                if server != self.me
+                    && let Some(last) = self.announcements.insert(server, now)
+                    && now - last >= HEARTBEAT_DEADLINE
+                    && self.map.as_ref().is_some_and(|known| known.map().is_up(server))
+                {
+                    self.mending_until = now + HEARTBEAT_DEADLINE;
                 }
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
@@ -401,7 +408,9 @@ impl<W: Wires> Router<W> {
     /// Whether a server has fallen silent, and its sessions may not have found another yet. They need not look for
     /// one at all while the managers hear theirs.
     fn may_have_lost_a_relay(&self, now: Time) -> bool {
-        let Some(known) = &self.map else { return true };
+        let Some(known) = self.map.as_ref().filter(|_| now >= self.mending_until) else {
+            return true;
+        };
         let mut others =
             known.map().nodes.iter().filter(|(id, it)| it.role == Role::Meta && **id != self.me);
         others.any(|(id, node)| {
