@@ -58,6 +58,7 @@ Loses confirmed data, or is a serious security hole.
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
 | [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed; its page names a case that is left |  |
+| [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |  |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
 | [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
@@ -114,17 +115,17 @@ A wrong answer.
 | [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
-| [library-writer-does-not-announce](sendfile-misses-writes.md) | list | **not reached** | none |
-| [long-read-torn](long-read-is-torn.md) | list | **not reached** | none |
+| [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |  |
+| [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
-| [mtime-late-in-failover](close-moves-mtime.md) | list | **not reached** | none |
+| [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
 | [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
-| [reader-passes-live-writer](reader-passes-a-live-writer.md) | list | **not reached** | none |
+| [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
 | [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
@@ -133,8 +134,8 @@ A wrong answer.
 | [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
 | [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
 | [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
-| [stat-mixes-two-instants](../client-cache.md) | list | **not reached** | none |
-| [times-change-at-commit](close-moves-mtime.md) | list | **not reached** | yes |
+| [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |  |
+| [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
@@ -200,7 +201,7 @@ A crash, a hang, or a stall beyond a promise.
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
-| [read-starved-by-commits](read-starved-by-commits.md) | list | **not reached** | yes |
+| [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
