@@ -21,6 +21,7 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
 | [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
@@ -183,6 +184,7 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
@@ -251,6 +253,7 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |

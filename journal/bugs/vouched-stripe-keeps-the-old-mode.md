@@ -6,7 +6,7 @@ Rank 1, as a hole between users. Breaks P50, P51 and P155. Fixed from the repair
 
 **Cause.** Each stripe judges by its own copy of those settings. `fsck` compared only counts, parents and lists of stripes.
 
-**Fix.** `fsck` also compares owners, modes, lists, projects, layouts and flags. The repair gives every stripe those of the home, in one transaction.
+**Fix.** `fsck` also compares owners, modes, lists, projects, layouts and flags. The repair gives every stripe [the same ones](repair-reopens-a-closed-directory.md), in one transaction.
 
 **Test.** `after_a_repair_every_stripe_goes_by_the_mode_and_project_that_the_directory_shows`.
 

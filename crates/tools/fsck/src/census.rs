@@ -40,7 +40,7 @@ pub enum Flaw {
     #[error("directory {dir} has stripes that are missing or outdated")]
     LacksStripes { dir: FileId, holder: ShardId, parent: FileId },
     #[error("the stripes of directory {dir} differ in owner, mode, project or layout")]
-    StripesDiffer { dir: FileId, settings: BTreeMap<ShardId, Settings> },
+    StripesDiffer { dir: FileId, settings: BTreeMap<ShardId, Settings>, set_at: Timestamp },
 }
 
 impl Flaw {
@@ -70,6 +70,8 @@ struct Directory {
     /// The map that each stripe has.
     stripes: BTreeMap<ShardId, Stripes>,
     settings: BTreeMap<ShardId, Settings>,
+    /// The latest change time that is not from a change of names, so that creates do not hide a flaw.
+    set_at: Timestamp,
     parent: Option<FileId>,
     names: Vec<(FileId, Name)>,
 }
@@ -90,7 +92,11 @@ impl Directory {
             flaws.insert(Flaw::LacksStripes { dir: file, holder, parent });
         }
         if self.settings.values().min() != self.settings.values().max() {
-            flaws.insert(Flaw::StripesDiffer { dir: file, settings: self.settings });
+            flaws.insert(Flaw::StripesDiffer {
+                dir: file,
+                settings: self.settings,
+                set_at: self.set_at,
+            });
         }
         for (dir, name) in self.names.iter().skip(1).cloned() {
             let kept = self.names[0].clone();
@@ -161,6 +167,9 @@ impl<'a> Census<'a> {
             directory.changed = directory.changed.max(changed);
             directory.stripes.insert(shard, attr.stripes);
             directory.settings.insert(shard, Settings::of(attr));
+            if changed != attr.modified {
+                directory.set_at = directory.set_at.max(changed);
+            }
             if attr.parent.is_some() {
                 (inode.changed, directory.parent) = (changed, attr.parent);
             }
@@ -318,6 +327,21 @@ mod tests {
         let Row::Inode(moved) = &mut rows[1].1 else { unreachable!() };
         moved.parent = Some(FileId(3));
         assert!(matches!(Vec::from_iter(flaws_of(rows))[..], [Flaw::WrongParent { .. }]));
+    }
+
+    #[test]
+    fn two_looks_see_the_same_difference_of_stripes_beside_creates_but_not_beside_chmods() {
+        let look = |seconds, is_create: bool| {
+            let mut rows = rows(&[(1, 3, 1), (2, 2, 0), (2, 2, 0)], &[(1, 2)]);
+            let Row::Inode(stripe) = &mut rows[2].1 else { unreachable!() };
+            (stripe.access.mode, stripe.changed.seconds) = (0o700, seconds);
+            stripe.modified.seconds = if is_create { seconds } else { 0 };
+            let flaws = Vec::from_iter(flaws_of(rows));
+            assert!(matches!(flaws[..], [Flaw::StripesDiffer { .. }]), "{flaws:?}");
+            flaws
+        };
+        assert_eq!(look(1, true), look(2, true));
+        assert_ne!(look(1, false), look(2, false));
     }
 
     #[test]

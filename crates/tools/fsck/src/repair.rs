@@ -50,6 +50,8 @@ pub struct Repairs {
     pub written_off: BTreeSet<FileId>,
     /// The files that had more names than links, and take no writes until the surplus is removed.
     pub overnamed_inodes: BTreeSet<FileId>,
+    /// The directories whose stripes differed. Each now gives only the rights that all of them gave.
+    pub reset_inodes: BTreeSet<FileId>,
     /// The objects that had been written off, and have returned.
     pub reinstated_objects: u64,
 }
@@ -187,6 +189,7 @@ impl Mender<'_> {
                 }
                 Flaw::Cyclic { link, .. } => _ = repairs.lost_and_found.insert(link.file),
                 Flaw::Unreachable { file, .. } => _ = repairs.lost_and_found.insert(*file),
+                Flaw::StripesDiffer { dir, .. } => _ = repairs.reset_inodes.insert(*dir),
                 Flaw::Miscounted { found: 2.., .. } => {
                     repairs.overnamed_inodes.extend(flaw.undercounted())
                 }

@@ -4,12 +4,12 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::{NewNode, PAGE_ITEMS};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
-    Attr, Capability, Entry, Errno, FileId, HashSet, Kind, Name, Rights, SessionId, Stripes,
-    Timestamp,
+    Access, Attr, Capability, Entry, Errno, FileId, HashSet, Kind, Name, Rights, SessionId,
+    Stripes, Timestamp,
 };
 
 use super::{Place, Planned, Planner, ask, require};
-use crate::{BackupStep, Fact, Outcome, Probe, Repair, Step, Summary, Update};
+use crate::{BackupStep, Fact, Outcome, Probe, Repair, Step, Update};
 
 impl Planner<'_> {
     pub(super) fn order(
@@ -144,28 +144,28 @@ impl Planner<'_> {
         Ok(Outcome::Done)
     }
 
-    /// No stripe can tell whose settings are the later ones. The home's are those that `stat` shows.
     fn match_stripes(&mut self, dir: FileId) -> Planned {
         let home = self.own_node(dir)?;
-        let settings = |Summary { access, layout, is_immutable, .. }| Update {
+        self.gather(home.stripes.shards(dir).map(|shard| (shard, Probe::Node(dir))))?;
+        let (mut access, mut shards, mut differs) = (home.access.clone(), Vec::new(), false);
+        for shard in home.stripes.shards(dir) {
+            let Some(stripe) = ask!(self, shard, Node(dir)) else { continue };
+            narrow(&mut access, &stripe.access);
+            differs |= (&stripe.access, stripe.layout, stripe.is_immutable)
+                != (&home.access, home.layout, home.is_immutable);
+            shards.push(shard);
+        }
+        require(differs, Errno::Stale)?;
+        let update = Update {
             access,
-            layout,
+            layout: home.layout,
             size: None,
             accessed: None,
             modified: None,
             marks_mtime: false,
-            is_immutable: Some(is_immutable),
+            is_immutable: Some(home.is_immutable),
         };
-        self.gather(home.stripes.shards(dir).map(|shard| (shard, Probe::Node(dir))))?;
-        let (shards, wanted) = (home.stripes.shards(dir), settings(home.clone()));
-        let mut updates = Vec::new();
-        for shard in shards {
-            if ask!(self, shard, Node(dir)).is_some_and(|stripe| settings(stripe) != wanted) {
-                updates.push((shard, Step::Update(dir, wanted.clone())));
-            }
-        }
-        require(!updates.is_empty(), Errno::Stale)?;
-        self.steps.extend(updates);
+        self.steps.extend(shards.into_iter().map(|it| (it, Step::Update(dir, update.clone()))));
         Ok(Outcome::Done)
     }
 
@@ -215,5 +215,16 @@ impl Planner<'_> {
         let stripe = ask!(self, shard, Node(dir)).filter(|it| it.kind == Kind::Directory);
         let place = stripe.map(|summary| Place { shard, dir, summary, name, entry, version: None });
         Ok((entry.ok_or(Errno::Stale)?, place))
+    }
+}
+
+/// No stripe can tell whose rights are the later ones. So nobody may keep one that `other` refuses.
+fn narrow(access: &mut Access, other: &Access) {
+    access.mode = access.mode & (other.mode | !0o777) | other.mode & Access::STICKY;
+    if (access.uid, access.gid, &access.acls) != (other.uid, other.gid, &other.acls) {
+        access.mode &= !0o077;
+    }
+    if access.uid != other.uid {
+        access.uid = 0;
     }
 }

@@ -88,20 +88,28 @@ async fn examine(args: &Args, client: &Client) -> anyhow::Result<Report> {
     };
     let Objects { damaged_inodes, written_off_inodes, .. } = &findings.objects;
     let overnamed = &repairs.as_ref().map(|it| it.overnamed_inodes.clone()).unwrap_or_default();
-    let damaged = &(damaged_inodes | written_off_inodes) | overnamed;
+    let reset = &repairs.as_ref().map(|it| it.reset_inodes.clone()).unwrap_or_default();
+    let damaged = &(damaged_inodes | written_off_inodes) | &(overnamed | reset);
     let paths = shoal_fsck::paths_of(&client.session(), &damaged, &progress).await?;
     let paths_to = |files: &BTreeSet<FileId>| {
         let paths = paths.iter().filter(|(_, file)| files.contains(file));
         BTreeMap::from_iter(paths.map(|(path, file)| (path.clone(), *file)))
     };
-    let [mut damaged_files, written_off_files, overnamed_files] =
-        [damaged_inodes, written_off_inodes, overnamed].map(paths_to);
+    let [mut damaged_files, written_off_files, overnamed_files, reset_directories] =
+        [damaged_inodes, written_off_inodes, overnamed, reset].map(paths_to);
     if let Some(repairs) = &repairs {
         // An earlier repair may have been killed before it could list what it wrote off.
         damaged_files.extend(written_off_files.clone());
         damaged_files.extend(repairs.removed.clone());
     }
-    Ok(Report { findings, repairs, damaged_files, written_off_files, overnamed_files })
+    Ok(Report {
+        findings,
+        repairs,
+        damaged_files,
+        written_off_files,
+        overnamed_files,
+        reset_directories,
+    })
 }
 
 #[derive(Serialize)]
@@ -117,6 +125,8 @@ struct Report {
     written_off_files: BTreeMap<PathBuf, FileId>,
     #[serde(serialize_with = "as_paths")]
     overnamed_files: BTreeMap<PathBuf, FileId>,
+    #[serde(serialize_with = "as_paths")]
+    reset_directories: BTreeMap<PathBuf, FileId>,
 }
 
 /// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
@@ -178,6 +188,8 @@ impl fmt::Display for Report {
             }
             let state = "takes no writes until a surplus name of its file is removed";
             list(f, &repairs.overnamed_inodes, &self.overnamed_files, state)?;
+            let state = "had stripes that differed; check its owner, mode, lists and project";
+            list(f, &repairs.reset_inodes, &self.reset_directories, state)?;
         }
         list(f, &objects.damaged_inodes, &self.damaged_files, "has lost data")?;
         list(

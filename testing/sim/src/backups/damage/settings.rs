@@ -38,18 +38,18 @@ fn after_a_repair_every_stripe_goes_by_the_mode_and_project_that_the_directory_s
             let (dir, repairs) = repair_half_of(cluster, shut, is_old);
             let check = async move |client: &Client, _: &Operator| {
                 let (root, stranger) = (Caller::root(), Caller::new(1000, 1000));
-                let (mode, project) = if is_home_old { (0o777, 7) } else { (0o755, 8) };
+                let project = if is_home_old { 7 } else { 8 };
                 let shown = client.stat(&root, dir).await.unwrap().access;
-                assert_eq!((shown.mode, shown.project), (mode, project));
+                assert_eq!((shown.mode, shown.project), (0o755, project));
                 for number in 0..40 {
                     let made = client.paths(&root).mkdir(format!("/run/{number}"), 0o755).await;
                     assert_eq!(made.unwrap().access.project, project);
                     let made = client.paths(&stranger).mkdir(format!("/run/s{number}"), 0).await;
-                    assert_eq!(made.err(), (!is_home_old).then_some(Errno::Denied));
+                    assert_eq!(made.err(), Some(Errno::Denied));
                 }
             };
             operate(cluster, check).unwrap();
-            assert_eq!(repairs.mended_flaws, 1);
+            assert_eq!((repairs.mended_flaws, repairs.reset_inodes), (1, [dir].into()));
         });
     }
 }
@@ -68,5 +68,19 @@ fn a_repair_gives_the_quota_master_a_retention_time_that_only_the_other_shards_k
             }
         };
         operate(cluster, check).unwrap();
+    });
+}
+
+#[test]
+fn a_repair_gives_a_directory_to_root_alone_if_its_stripes_name_two_owners() {
+    tell_of(0..1, |cluster| {
+        let give = async |client: &Client, dir| {
+            let set = SetAttr { uid: Some(1000), ..SetAttr::default() };
+            client.set_attr(&Caller::root(), dir, set).await.unwrap();
+        };
+        let (dir, _) = repair_half_of(cluster, give, |shard, dir| shard != dir.shard());
+        let stat =
+            async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
+        assert!(operate(cluster, stat).unwrap().unwrap().access.is_only_roots());
     });
 }
