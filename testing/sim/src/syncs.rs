@@ -28,7 +28,7 @@ async fn open_to_read(client: &Client) -> File {
 fn write(cluster: &mut Cluster, writer: &User) -> Rc<File> {
     writer.run(cluster, async |client| {
         let file = open(client, "/file").await;
-        file.write(0, b"x").await.and(Ok(file)).unwrap()
+        file.write_as(shoal_client::Manner::Plain, Some(0), b"x").await.and(Ok(file)).unwrap()
     })
 }
 
