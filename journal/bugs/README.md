@@ -106,6 +106,9 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | **not reached** | none |
+| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | **not reached** | none |
 | [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |  |
 | [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |  |
 | [append-offset](append-offset.md) | list | **given up** | yes |
@@ -184,6 +187,8 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **not reached** | none |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
@@ -253,6 +258,8 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | none |
+| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **not reached** | none |
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
@@ -295,7 +302,6 @@ A wrong error, or another broken promise.
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
 | [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
-| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | fixed |  |
 | [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
 | [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
 | [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |

@@ -11,3 +11,5 @@ Rank 4. Breaks P58. Fixed.
 **Test.** `many_threads_leave_descriptors_to_their_program_and_open_files_by_their_own_names` gave `EMFILE` without the fix. It did not show a private name.
 
 **Cost.** Threads beyond that go through the kernel. The library can still keep 128 of 1,024 descriptors.
+
+**Left.** The finder's script still fails: no private name shows, but only 897 of its 900 opens succeed under a limit of 1,024.
