@@ -44,3 +44,6 @@ Independent readers (models) compared the changed tests with the old ones. These
 | `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
 | `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |
 | `the_names_of_queued_…` | That lookups run ahead where they share requests. Any 50 requests pass. |
+| Those that call `evict` in `posix/eviction.rs` | What a mount does just after it wakes. It now learns of its eviction first. |
+| The new one in `posix/splices.rs` | That [`sendfile` gives no `EINTR`](bugs/sendfile-stalls-a-rotated-log.md). It repeats the call. |
+| The new one in the simulator's `mtimes.rs` | Whose clock dates a write. Any server's passes, within 1 s. |

@@ -41,6 +41,24 @@ The same measurement of 26317b20, three times in turn, on a noisier host. Only t
 | 1,000 writes, each under a lock file | 0.253 (0.243 to 0.299) | 1.496 (1.363 to 1.637) | +491% |
 | 1,000 stores, each with `msync` | 1.873 (1.857 to 2.043) | 1.884 (1.782 to 2.126) | +1% |
 
+The same measurement of 7ef8b9c5, three times in turn. The host was noisier: in runs of 40 s, the cores together waited 2 to 23 s for it.
+
+| seconds | release 0.4 | 7ef8b9c5 | change |
+|---|---|---|---|
+| Checkpoint, libraries | 0.500 (0.460 to 0.517) | 0.472 (0.469 to 0.509) | -6% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.828 (0.812 to 0.882) | 0.921 (0.887 to 1.013) | **+11%** |
+| The same, `fopen` | 0.970 (0.884 to 0.994) | 1.073 (1.067 to 1.187) | **+11%** |
+| The same, netCDF-4 | 1.286 (1.207 to 1.302) | 1.664 (1.580 to 1.733) | **+29%** |
+| List 50,400 names | 0.057 (0.056 to 0.069) | 0.071 (0.065 to 0.082) | +25% |
+| Make 1,000 files of 4 KiB, one by one | 3.493 (3.212 to 3.561) | 3.870 (3.679 to 4.028) | **+11%** |
+| Remove them by a preloaded `rm -r` | 1.205 (1.178 to 1.256) | 1.420 (1.303 to 1.448) | **+18%** |
+| Write 1 GiB | 1.513 (1.483 to 1.551) | 1.575 (1.559 to 1.715) | **+4%** |
+| Read it on another mount | 0.861 (0.795 to 0.894) | 0.890 (0.881 to 0.996) | +3% |
+| 1,000 writes, each with `fsync` | 1.269 (1.202 to 1.275) | 1.242 (1.217 to 1.295) | -2% |
+| 1,000 writes, each under a lock file | 0.251 (0.225 to 0.290) | 1.404 (1.370 to 1.461) | **+459%** |
+| 1,000 stores, each with `msync` | 1.767 (1.592 to 1.793) | 1.860 (1.769 to 1.947) | +5% |
+| Read 200 MiB by `dd bs=4k`, on the mount that wrote them | 2.651 (2.470 to 2.794) | 3.110 (3.082 to 3.182) | **+17%** |
+
 The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
 
 ### Waits and further work
@@ -69,6 +87,11 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 | [Every flush commits guarded stores](bugs/unclosed-flock-leaves-stores-behind.md) | A lock holder's exit or `execve` waits for that commit. |
 | [No flush waits for an `execve`](bugs/exec-hangs-the-mount.md) | On Linux 6.1 the `execve` waits 250 ms for each descriptor that has lost writes. |
 | [A create waits for a passing symlink](bugs/create-meets-symlink.md) | Up to 2 s on each try, which holds up its node's other changes in that directory. |
+| [A `stat` commits first](bugs/close-moves-mtime.md) | A loop of `write` and `fstat` took 6 to 9 times as long, on a busy machine. The `stat` waits out an outage of the object servers. |
+| [No vector of tiny pieces tears](bugs/long-read-is-torn.md) | A look into `/proc` for each read of 256 bytes or more. |
+| [A write-only open probes other writers](bugs/write-only-rank-misses-a-dead-rank.md) | 1.5 s behind a silent one. |
+| [`getcwd` is right across a failover](bugs/getcwd-old-after-failover.md) | One more request for an `rmdir` or a directory's `rename`, and up to 5 s in a failover. |
+| [Set-id bits go by the writer](bugs/setgid-goes-by-the-opener.md) | Shared appends by a user outside the file's group take half as many requests again. |
 
 ### Refusals
 
@@ -80,12 +103,13 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 | `mount -t shoal` over a mount with other options | [mount-helper-ignores-options](bugs/mount-helper-ignores-options.md) |
 | `remount,rw` of a mount with `kernel_cache` | [remount-says-writable](bugs/remount-says-writable.md) |
 | `open(O_CREAT)` that meets a new and lasting symlink or special file on both tries, with `ESTALE` | [create-follows-a-removed-symlink](bugs/create-follows-a-removed-symlink.md) |
+| The preload socket, and so `shoal purge`, under `no_new_privs` or seccomp | [preload-socket-passes-sandbox](bugs/preload-socket-passes-sandbox.md) |
 | `shoal rm file/` | [rm-ignores-a-slash](bugs/rm-ignores-a-slash.md) |
 | `shoal migrate` and `undelete` of 0.4 on a mount of 0.5 | [tools-fail-between-releases](bugs/tools-fail-between-releases.md) |
 
 ### Formats
 
-[The list of level 5's encodings](../testing/encodings/level-5.txt) is complete. The later cures added these:
+[The list of level 5's encodings](../testing/encodings/level-5.txt) is complete. Among those of the later cures are these:
 
 | format | cure |
 |---|---|

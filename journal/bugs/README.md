@@ -9,11 +9,11 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 27 | 1 | 15 | 96 |
-| *new*: found later, some in fixes that no release had | 63 | 0 | 2 | 16 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 46 | 5 | 30 | 58 |
+| *new*: found later, some in fixes that no release had | 94 | 1 | 3 | 15 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 130 open entries, 29 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 107 open entries, 49 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -21,29 +21,24 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
-| [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
-| [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
-| [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
-| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
-| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | fixed |  |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
+| [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
 | [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
 | [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
+| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
@@ -57,27 +52,30 @@ Loses confirmed data, or is a serious security hole.
 | [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; its page names a case that is left |  |
 | [killed-rm](killed-rm.md) | new | fixed |  |
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
+| [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
 | [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed; its page names a case that is left |  |
 | [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |  |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
-| [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |  |
-| [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
-| [vouch-erases-the-backups-objects](vouch-erases-the-backups-objects.md) | new | fixed; from level 5 on |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
 | [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
 | [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left |  |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
+| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
+| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | fixed |  |
 | [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |  |
 | [preload-passes-a-renamed-mount](preload-passes-a-renamed-mount.md) | new | fixed |  |
+| [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |  |
 | [read-error-at-start-erases-fragments](read-error-at-start-erases-fragments.md) | script | fixed |  |
 | [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |  |
 | [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
 | [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
+| [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
+| [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
@@ -93,12 +91,14 @@ Loses confirmed data, or is a serious security hole.
 | [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
 | [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
 | [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
-| [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
 | [unrelated-lock-hides-a-dead-writer](unrelated-lock-hides-a-dead-writer.md) | new | fixed; its page names a case that is left |  |
+| [vouch-erases-the-backups-objects](vouch-erases-the-backups-objects.md) | new | fixed; from level 5 on |  |
+| [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
+| [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
+| [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
 | [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |  |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
-| [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
 
 ### Rank 2
 
@@ -106,45 +106,33 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
-| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | **not reached** | none |
-| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | **not reached** | none |
-| [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |  |
-| [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |  |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | **not reached**; a part is fixed | yes |
-| [getcwd-beyond-2048-watches](getcwd-beyond-2048-watches.md) | list | no bug |  |
-| [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
+| [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
-| [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |  |
 | [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
-| [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
-| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | **not reached** | none |
+| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | **not reached** | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
-| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
-| [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
-| [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
+| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
-| [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
-| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
-| [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
-| [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
-| [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |  |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
 | [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
 | [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |  |
+| [getcwd-beyond-2048-watches](getcwd-beyond-2048-watches.md) | list | no bug |  |
+| [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
+| [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |  |
 | [linked-kept-file-holds-the-room](linked-kept-file-holds-the-room.md) | new | fixed |  |
 | [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed; its page names a case that is left |  |
 | [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |  |
@@ -153,33 +141,45 @@ A wrong answer.
 | [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |  |
 | [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
 | [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
+| [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
+| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
 | [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
+| [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
+| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
 | [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
 | [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
 | [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
 | [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
 | [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |  |
 | [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
+| [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |  |
 | [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |  |
 | [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed; its page names a case that is left |  |
 | [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
 | [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
+| [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
+| [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
+| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
+| [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
+| [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
+| [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |  |
 | [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
-| [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |  |
 | [unclosed-flock-leaves-stores-behind](unclosed-flock-leaves-stores-behind.md) | new | fixed |  |
+| [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |  |
 | [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
 | [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
 | [undelete-of-a-remade-tree-goes-by-clocks](undelete-of-a-remade-tree-goes-by-clocks.md) | new | fixed; from level 5 on |  |
 | [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
+| [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |  |
+| [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |  |
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
 | [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |  |
-| [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |  |
 
 ### Rank 3
 
@@ -187,70 +187,70 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **not reached** | none |
-| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
-| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
 | [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
 | [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
-| [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
-| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
+| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
+| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **not reached** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | open-near-a-quota-stalls | list | **not reached** | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
-| [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
-| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |
-| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | fixed; from level 5 on |  |
-| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
+| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
 | [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
-| [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |  |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
-| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
+| [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
+| [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |
 | [endless-drain](endless-drain.md) | list | fixed; from level 5 on |  |
 | [exec-hangs-the-mount](exec-hangs-the-mount.md) | new | fixed; it has no test |  |
 | [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
+| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
 | [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed; its page names a case that is left |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
+| [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
 | [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
+| [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | new | fixed; its page names two waits that are left |  |
 | [missed-move-waits-for-ever](missed-move-waits-for-ever.md) | list | fixed |  |
 | [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |  |
 | [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
+| [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
 | [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
+| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |
+| [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |
+| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | fixed; from level 5 on |  |
 | [retired-holder](retired-holder.md) | new | fixed |  |
 | [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | fixed; its page names a case that is left |  |
 | [seat-on-full-server](seat-on-full-server.md) | list | fixed |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
-| [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |
-| [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |
-| [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | new | fixed; its page names two waits that are left |  |
+| [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |  |
+| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out |  |
 
 ### Rank 4
 
@@ -258,22 +258,16 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | none |
-| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **not reached** | none |
-| [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
-| [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
-| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
-| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
-| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
 | [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
+| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
-| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
-| [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
+| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
 | [innocent-stores-fail](innocent-stores-fail.md) | list | **given up** | yes |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](../undelete.md) | list | **not reached** | none |
@@ -295,31 +289,24 @@ A wrong error, or another broken promise.
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
 | [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
-| [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
-| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |  |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
-| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
-| [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
-| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
-| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
-| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |
+| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **not reached** | none |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
-| [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | list | **given up**; a part is fixed | yes |
 | [stores-refused](stores-refused.md) | list | **not reached** | yes |
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | list | **given up** | yes |
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
+| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | none |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
-| [replaced-damage-counts-for-ever](replaced-damage-counts-for-ever.md) | new | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
 | [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |
@@ -327,7 +314,11 @@ A wrong error, or another broken promise.
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
+| [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
+| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
+| [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
+| [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [killed-purge](killed-purge.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
@@ -336,27 +327,36 @@ A wrong error, or another broken promise.
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
+| [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
+| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |  |
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
 | [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
+| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
 | [purge-spares-hard-links](purge-spares-hard-links.md) | new | fixed; from level 5 on |  |
 | [record-says-removed-files-stay](record-says-removed-files-stay.md) | new | fixed |  |
+| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
 | [remount-says-writable](remount-says-writable.md) | list | fixed |  |
+| [replaced-damage-counts-for-ever](replaced-damage-counts-for-ever.md) | new | fixed |  |
+| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
 | [restart-forgets-kept-log](restart-forgets-kept-log.md) | list | fixed |  |
+| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
 | [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
 | [rm-ignores-a-slash](rm-ignores-a-slash.md) | new | fixed |  |
+| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |
 | [rotten-holders-keep-each-other-trying](rotten-holders-keep-each-other-trying.md) | new | fixed |  |
 | [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | fixed |  |
 | [scans-run-out-of-memory](scans-run-out-of-memory.md) | new | fixed |  |
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
 | [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
 | [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |  |
+| [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
 | [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |  |
+| [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
 | [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed |  |
 | [stopping-daemon-panics](stopping-daemon-panics.md) | list | fixed |  |
 | [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |  |
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
-| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
 
 ### Weak tests
 
