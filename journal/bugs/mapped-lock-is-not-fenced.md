@@ -8,8 +8,12 @@ Rank 1. Breaks P45, P46. Fixed.
 
 **Fix.** The daemon tells a descriptor's release from its twin's. While only a mapping keeps a lost lock, the lock's opener, its locker and their descendants are fenced without a look at their descriptors. Their stores through other closed mappings are refused too.
 
-**Not chosen.** A look at a process's mappings could wait for a page fault that waits for the daemon. So a child that has inherited only the mapping, and has outlived its parent, is still not fenced.
+A child that had only the mapping, and had outlived its parent, still escaped. So the fence also reads the mappings of any other process, while only a mapping keeps the lost lock, or the file has no other handle on the node.
 
-**Test.** `a_lost_lock_that_only_a_mapping_keeps_fences_its_holder_until_the_munmap`.
+**Left.** `/proc` does not tell which handle a mapping keeps. A holder that has only the mapping escapes while another process has the descriptor, and the node has a sound handle of the file too.
+To fence every mapper then would fail all who run a program or map a database whose lock one process has lost.
 
-**Cost,** by counting. A descendant that has not inherited the mapping is fenced too, until the `munmap`.
+**Test.** `a_lost_lock_that_only_a_mapping_keeps_fences_its_holder_until_the_munmap`, and `a_job_is_fenced_that_has_only_a_mapping_of_the_lost_lock`, which failed without the look at mappings.
+`a_job_that_only_maps_the_lost_lock_is_fenced_while_another_has_its_descriptor` has an expected failure for what is left.
+
+**Cost,** by counting. While only a mapping keeps a lost lock, the locker's descendants and the node's other mappers of that file are fenced too. A look at mappings can wait for a page fault, and gives `EIO` after 10 s.

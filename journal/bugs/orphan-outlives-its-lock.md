@@ -10,4 +10,4 @@ Rank 2. Breaks P45. Fixed.
 
 **Test.** `a_job_that_has_outlived_its_script_changes_nothing_once_their_flock_is_lost`.
 
-**Cost.** While a lost lock is open on a mount, each process that changes anything there has its descriptors read once. A bystander that has that file open is fenced too, if the thread that opened it is gone.
+**Cost.** While a lost lock is open on a mount, each process that changes anything there has its descriptors read once. A bystander that has that file open is fenced too, if the thread that opened it is gone. [A later fix](orphan-slips-through-the-count.md) has replaced this rule.

@@ -543,6 +543,9 @@ impl Filesystem for Requests {
                     Ok(Bytes::from(codec::encode(&terms)))
                 });
             }
+            (shoal_process::handles::IOCTL, false) => {
+                reply.send(Ok(Bytes::copy_from_slice(&handle.0.to_ne_bytes())));
+            }
             _ if shoal_vfs::Flags::IOCTLS.contains(&command) => {
                 let argument = Bytes::copy_from_slice(argument);
                 serve!(self.names, request, reply, |vfs, thread| {

@@ -34,30 +34,6 @@ pub(crate) fn all_used_files() -> impl Iterator<Item = (Device, u64)> {
     processes.flat_map(|process| [open_files(process), mapped_files(process)].concat())
 }
 
-/// How many open files of `inode` the `threads` have among them. This waits while one is in the midst of `execve`.
-pub(crate) fn count_opens(threads: &[u32], inode: (Device, u64)) -> Option<usize> {
-    const KCMP_FILE: libc::c_long = 0;
-    let mut opens = Vec::<[libc::c_long; 2]>::new();
-    for &thread in threads {
-        let links = numbered(format!("/proc/{thread}/fd"));
-        for link in links.filter(|link| inode_behind(link) == Some(inode)) {
-            let descriptor: u32 = link.file_name()?.to_str()?.parse().ok()?;
-            let flags = Fields::of_descriptor(thread, descriptor)?;
-            let mut is_new = i32::from_str_radix(flags.text("flags")?, 8).ok()? & libc::O_PATH == 0;
-            let this @ [thread, descriptor] = [thread, descriptor].map(libc::c_long::from);
-            for &[other, its] in &opens {
-                // SAFETY: it only compares.
-                let order = unsafe {
-                    libc::syscall(libc::SYS_kcmp, thread, other, KCMP_FILE, descriptor, its)
-                };
-                is_new &= u8::try_from(order).ok()? != 0;
-            }
-            opens.extend(is_new.then_some(this));
-        }
-    }
-    Some(opens.len())
-}
-
 fn files_of(process: &Path) -> impl Iterator<Item = (Device, u64)> + use<> {
     numbered(process.join("fd")).filter_map(inode_behind)
 }

@@ -1,13 +1,14 @@
 //! What `/proc` tells a mount's daemon. No other crate of the client reads about another process there.
 //!
 //! [`Procfs`] is the port [`Processes`] for this machine. `credentials` and `selinux` tell who a thread is. `stack`, `syscall`,
-//! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `mount_table` and
+//! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `handles`, `mount_table` and
 //! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
 //! `orphans` finds what a killed daemon still waits for, and `thread_files` makes the frequent looks cheap.
 
 mod credentials;
 pub mod descriptors;
 mod fields;
+pub mod handles;
 mod io_calls;
 mod lock_records;
 pub mod machine;
@@ -72,6 +73,22 @@ impl Procfs {
     pub fn new(device: Device, workers: Arc<Workers>, lock_records: Arc<LockRecords>) -> Self {
         let (callers, working_directories) = Default::default();
         Self { device, workers, callers, working_directories, lock_records }
+    }
+
+    /// Makes a `look` that the user of `thread` may hold up. A thread that has ended holds nothing.
+    async fn look_into<T: Send + 'static>(
+        &self,
+        thread: u32,
+        look: impl FnOnce() -> Option<Vec<T>> + Send + 'static,
+    ) -> Option<Vec<T>> {
+        match credentials::user_of(thread) {
+            Some(uid) => self.workers.within(LONG_LOOK, uid, look).await,
+            None => has_ended(thread).then(Vec::new),
+        }
+    }
+
+    fn ours_among(&self, inodes: &[(Device, u64)]) -> BTreeSet<FileId> {
+        inodes.iter().filter(|(device, _)| *device == self.device).map(|it| FileId(it.1)).collect()
     }
 }
 
@@ -247,17 +264,20 @@ impl Processes for Procfs {
     fn open_files(&self, thread: u32) -> BoxFuture<'_, Option<BTreeSet<FileId>>> {
         Box::pin(async move {
             let all = spawn_blocking(move || descriptors::open_files(thread)).await.ok()?;
-            let ours =
-                all.iter().filter(|(device, _)| *device == self.device).map(|it| FileId(it.1));
-            (!all.is_empty()).then(|| ours.collect())
+            (!all.is_empty()).then(|| self.ours_among(&all))
         })
     }
 
-    fn count_opens(&self, threads: Vec<u32>, file: FileId) -> BoxFuture<'_, Option<usize>> {
+    fn handles(&self, thread: u32, files: BTreeSet<FileId>) -> BoxFuture<'_, Option<Vec<Handle>>> {
+        let (workers, ours) = (self.workers.clone(), self.device);
+        let is_wanted = move |(device, inode)| device == ours && files.contains(&FileId(inode));
+        Box::pin(self.look_into(thread, move || handles::of(&workers, thread, is_wanted)))
+    }
+
+    fn mapped_files(&self, thread: u32) -> BoxFuture<'_, Option<BTreeSet<FileId>>> {
         Box::pin(async move {
-            let (uid, inode) = (credentials::user_of(*threads.first()?)?, (self.device, file.0));
-            let look = move || descriptors::count_opens(&threads, inode);
-            self.workers.unless_blocked(SHORT_LOOK, uid, look).await
+            let look = move || Some(descriptors::mapped_files(thread));
+            Some(self.ours_among(&self.look_into(thread, look).await?))
         })
     }
 

@@ -13,13 +13,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::{Errno, FileId, SessionId};
+use shoal_proto::{Errno, SessionId};
 
 use crate::open::{OpenFile, OpenInode};
 use crate::superblock::Superblock;
 use crate::types::Handle;
-
-const MOST_STRANGERS: usize = 4096;
 
 pub(crate) struct Fence {
     sb: Arc<Superblock>,
@@ -33,8 +31,6 @@ struct LostLocks {
     as_of: (SessionId, bool),
     /// By the thread that opened each, and by the process that locked it.
     handles: BTreeSet<(u32, Handle)>,
-    /// Processes that have inherited none of them.
-    strangers: BTreeSet<u32>,
 }
 
 impl Fence {
@@ -120,52 +116,33 @@ impl Fence {
             let of = |&id| lost.handles.range((id, Handle(0))..=(id, Handle(u64::MAX)));
             Vec::from_iter(lineage.iter().flat_map(of).filter_map(|it| self.lost_file(it.1)))
         };
-        // A look at who has the mapping could wait for a page fault that waits for this.
         if opens.iter().any(|open| open.is_only_mapped()) {
             return true;
         }
         let files = BTreeSet::from_iter(opens.iter().map(|open| open.file().id()));
         let open_files = || self.sb.processes.open_files(thread);
         !files.is_empty() && open_files().await.is_none_or(|it| !it.is_disjoint(&files))
-            || self.is_heir(&lineage).await
+            || self.is_heir(thread).await
     }
 
     /// A daemon, or a job that has outlived its script, no longer descends from those who gave it its lock.
-    /// It has the file open, and it and its ancestors have more opens of it than they have made sound handles.
-    async fn is_heir(&self, lineage: &[u32]) -> bool {
-        let &[thread, process, ..] = lineage else { return false };
-        let as_of = match &*self.lost.lock() {
-            lost if lost.strangers.contains(&process) => return false,
-            lost => lost.as_of,
-        };
-        let processes = &self.sb.processes;
-        let lost = self.sb.files.all().into_iter().filter(|it| it.file().holds_lost_lock());
-        let files = BTreeSet::from_iter(lost.map(|open| open.file().id()));
-        let mut is_sure = true;
-        for file in &files & &processes.open_files(thread).await.unwrap_or_default() {
-            // Other threads may open and close the file meanwhile.
-            let before = self.sound_handles(lineage, file);
-            let opens = processes.count_opens(lineage.to_vec(), file).await;
-            let after = self.sound_handles(lineage, file);
-            if opens.unwrap_or(1) > before.union(&after).count() {
-                return true;
+    /// No answer is remembered: a process can be sent a descriptor, and its id can pass to a holder's child.
+    async fn is_heir(&self, thread: u32) -> bool {
+        let (processes, mut lost, mut suspects) =
+            (&self.sb.processes, BTreeSet::new(), BTreeSet::new());
+        for open in self.lost.lock().handles.iter().filter_map(|it| self.lost_file(it.1)) {
+            lost.insert(open.file().id());
+            // Nothing tells which handle a mapping keeps. It is taken for a lost one if nothing but a mapping
+            // keeps that one, or if the file has no other.
+            if open.is_only_mapped() || open.inode().has_only_lost_locks() {
+                suspects.insert(open.file().id());
             }
-            is_sure &= before == after && opens == Some(after.len());
         }
-        let lost = &mut *self.lost.lock();
-        if lost.strangers.len() >= MOST_STRANGERS {
-            lost.strangers.clear();
-        }
-        lost.strangers.extend((is_sure && lost.as_of == as_of).then_some(process));
-        false
-    }
-
-    /// The handles of `file` that one of `lineage` has opened, that have a descriptor, and that have lost no lock.
-    fn sound_handles(&self, lineage: &[u32], file: FileId) -> BTreeSet<Handle> {
-        let is_kin = |opener| lineage.iter().any(|it| self.sb.processes.is_thread_of(*it, opener));
-        let opens = self.sb.files.all().into_iter().filter(|it| it.file().id() == file);
-        let sound = opens.filter(|it| !it.file().holds_lost_lock() && !it.is_only_mapped());
-        sound.filter(|it| is_kin(it.opener())).map(|it| it.handle()).collect()
+        let has_lost_one =
+            |all: Vec<Handle>| all.into_iter().any(|it| self.lost_file(it).is_some());
+        processes.handles(thread, lost).await.is_none_or(has_lost_one)
+            || !suspects.is_empty()
+                && processes.mapped_files(thread).await.is_none_or(|it| !it.is_disjoint(&suspects))
     }
 
     fn has_lost_locks(&self) -> bool {
@@ -174,7 +151,7 @@ impl Fence {
         if lost.as_of != as_of {
             let files = self.sb.files.all().into_iter().filter(|it| it.file().holds_lost_lock());
             let handles = files.flat_map(|it| it.lock_holders().map(|id| (id, it.handle())));
-            *lost = LostLocks { as_of, handles: handles.collect(), strangers: BTreeSet::new() };
+            *lost = LostLocks { as_of, handles: handles.collect() };
         }
         while lost.handles.first().is_some_and(|(_, handle)| self.lost_file(*handle).is_none()) {
             lost.handles.pop_first();

@@ -223,6 +223,10 @@ impl OpenInode {
         self.opens.newest(|it| it.file.is_lost()).is_some()
     }
 
+    pub fn has_only_lost_locks(&self) -> bool {
+        self.opens.newest(|it| !it.file.holds_lost_lock()).is_none()
+    }
+
     /// Before a mapping gets a page. A mirror would not show what is stored there.
     pub fn end_loans_if_mapped(&self) {
         if self.may_have_stores() {

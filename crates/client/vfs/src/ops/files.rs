@@ -122,6 +122,10 @@ impl Files {
         handle: Handle,
         process: u64,
     ) -> Result<(), Errno> {
+        // The daemon closes a copy of a program's descriptor, and the program goes on.
+        if self.sb.processes.own_call(thread).is_some() {
+            return Ok(());
+        }
         let open = self.sb.files.get(handle)?;
         let flushed = open.flush().await;
         let unlocked = locks::end_all_of(&self.sb, &open, process).await;

@@ -147,9 +147,15 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(None))
     }
 
-    /// How many open files of `file` these threads have among them. A duplicate or an inherited descriptor adds none.
-    fn count_opens(&self, _threads: Vec<u32>, _file: FileId) -> BoxFuture<'_, Option<usize>> {
-        Box::pin(ready(None))
+    /// The handles behind the descriptors that `thread` has of these files. `None` if it is in sight, and the look
+    /// has failed.
+    fn handles(&self, _thread: u32, _: BTreeSet<FileId>) -> BoxFuture<'_, Option<Vec<Handle>>> {
+        Box::pin(ready(Some(Vec::new())))
+    }
+
+    /// Likewise, the mount's files that it maps. This look fails if a page fault holds it up for long.
+    fn mapped_files(&self, _thread: u32) -> BoxFuture<'_, Option<BTreeSet<FileId>>> {
+        Box::pin(ready(Some(BTreeSet::new())))
     }
 
     /// Notes for the node's next daemon whether a handle has locks, and on which file.

@@ -1,6 +1,7 @@
 //! What an eviction takes from the programs on a mount stays taken.
 
 mod holders;
+mod orphans;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
