@@ -59,7 +59,7 @@ Loses confirmed data, or is a serious security hole.
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
 | [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
-| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left |  |
+| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left | yes |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
@@ -117,8 +117,8 @@ A wrong answer.
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | **not reached** | none |
-| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | **not reached** | none |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed |  |
+| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -143,7 +143,7 @@ A wrong answer.
 | [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
 | [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
-| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed; its page names a case that is left |  |
+| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |  |
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
