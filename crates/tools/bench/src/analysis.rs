@@ -83,8 +83,8 @@ pub(crate) async fn pause(crew: &Crew, span: Duration) -> f64 {
     let before = Census::take(&crew.outsider).await;
     let began = Instant::now();
     tokio::time::sleep(span).await;
-    let requests = Census::take(&crew.outsider).await.all_requests();
-    requests.saturating_sub(before.all_requests()) as f64 / began.elapsed().as_secs_f64()
+    let requests = before.requests_until(&Census::take(&crew.outsider).await);
+    requests as f64 / began.elapsed().as_secs_f64()
 }
 
 /// The analysis was so far behind at the end of a run that the rest was given up.

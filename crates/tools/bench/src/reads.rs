@@ -43,7 +43,7 @@ pub struct Report {
     pub verified: u64,
     pub errors: u64,
     pub failed: BTreeMap<String, u64>,
-    /// Absent if the managers did not answer, or no object server sent anything.
+    /// Absent if the managers did not answer, an object server came or went meanwhile, or none sent anything.
     pub traffic: Option<Traffic>,
     pub generator: GeneratorLoad,
 }
@@ -95,7 +95,7 @@ async fn served_bytes(library: &Library) -> Option<BTreeMap<NodeId, u64>> {
     let servers = library.client.session().managers().status().await.ok()?.servers.into_iter();
     Some(
         servers
-            .filter(|it| it.node.role == Role::Object)
+            .filter(|it| it.node.role == Role::Object && it.has_answered)
             .map(|it| (it.id, it.served_bytes))
             .collect(),
     )
@@ -107,10 +107,10 @@ impl Traffic {
         after: &BTreeMap<NodeId, u64>,
         needed: u64,
     ) -> Option<Self> {
-        let sent =
-            || after.iter().map(|(id, bytes)| bytes.saturating_sub(*before.get(id).unwrap_or(&0)));
-        let (all, busiest) = (sent().sum::<u64>() as f64, sent().max()? as f64);
-        (all > 0.0 && needed > 0).then(|| Self {
+        let sent = after.iter().map(|(id, bytes)| bytes.checked_sub(*before.get(id)?));
+        let sent: Vec<_> = sent.collect::<Option<_>>()?;
+        let (all, busiest) = (sent.iter().sum::<u64>() as f64, *sent.iter().max()? as f64);
+        (sent.len() == before.len() && all > 0.0 && needed > 0).then(|| Self {
             times_fetched: all / needed as f64,
             busiest_over_mean: busiest * after.len() as f64 / all,
         })
@@ -136,4 +136,16 @@ impl fmt::Display for Report {
         }
         writeln!(f, "{verified} ranks verified every byte, {errors} errors")
     }
+}
+
+#[test]
+fn no_traffic_is_told_if_a_server_was_silent_at_one_end_or_has_restarted() {
+    let between = |before: &[u64], after: &[u64]| {
+        let by_server = |counts: &[u64]| (0..).map(NodeId).zip(counts.iter().copied()).collect();
+        Traffic::between(&by_server(before), &by_server(after), 10).map(|it| it.times_fetched)
+    };
+    assert_eq!(between(&[500, 500], &[510, 510]), Some(2.0));
+    assert_eq!(between(&[500], &[510, 510]), None);
+    assert_eq!(between(&[500, 500], &[510]), None);
+    assert_eq!(between(&[500, 500], &[510, 5]), None);
 }

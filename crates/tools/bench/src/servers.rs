@@ -48,16 +48,19 @@ impl Census {
         all.filter(|(verb, _)| !["inspect", "collect"].contains(&verb.as_str()))
     }
 
-    pub fn all_requests(&self) -> u64 {
-        self.0.values().flat_map(Self::requests).map(|(_, count)| count).sum()
+    pub fn requests_until(&self, now: &Self) -> u64 {
+        self.work_until(now, &BTreeMap::new()).requests.values().sum()
     }
 
     /// Takes another census, and tells what has been done since this one.
     pub async fn work_since(self, library: &Library) -> Work {
-        let (now, leaders) = (Self::take(library).await, leaders(library).await);
-        let (mut work, nothing) = (Work::default(), Report::default());
+        self.work_until(&Self::take(library).await, &leaders(library).await)
+    }
+
+    fn work_until(&self, now: &Self, leaders: &BTreeMap<ShardId, String>) -> Work {
+        let mut work = Work::default();
         for (shard, report) in now.reports() {
-            let before = self.0.get(&shard).unwrap_or(&nothing);
+            let Some(before) = self.0.get(&shard) else { continue };
             let server = leaders.get(&shard).cloned().unwrap_or_else(|| format!("shard {shard}"));
             for (verb, count) in Self::requests(report) {
                 let count = count.saturating_sub(before.requests.get(verb).copied().unwrap_or(0));
@@ -107,4 +110,16 @@ impl Metering<'_> {
         sleep(SETTLING).await;
         Some(self.meter.read()?.checked_sub(at_start)?.as_secs_f64() * 1e6 / operations as f64)
     }
+}
+
+#[test]
+fn a_shard_that_was_silent_at_the_first_census_is_left_out() {
+    let census = |counts: &[u64]| {
+        let report = |count: &u64| Report {
+            requests: [("open".into(), *count)].into(),
+            ..Report::default()
+        };
+        Census((0..).map(ShardId).zip(counts.iter().map(report)).collect())
+    };
+    assert_eq!(census(&[500]).requests_until(&census(&[510, 510])), 10);
 }
