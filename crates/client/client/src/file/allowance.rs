@@ -4,6 +4,7 @@
 //! to any file counts against the allowance of all its open files that share a limited account with that one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use shoal_proto::quota::{Account, BytesLeft};
@@ -19,11 +20,19 @@ struct Tally {
 
 /// A session's.
 #[derive(Default)]
-pub struct Tallies(Mutex<HashMap<Account, Arc<Mutex<Tally>>>>);
+pub struct Tallies {
+    accounts: Mutex<HashMap<Account, Arc<Mutex<Tally>>>>,
+    all_settled: Arc<AtomicU64>,
+}
 
 impl Tallies {
+    /// How many bytes under any limit are no longer unflushed. An account's tally ends with its last open file.
+    pub fn all_settled(&self) -> u64 {
+        self.all_settled.load(Relaxed)
+    }
+
     pub fn new_allowance(&self, access: &Access) -> Allowance {
-        let mut all = self.0.lock();
+        let mut all = self.accounts.lock();
         let share = |account| {
             if !all.contains_key(&account) {
                 all.retain(|_, tally| Arc::strong_count(tally) > 1);
@@ -31,7 +40,8 @@ impl Tallies {
             let tally = all.entry(account).or_default().clone();
             Share { account, tally, limit: None, counted: 0 }
         };
-        Allowance { shares: Account::all_of(access).map(share), taken: 0 }
+        let shares = Account::all_of(access).map(share);
+        Allowance { shares, taken: 0, all_settled: self.all_settled.clone() }
     }
 }
 
@@ -39,6 +49,7 @@ impl Tallies {
 pub struct Allowance {
     shares: [Share; 3],
     taken: u64,
+    all_settled: Arc<AtomicU64>,
 }
 
 /// A file's part in one of its accounts.
@@ -120,6 +131,8 @@ impl Allowance {
     /// All that was taken is committed or dropped, but for the bytes that are still `coming`.
     pub fn settle(&mut self, coming: u64) {
         self.taken = coming;
+        let counted = self.shares.iter().map(|it| it.counted).fold(coming, u64::max);
+        self.all_settled.fetch_add(counted - coming, Relaxed);
         for share in &mut self.shares {
             share.tally.lock().settled += share.counted.saturating_sub(coming);
             share.counted = share.counted.min(coming);

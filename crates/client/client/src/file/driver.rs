@@ -38,7 +38,7 @@ pub struct Common {
     pub connection: Arc<Connection>,
     pub latest: Mutex<Latest>,
     pub unlogged_losses: UnloggedLosses,
-    tallies: Tallies,
+    pub tallies: Tallies,
 }
 
 impl Common {

@@ -34,6 +34,7 @@ struct Start {
     /// So that a capability is never from an older session than its handle.
     session_state: Arc<SessionState>,
     censuses: u64,
+    settled_bytes: u64,
 }
 
 impl Client {
@@ -165,20 +166,28 @@ impl Client {
     }
 
     async fn start_open(&self) -> Result<Start, Errno> {
-        Ok(Start { session_state: self.session_state().await?, censuses: self.censuses() })
+        let session_state = self.session_state().await?;
+        let settled_bytes = session_state.files.settled_bytes();
+        Ok(Start { session_state, censuses: self.censuses(), settled_bytes })
     }
 
     async fn bind(
         &self,
-        Start { session_state, censuses }: Start,
+        Start { session_state, censuses, settled_bytes }: Start,
         caller: &Caller,
         Node { mut attr, opened, passed_over, .. }: Node,
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
-        let (files, opened) = (&session_state.files, opened.ok_or(Errno::Io)?);
+        let (files, mut opened) = (&session_state.files, opened.ok_or(Errno::Io)?);
         if let Some(open) = files.get(attr.file) {
             open.write_off().await;
+        }
+        // What the shard has told of the quotas may be from before our other files' latest commits.
+        let crossed = files.settled_bytes() - settled_bytes;
+        let by_account = opened.bytes_left.iter_mut().flat_map(|it| &mut it.0);
+        for left in by_account.chain([&mut opened.room]).flatten() {
+            *left = left.saturating_sub(crossed);
         }
         let binding = Binding::new(files.clone(), caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();

@@ -93,6 +93,10 @@ impl OpenFiles {
         self.table.lock().written.contains_key(&file)
     }
 
+    pub(super) fn settled_bytes(&self) -> u64 {
+        self.common.tallies.all_settled()
+    }
+
     /// For requests about a file that need not be open.
     pub fn link<'a>(&'a self, permit: &'a Permit) -> ShardLink<'a> {
         ShardLink::new(&self.common, None, permit)
