@@ -124,6 +124,7 @@ A wrong answer.
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
+| [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
@@ -158,7 +159,7 @@ A wrong answer.
 | [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
 | [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |  |
 | [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |  |
-| [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed; its page names a case that is left |  |
+| [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed |  |
 | [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
 | [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
@@ -200,7 +201,7 @@ A crash, a hang, or a stall beyond a promise.
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **not reached** | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
-| open-near-a-quota-stalls | list | **not reached** | none |
+| [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
@@ -266,14 +267,15 @@ A wrong error, or another broken promise.
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
+| [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | new | **not reached** | yes |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
 | [innocent-stores-fail](innocent-stores-fail.md) | list | **given up** | yes |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
-| [kept-files-pass-quota](../undelete.md) | list | **not reached** | none |
-| [late-quota](open-files-share-their-room.md) | list | **not reached** | none |
+| [kept-files-pass-quota](kept-files-pass-quota.md) | list | **given up** | yes |
+| [late-quota](late-quota.md) | list | **not reached**; a part is fixed | yes |
 | [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached** | none |
-| [launch-bench-overcounts](../lenders.md) | list | **not reached** | none |
+| [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
 | [link-count-falls-to-zero](link-count-falls-to-zero.md) | list | **not reached** | yes |
 | [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
@@ -287,10 +289,10 @@ A wrong error, or another broken promise.
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
-| [overwrites-fill-the-disks](../xfstests.md) | list | **not reached** | none |
-| [pinned-rows-unbounded](pins-keep-memory.md) | list | **not reached** | none |
+| [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
+| [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
-| [quota-overshoot](quota-overshoot.md) | list | **given up** | none |
+| [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **not reached** | none |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
@@ -317,7 +319,7 @@ A wrong error, or another broken promise.
 | [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
-| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on, and its page names a case that is left |  |
+| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [killed-purge](killed-purge.md) | new | fixed |  |

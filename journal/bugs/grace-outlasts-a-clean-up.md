@@ -12,6 +12,6 @@ Rank 4. Breaks P56 and P109. Fixed from level 5 on. Found by an independent test
 
 **Cost.** A shard names each account that frees anything, once between two surveys. While an account in its grace deletes, surveys are under way for a third of the time.
 
-**Left.** A survey is still a sample. It misses a clean-up that is undone within a few round trips, or while a shard has no leader.
+**Left.** A survey is still a sample. It [misses a clean-up](grace-outlasts-an-unseen-clean-up.md) that is undone within a few round trips, or while a shard has no leader.
 
 **Rejected.** Adding up each shard's least use since the last survey. A job that writes a checkpoint on one shard, and then removes the last on another, would renew its grace for ever.

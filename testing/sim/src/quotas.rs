@@ -4,6 +4,8 @@
 //! and the most, from those that have begun. The least must always fit, and a call may be refused only if
 //! the most does not.
 
+mod races;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -15,8 +15,10 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, NewNode, Query, RenameMode, SetAttr};
 use shoal_proto::object::Depth;
 use shoal_proto::quota::Account;
+use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Caller, Errno, FileId, Kind, Name};
 use shoal_scan::{Item, Options, Scan};
+use shoal_testkit::known_bug;
 
 use crate::WIDENING_SEEDS;
 use crate::user::{User, tell_of, users};
@@ -137,23 +139,43 @@ fn a_file_that_is_renamed_within_a_long_directory_comes_once() {
     });
 }
 
-#[test]
-fn a_file_that_replaces_another_after_the_snapshot_comes_once() {
+/// How many files a scan tells twice, if one replaces another after the first page, and the scan then pauses.
+fn told_twice_after_a_replacement(pause: Duration) -> usize {
+    let twice = Cell::new(0);
     tell_of(1..2, |cluster| {
         cluster.world.run_for(15_000);
-        let done = User::on(cluster, 0).begin(async |client: &Client| {
+        let mut found = User::on(cluster, 0).begin(async move |client: &Client| {
             let root = &Caller::root();
             let dir = client.paths(root).mkdir("/top", 0o755).await.unwrap().file;
             client.split(root, dir, 1).await.unwrap();
             let others = (0..16_400).map(|it| format!("/top/{it}"));
             make(client, Kind::File, others.chain(["/top/y".into(), "/top/z".into()])).await;
             let save = async || {
-                _ = client.paths(root).rename("/top/y", "/top/z", RenameMode::Replace).await
+                _ = client.paths(root).rename("/top/y", "/top/z", RenameMode::Replace).await;
+                tokio::time::sleep(pause).await;
             };
-            let found = scan(client, root, "/top", save).await;
-            assert_eq!(BTreeSet::from_iter(found.values()).len(), found.len());
+            scan(client, root, "/top", save).await
         });
-        assert!(cluster.world.run_until(600_000, || !done.is_empty()));
+        assert!(cluster.world.run_until(600_000, || !found.is_empty()));
+        let found = found.try_recv().unwrap();
+        assert!(found.contains_key(&PathBuf::from("/top/z")), "that name was never absent");
+        twice.set(found.len() - BTreeSet::from_iter(found.values()).len());
+    });
+    twice.get()
+}
+
+#[test]
+fn a_file_that_replaces_another_after_the_snapshot_comes_once() {
+    assert_eq!(told_twice_after_a_replacement(Duration::ZERO), 0);
+}
+
+#[test]
+fn a_file_comes_once_though_the_one_that_it_has_replaced_is_freed_during_the_scan() {
+    known_bug::always("slow-scan-counts-a-file-twice", || {
+        match told_twice_after_a_replacement(2 * READER_GRACE) {
+            0 => Ok(()),
+            files => Err(format!("{files} file came under two names")),
+        }
     });
 }
 

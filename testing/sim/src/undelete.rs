@@ -2,6 +2,7 @@
 
 mod model;
 mod reach;
+mod room;
 
 use std::time::Duration;
 

@@ -298,6 +298,17 @@ mod tests {
     }
 
     #[test]
+    fn a_pin_that_nobody_reads_lets_go_of_its_rows() {
+        let cut = CutId { home: ShardId(0), stamp: Stamp { term: Term(1), serial: 0 } };
+        let mut listings = Listings::default();
+        listings.pins.insert(cut, Pin { snapshot: Box::new(Heavy), used: Time::default() });
+        for (seconds, pins) in [(59, 1), (60, 0)] {
+            listings.pass_time(Time(Duration::from_secs(seconds)));
+            assert_eq!(listings.pins.len(), pins);
+        }
+    }
+
+    #[test]
     fn pins_are_bounded_in_bytes_and_the_latest_stay() {
         let cut = |serial| CutId { home: ShardId(0), stamp: Stamp { term: Term(1), serial } };
         let mut listings = Listings::default();

@@ -575,6 +575,26 @@ fn a_file_that_was_refunded_while_its_holder_was_silent_is_kept_and_counts_again
 }
 
 #[test]
+fn a_silent_holder_of_a_deleted_file_takes_no_account_over_its_limit() {
+    shoal_testkit::known_bug::always("quota-overshoot", || {
+        let (mut world, dir, file, next) = opened_by_another_session(1);
+        world.open.push((READER, file));
+        world.silent = Some(READER);
+        world.change(unlink(dir, "read")).unwrap();
+        let _taken_or_refused = world.change(write(&next, 0, 600));
+        world.silent = None;
+        for _ in 0..2 {
+            world.pass(Duration::from_secs(1));
+            world.answer_recalls();
+        }
+        match reported(&mut world)[&ALICE].bytes {
+            ..=1000 => Ok(()),
+            used => Err(format!("the account has {used} of 1000 bytes")),
+        }
+    });
+}
+
+#[test]
 fn at_level_3_a_change_stops_waiting_for_the_room_of_a_file_that_a_periodic_report_holds() {
     let (mut world, dir, file, next) =
         with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));

@@ -62,6 +62,30 @@ fn a_short_clean_up_between_two_surveys_ends_a_grace() {
 }
 
 #[test]
+fn a_clean_up_ends_a_grace_though_another_shard_has_no_leader() {
+    shoal_testkit::known_bug::always("grace-outlasts-an-unseen-clean-up", || {
+        let (mut world, dir) = world_with_dir(1, 1);
+        let other = world.add_shard();
+        world.tell_of_shards(QUOTA_MASTER, 2);
+        set_inodes(&mut world, Account::User(0), None, None);
+        set_inodes(&mut world, ALICE, Some(5), None);
+        made(&mut world, dir, "a", 7);
+        world.pass(GRACE_TIME / 2);
+        world.depose(other);
+        // A survey begins, and waits for that shard.
+        world.pass(GRACE_TIME / 4);
+        (0..7).for_each(|n| _ = world.change(unlink(dir, &format!("a{n}"))).unwrap());
+        assert_eq!(made(&mut world, dir, "b", 7), 7);
+        world.fail_over(other);
+        world.pass(GRACE_TIME * 3 / 4);
+        match made(&mut world, dir, "c", 1) {
+            1 => Ok(()),
+            _ => Err("the grace from before the clean-up has run out".into()),
+        }
+    });
+}
+
+#[test]
 fn a_default_holds_for_everybody_but_root_and_those_with_limits_of_their_own() {
     let (mut world, dir) = world_with_dir(4, 2);
     let made_by = |world: &mut World, uid, round: &str| {

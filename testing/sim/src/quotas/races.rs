@@ -1,0 +1,120 @@
+//! The last of a quota, where calls race for it or faults come between.
+
+use shoal_testkit::known_bug;
+
+use super::*;
+use crate::eviction::tell;
+
+const LIMIT: u64 = 1_000_000;
+const OWNER: u32 = 1000;
+
+fn limit(cluster: &mut Cluster, admin: &User, owners: u32, inodes: u64) {
+    let limits = (0..owners).map(|nth| (Account::User(OWNER + nth), Amount::new(LIMIT, inodes)));
+    let limits = limits.collect();
+    admin.run(cluster, async |client| prepare(client, limits).await);
+}
+
+async fn create(client: &Client, uid: u32, name: &str) -> Result<File, Errno> {
+    let (caller, flags) = (Caller::new(uid, 70), OpenFlags::WRITE.create(0o644));
+    client.paths(&caller).open(format!("/0/{name}{uid}"), flags).await
+}
+
+/// Writes until a write is refused, and closes.
+async fn fill(file: File, piece: usize) -> Result<(), Errno> {
+    while file.write(file.size(), &vec![1; piece]).await.is_ok() {
+        sleep(Duration::from_millis(5)).await;
+    }
+    file.close().await
+}
+
+#[test]
+fn threads_of_one_node_are_refused_by_the_writes_that_do_not_fit() {
+    tell(|cluster, user, _| {
+        limit(cluster, user, 10, 9);
+        let ends = Vec::from_iter((0..10).map(|nth| {
+            user.run(cluster, async move |client| {
+                let files = join_all(
+                    ["a", "b", "c", "d", "e", "f"].map(|it| create(client, OWNER + nth, it)),
+                )
+                .await;
+                let pieces = [1000, 3000, 10_000, 20_000, 50_000, 20_000 * (nth as usize + 1)];
+                join_all(files.into_iter().zip(pieces).map(|(it, len)| fill(it.unwrap(), len)))
+                    .await
+            })
+        }));
+        assert!(ends.iter().flatten().all(Result::is_ok), "{ends:?}");
+    });
+}
+
+#[test]
+fn an_open_that_crosses_another_files_commit_counts_on_none_of_its_room() {
+    tell(|cluster, user, _| {
+        limit(cluster, user, 48, 9);
+        let ends = Vec::from_iter((0..48).map(|nth| {
+            user.run(cluster, async move |client| {
+                let first = create(client, OWNER + nth, "a").await.unwrap();
+                first
+                    .write(0, &vec![1; 900_000])
+                    .await
+                    .and(first.write(900_000, &[1; 8000]).await)
+                    .unwrap();
+                let second = async {
+                    sleep(Duration::from_millis((nth % 24).into())).await;
+                    create(client, OWNER + nth, "b").await
+                };
+                let (closed, second) = tokio::join!(biased; first.close(), second);
+                fill(closed.and(second).unwrap(), 1000).await
+            })
+        }));
+        assert!(ends.iter().all(Result::is_ok), "{ends:?}");
+    });
+}
+
+#[test]
+fn writers_on_two_nodes_are_refused_by_the_write_that_does_not_fit() {
+    tell(|cluster, one, other| {
+        limit(cluster, one, 1, 9);
+        let early = one.run(cluster, async |client| {
+            let file = create(client, OWNER, "early").await.unwrap();
+            file.write(0, b"!").await.and(file.write(1, &[1; 20_000]).await).unwrap();
+            file
+        });
+        other.run(cluster, async |client| {
+            fill(create(client, OWNER, "late").await.unwrap(), 10_000).await.unwrap();
+        });
+        known_bug::always("late-quota", || match one.run(cluster, async |_| early.close().await) {
+            Err(Errno::OverQuota) => Err("only the close gave EDQUOT".into()),
+            closed => closed.map_err(|errno| panic!("{errno}")),
+        });
+    });
+}
+
+#[test]
+fn a_create_that_needs_a_deleted_files_quota_waits_for_no_eviction_amid_failovers() {
+    for nth in 0..5 {
+        for is_killed in [false, true] {
+            tell(|cluster, holder, user| {
+                limit(cluster, user, 1, 1);
+                let _held = holder.run(cluster, async |client| {
+                    let file = create(client, OWNER, "old").await.unwrap();
+                    file.write(0, b"a").await.and(file.write(1, b"b").await).unwrap();
+                    file
+                });
+                cluster.world.set_paused(holder.host, true);
+                user.run(cluster, async |client| {
+                    client.paths(&Caller::root()).unlink(format!("/0/old{OWNER}")).await.unwrap();
+                });
+                let mut made = user.begin(async |it| create(it, OWNER, "new").await.map(drop));
+                cluster.world.run_for(100);
+                let server = cluster.hosts_of(Some(Role::Meta))[nth];
+                if is_killed {
+                    cluster.kill(server)
+                } else {
+                    cluster.world.set_paused(server, true)
+                }
+                cluster.world.run_for(6000);
+                assert_eq!(made.try_recv(), Ok(Ok(())), "server {nth}");
+            });
+        }
+    }
+}
