@@ -134,11 +134,11 @@ impl Requests {
         blocks: bool,
         reply: ReplyEmpty,
     ) {
-        let interrupted = blocks.then(|| self.interrupts.listen(request.request_id()));
+        let interrupted = self.interrupts.listen(request.request_id());
         let thread = request.pid();
         // This reader must not wait out a visit: fuser passes an early interrupt on only once this returns.
         self.names.serve(reply, move |vfs| async move {
-            vfs.locks.set(thread, Handle(handle.0), lock, interrupted).await
+            vfs.locks.set(thread, Handle(handle.0), lock, blocks, interrupted).await
         });
     }
 }
@@ -663,7 +663,7 @@ impl Filesystem for Requests {
 
     fn getlk(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
@@ -674,7 +674,10 @@ impl Filesystem for Requests {
         reply: ReplyLock,
     ) {
         let lock = range_lock(owner, first, last, lock_type, pid);
-        serve!(self.names, reply, |vfs| vfs.locks.test(Handle(handle.0), lock).await);
+        let interrupted = self.interrupts.listen(request.request_id());
+        self.names.serve(reply, move |vfs| async move {
+            vfs.locks.test(Handle(handle.0), lock, interrupted).await
+        });
     }
 
     fn setlk(

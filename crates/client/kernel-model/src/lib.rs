@@ -10,7 +10,7 @@ mod requests;
 mod threads;
 mod walk;
 
-use std::future::Pending;
+use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -341,7 +341,7 @@ impl ModelMount {
         let (family, mode, owner) = (LockFamily::Flock, LockMode::Exclusive, file.handle.0);
         let (kernel, lock) =
             (self.thread(), FileLock { family, mode, owner, pid: 0, first: 0, last: LOCK_END });
-        self.node.vfs.locks.set(kernel.thread.id, file.handle, lock, None::<Pending<()>>).await
+        self.node.vfs.locks.set(kernel.thread.id, file.handle, lock, false, pending()).await
     }
 
     pub async fn syncfs(&self) -> Result<(), Errno> {

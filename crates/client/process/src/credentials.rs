@@ -172,7 +172,7 @@ pub fn has_ended(thread: u32) -> bool {
 pub fn lineage(thread: u32) -> Vec<u32> {
     let field = |id, label| Status::of(id).ok()?.fields.number(label);
     let processes = successors(field(thread, "Tgid"), |process| field(*process, "PPid"));
-    [thread].into_iter().chain(processes).filter(|id| *id != 0).collect()
+    [thread].into_iter().chain(processes.filter(|id| *id != 0)).collect()
 }
 
 impl Known {

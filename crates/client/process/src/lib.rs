@@ -34,8 +34,8 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_proto::{Caller, Errno, FileId};
 use shoal_vfs::ports::{
-    Activity, Capability, OwnCall, PathCall, Placement, Processes, Purpose, Search, SeenWrite,
-    Writer,
+    Activity, Capability, Locked, OwnCall, PathCall, Placement, Processes, Purpose, Search,
+    SeenWrite, Writer,
 };
 use shoal_vfs::{Handle, Ino, Thread};
 use tokio::task::spawn_blocking;
@@ -281,7 +281,7 @@ impl Processes for Procfs {
         })
     }
 
-    fn record_locks(&self, handle: Handle, locked: Option<FileId>) {
+    fn record_locks(&self, handle: Handle, locked: Option<Locked>) {
         self.lock_records.update(handle, locked);
     }
 

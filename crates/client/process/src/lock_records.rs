@@ -1,21 +1,23 @@
 //! Tells a node's next daemon which files had locks when this one ended, so that it can fence their holders.
 //!
 //! Each daemon has a directory in memory, on which it holds a `flock` for as long as it serves. In it is
-//! an empty file for each handle that has a lock. The descriptors of a dead mount stay on its device, so
-//! a process has lost a lock if it has a descriptor or a mapping of such a file on that device.
+//! a symlink for each handle that has a lock. The descriptors of a dead mount stay on its device, so
+//! a process has lost a lock if it has a descriptor of such a file on that device. If a mapping can keep
+//! the lock, the symlink's target is the locker's user, and the mappings of that user's processes count too.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_proto::{FileId, HashMap};
+use shoal_proto::HashMap;
 use shoal_vfs::Handle;
+use shoal_vfs::ports::Locked;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -27,6 +29,10 @@ use crate::workers::{LONG_LOOK, Workers};
 
 /// How often it is checked whether anybody still has such a descriptor.
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
+
+/// The target of a record whose locks all end with a `close`.
+const OF_PROCESSES: &str = "processes";
+const ROOT: u32 = 0;
 
 type Inode = (Device, u64);
 
@@ -55,7 +61,16 @@ struct Daemon {
 struct Record {
     path: PathBuf,
     file: Inode,
+    /// The locker's user, if a mapping can keep the lock.
+    user: Option<u32>,
     has_our_config: bool,
+}
+
+impl Record {
+    /// Root can become any user, and can have been one.
+    fn may_be_mapped_by(&self, uid: u32) -> bool {
+        self.user.is_some_and(|user| user == uid || user == ROOT || uid == ROOT)
+    }
 }
 
 impl Others {
@@ -66,22 +81,27 @@ impl Others {
             for record in fs::read_dir(path_of(flock.as_fd())).into_iter().flatten().flatten() {
                 let path = dir.join(record.file_name());
                 let Some([inode, _]) = numbers(&path) else { continue };
-                self.records.push(Record { path, file: (device, inode), has_our_config });
+                // Release 0.4 leaves empty files.
+                let target = fs::read_link(record.path()).unwrap_or_default();
+                let user = (target != Path::new(OF_PROCESSES))
+                    .then(|| numbers(&target).map_or(ROOT, |[it]| it as u32));
+                self.records.push(Record { path, file: (device, inode), user, has_our_config });
             }
         }
     }
 
-    /// The files whose locks have gone with earlier daemons of this file system.
-    fn lost(&mut self) -> BTreeSet<Inode> {
+    /// The locks that have gone with earlier daemons of this file system.
+    fn lost(&mut self) -> Vec<Record> {
         self.take_over_from_the_dead();
-        self.records.iter().filter(|it| it.has_our_config).map(|it| it.file).collect()
+        self.records.iter().filter(|it| it.has_our_config).cloned().collect()
     }
 }
 
 struct Own {
     dir: PathBuf,
     _flock: File,
-    records: HashMap<Handle, PathBuf>,
+    /// With whether each names a user.
+    records: HashMap<Handle, (PathBuf, bool)>,
 }
 
 impl LockRecords {
@@ -134,27 +154,41 @@ impl LockRecords {
     }
 
     /// Before the answer to a call that may have taken or ended a handle's locks.
-    pub(crate) fn update(&self, handle: Handle, locked: Option<FileId>) {
+    pub(crate) fn update(&self, handle: Handle, locked: Option<Locked>) {
         let Some(Own { dir, records, .. }) = &mut *self.own.lock() else { return };
         let updated = match locked {
-            Some(file) if !records.contains_key(&handle) => {
-                let record = dir.join(format!("{}-{}", file.0, handle.0));
-                File::create(records.entry(handle).or_insert(record)).map(drop)
+            Some(Locked { file, open_file_locker: locker })
+                if records
+                    .get(&handle)
+                    .is_none_or(|(_, has_user)| !has_user && locker.is_some()) =>
+            {
+                let (record, new) = (dir.join(format!("{}-{}", file.0, handle.0)), dir.join("new"));
+                records.insert(handle, (record.clone(), locker.is_some()));
+                let user = locker.map(|thread| user_of(thread).unwrap_or(ROOT).to_string());
+                symlink(user.as_deref().unwrap_or(OF_PROCESSES), &new)
+                    .and_then(|()| fs::rename(&new, record))
+                    .inspect_err(|_| drop(fs::remove_file(&new)))
             }
             Some(_) => Ok(()),
-            None => records.remove(&handle).map_or(Ok(()), fs::remove_file),
+            None => records.remove(&handle).map_or(Ok(()), |(record, _)| fs::remove_file(record)),
         };
         if let Err(error) = updated {
             tracing::warn!(%error, "cannot keep the record of a lock for the next daemon");
         }
     }
 
-    /// Whether `thread` has a descriptor or a mapping of a file whose lock has gone with an earlier daemon.
+    /// Whether `thread` has a descriptor or a mapping that may have kept a lock of an earlier daemon's.
     pub(crate) async fn has_lost_lock(&self, workers: &Workers, thread: u32) -> bool {
         let lost = self.others.lock().lost();
         let Some(uid) = lost.first().and_then(|_| user_of(thread)) else { return false };
-        let has_one = move |files: Vec<Inode>| files.iter().any(|it| lost.contains(it));
-        let look = move || Some(has_one(open_files(thread)) || has_one(mapped_files(thread)));
+        let mappable = lost.iter().filter(|it| it.may_be_mapped_by(uid));
+        let mappable = BTreeSet::from_iter(mappable.map(|it| it.file));
+        let lost = BTreeSet::from_iter(lost.iter().map(|it| it.file));
+        let maps_one = move || {
+            !mappable.is_empty() && mapped_files(thread).iter().any(|it| mappable.contains(it))
+        };
+        let look =
+            move || Some(open_files(thread).iter().any(|it| lost.contains(it)) || maps_one());
         workers.within(LONG_LOOK, uid, look).await.unwrap_or(true)
     }
 

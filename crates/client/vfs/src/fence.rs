@@ -108,6 +108,7 @@ impl Fence {
 
     /// A child inherits a lock with its descriptor, and a shell leaves the locking to a child. So
     /// whoever has the file open, and descends from its opener or its locker, counts as a holder.
+    /// A thread that is out of sight may have any file open.
     async fn holds_lost_lock(&self, thread: u32) -> bool {
         self.sb.kernel.await_twin_requests().await;
         let lineage = self.sb.processes.lineage(thread);

@@ -244,20 +244,21 @@ impl Turn<'_> {
         })
     }
 
-    /// Pays for the most locks that giving `range` this mode can add: its own, and half of one that it
-    /// cuts in two. So to end whole locks is never refused.
-    pub fn reserve(
-        &self,
-        range: &RangeInclusive<u64>,
-        mode: LockMode,
-        budget: &Budget,
-    ) -> Result<(), Errno> {
+    /// Pays for the ranges that `lock` adds. So to end, convert, extend or join whole locks is never refused.
+    pub fn reserve(&self, handle: HandleId, lock: FileLock, budget: &Budget) -> Result<(), Errno> {
+        let FileLock { mode, pid, first, last, .. } = lock;
         let mut table = self.locks.table.lock();
         let Holding { bytes, charges, .. } = table.holding(self.owner);
-        let around = bytes.get_key_value(range.start());
-        let cuts = around
-            .is_some_and(|(held, _)| held.start() < range.start() && range.end() < held.end());
-        for _ in 0..u8::from(cuts) + u8::from(mode != LockMode::Unlocked) {
+        // One that touches three replaces the middle one, and adds none.
+        let touched = bytes.overlapping(first.saturating_sub(1)..=last.saturating_add(1)).take(3);
+        let mut touched =
+            RangeInclusiveMap::from_iter(touched.map(|(range, by)| (range.clone(), *by)));
+        let before = touched.len();
+        match mode {
+            LockMode::Unlocked => touched.remove(first..=last),
+            _ => touched.insert(first..=last, Hold { handle, mode, pid }),
+        }
+        for _ in before..touched.len() {
             charges.push(budget.charge(1).ok_or(Errno::NoLocks)?);
         }
         Ok(())

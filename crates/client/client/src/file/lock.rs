@@ -52,7 +52,7 @@ impl File {
             if !binding.holds_locks() {
                 *self.locked_at.lock() = binding.inode.connection().now();
             }
-            let turn = self.turn(&binding.inode, lock).await?;
+            let turn = self.turn(&binding.inode, binding.handle, lock).await?;
             let undoing = turn.undoing(lock);
             let locked = binding.lock(turn, lock).await;
             // One that was granted unheard has ended with its session, and has guarded nothing.
@@ -126,9 +126,23 @@ impl File {
 
     /// A lock that stands in the way of this one. It waits for those that are [ending](FileLock::ENDING).
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<HeldLock>, Errno> {
+        self.test_lock_until(lock, std::future::pending()).await
+    }
+
+    /// As [`Self::test_lock`], but that wait fails with `EINTR` if `cancelled` finishes first.
+    pub async fn test_lock_until(
+        &self,
+        lock: FileLock,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<Option<HeldLock>, Errno> {
+        let mut cancelled = pin!(cancelled);
         let mut found = self.conflict(lock, false).await?;
         while found.is_some_and(|it| it.lock.pid == FileLock::ENDING) {
-            found = self.conflict(lock, true).await?;
+            found = tokio::select! {
+                biased;
+                () = &mut cancelled => return Err(Errno::Interrupted),
+                found = self.conflict(lock, true) => found?,
+            };
         }
         Ok(found)
     }
@@ -149,16 +163,22 @@ impl File {
             else {
                 continue;
             };
-            let (turn, range) = (self.turn(&inode, lock).await?, lock.first..=lock.last);
+            let (turn, range) =
+                (self.turn(&inode, asker.handle, lock).await?, lock.first..=lock.last);
             result = result.and(inode.unlock(&files, asker, &turn, range).await);
         }
         result
     }
 
-    async fn turn<'a>(&self, inode: &'a OpenInode, lock: FileLock) -> Result<Turn<'a>, Errno> {
+    async fn turn<'a>(
+        &self,
+        inode: &'a OpenInode,
+        handle: HandleId,
+        lock: FileLock,
+    ) -> Result<Turn<'a>, Errno> {
         let turn = inode.locks.held.turn((lock.family, lock.owner)).await;
         if let Some(budget) = &self.lock_budget {
-            turn.reserve(&(lock.first..=lock.last), lock.mode, budget)?;
+            turn.reserve(handle, lock, budget)?;
         }
         Ok(turn)
     }

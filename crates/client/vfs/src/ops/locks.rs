@@ -5,6 +5,7 @@
 //! keeps the lock and not that structure, whose address the next open then gets. So those locks go by the number
 //! of their handle, which is never used again.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::fence::Fence;
 use crate::open::OpenFile;
+use crate::ports::Locked;
 use crate::superblock::Superblock;
 use crate::types::Handle;
 
@@ -36,20 +38,28 @@ impl Locks {
     }
 
     /// The lock that stands in the way of `lock`, or else `lock` as unlocked.
-    pub async fn test(&self, handle: Handle, lock: FileLock) -> Result<FileLock, Errno> {
+    pub async fn test(
+        &self,
+        handle: Handle,
+        lock: FileLock,
+        interrupted: impl Future<Output = ()>,
+    ) -> Result<FileLock, Errno> {
         let open = self.sb.files.get(handle)?;
         self.await_closed_locks(&open).await;
-        let conflict = conflict(&open, FileLock { owner: owner(&open, lock), ..lock }).await?;
+        let named = FileLock { owner: owner(&open, lock), ..lock };
+        let conflict = conflict(&open, named, pin!(interrupted)).await?;
         Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
     }
 
-    /// Takes, changes or ends a lock. With `interrupted` it waits for the lock until that is ready.
+    /// Takes, changes or ends a lock. One that `blocks` waits for its rivals, and any waits for those that are
+    /// ending, until `interrupted` is ready.
     pub async fn set(
         &self,
         thread: u32,
         handle: Handle,
         lock: FileLock,
-        interrupted: Option<impl Future<Output = ()>>,
+        blocks: bool,
+        interrupted: impl Future<Output = ()>,
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
         let named = || FileLock { owner: owner(&open, lock), ..lock };
@@ -59,9 +69,9 @@ impl Locks {
         self.await_closed_locks(&open).await;
         let outcome = match lock.mode {
             LockMode::Unlocked => open.file().try_lock(named()).await,
-            _ => self.take_and_refresh(thread, &open, lock, interrupted).await,
+            _ => self.take_and_refresh(thread, &open, lock, blocks, interrupted).await,
         };
-        record(&self.sb, &open);
+        record(&self.sb, &open, (named().owner == handle.0).then_some(thread));
         outcome
     }
 
@@ -70,9 +80,10 @@ impl Locks {
         thread: u32,
         open: &OpenFile,
         lock: FileLock,
-        interrupted: Option<impl Future<Output = ()>>,
+        blocks: bool,
+        interrupted: impl Future<Output = ()>,
     ) -> Result<(), Errno> {
-        let take = self.take(thread, open, lock, interrupted);
+        let take = self.take(thread, open, lock, blocks, interrupted);
         let grant = self.fence.unless_fenced(thread, take).await?;
         let refresh = async {
             open.inode().refresh(thread).await?;
@@ -86,7 +97,8 @@ impl Locks {
         thread: u32,
         open: &OpenFile,
         mut lock: FileLock,
-        interrupted: Option<impl Future<Output = ()>>,
+        blocks: bool,
+        interrupted: impl Future<Output = ()>,
     ) -> Result<LockGrant, Errno> {
         open.note_locker(lock.pid);
         if lock.family == LockFamily::Flock {
@@ -100,14 +112,14 @@ impl Locks {
                 lock.pid = 0;
             }
         }
-        match interrupted {
-            Some(interrupted) => open.file().take_lock(lock, interrupted).await,
-            None => match open.file().try_take_lock(lock).await {
-                Err(Errno::WouldBlock) if conflict(open, lock).await?.is_none() => {
-                    open.file().try_take_lock(lock).await
-                }
-                result => result,
-            },
+        if blocks {
+            return open.file().take_lock(lock, interrupted).await;
+        }
+        match open.file().try_take_lock(lock).await {
+            Err(Errno::WouldBlock) if conflict(open, lock, pin!(interrupted)).await?.is_none() => {
+                open.file().try_take_lock(lock).await
+            }
+            result => result,
         }
     }
 
@@ -131,7 +143,7 @@ pub(super) async fn end_all_of(
     let published = publish_if_holder(sb, open, all).await;
     let owner = open.lock_owners().remove(&process).unwrap_or(process);
     let unlocked = open.file().try_lock(FileLock { owner, ..all }).await;
-    record(sb, open);
+    record(sb, open, None);
     unlocked.and(published)
 }
 
@@ -159,19 +171,24 @@ fn owner(open: &OpenFile, lock: FileLock) -> u64 {
 }
 
 /// Before the reply to a call that may have taken or ended a handle's locks.
-fn record(sb: &Superblock, open: &OpenFile) {
-    sb.processes.record_locks(open.handle(), open.file().holds_lock().then(|| open.file().id()));
+fn record(sb: &Superblock, open: &OpenFile, open_file_locker: Option<u32>) {
+    let locked = Locked { file: open.file().id(), open_file_locker };
+    sb.processes.record_locks(open.handle(), open.file().holds_lock().then_some(locked));
 }
 
 /// A lock that stands in the way of this one, and is not that of a file which has been closed.
 /// The grace begins at the first answer, so that a failover before that does not use it up.
-async fn conflict(open: &OpenFile, lock: FileLock) -> Result<Option<HeldLock>, Errno> {
+async fn conflict(
+    open: &OpenFile,
+    lock: FileLock,
+    mut interrupted: impl Future<Output = ()> + Unpin,
+) -> Result<Option<HeldLock>, Errno> {
     let file = open.file();
-    match file.test_lock(lock).await? {
+    match file.test_lock_until(lock, &mut interrupted).await? {
         Some(held) if held.lock.pid == 0 => {
             match timeout(CLOSING_GRACE, file.await_unlock(lock)).await {
                 Ok(unlocked) => unlocked.and(Ok(None)),
-                Err(_) => file.test_lock(lock).await,
+                Err(_) => file.test_lock_until(lock, &mut interrupted).await,
             }
         }
         conflict => Ok(conflict),

@@ -129,9 +129,10 @@ pub trait Processes: Send + Sync {
         Box::pin(ready(Some(Vec::new())))
     }
 
-    /// A thread, its process, and that process's ancestors.
+    /// A thread, its process, and that process's ancestors. The threads outside the daemon's namespace of process
+    /// ids all have the id 0, and so count as one.
     fn lineage(&self, thread: u32) -> Vec<u32> {
-        Vec::from_iter((thread != 0).then_some(thread))
+        vec![thread]
     }
 
     fn is_thread_of(&self, process: u32, thread: u32) -> bool {
@@ -159,12 +160,20 @@ pub trait Processes: Send + Sync {
     }
 
     /// Notes for the node's next daemon whether a handle has locks, and on which file.
-    fn record_locks(&self, _: Handle, _locked: Option<FileId>) {}
+    fn record_locks(&self, _: Handle, _: Option<Locked>) {}
 
-    /// Whether `thread` has a descriptor or a mapping of a file whose lock has gone with an earlier daemon.
+    /// Whether `thread` has a descriptor or a mapping that may have kept a lock of an earlier daemon's.
     fn has_orphaned_lock(&self, _thread: u32) -> BoxFuture<'_, bool> {
         Box::pin(ready(false))
     }
+}
+
+/// A handle that has locks.
+#[derive(Clone, Copy, Debug)]
+pub struct Locked {
+    pub file: FileId,
+    /// The thread that has just asked it for a `flock` or an open-file lock. No mapping keeps any other kind.
+    pub open_file_locker: Option<u32>,
 }
 
 /// Follows a thread that is in a write of several requests.

@@ -254,6 +254,15 @@ async fn locks_beyond_a_budget_are_refused_and_whole_ones_can_always_be_ended() 
         (Unlocked, 14, 15, full),
         (Unlocked, 10, 19, Ok(())),
         (Shared, 30, 39, Ok(())),
+        // The budget is spent. These repeat, convert, extend and join what is held.
+        (Shared, 32, 33, Ok(())),
+        (Exclusive, 30, 39, Ok(())),
+        (Exclusive, 40, 49, Ok(())),
+        (Shared, 45, 49, full),
+        (Shared, 4, 5, Ok(())),
+        (Shared, 60, 69, Ok(())),
+        (Shared, 80, 89, full),
+        (Exclusive, 5, 65, Ok(())),
     ] {
         let lock = FileLock { first, last, ..lock(mode) };
         assert_eq!(file.try_lock(lock).await, result, "{lock:?}");

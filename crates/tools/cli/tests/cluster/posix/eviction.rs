@@ -54,6 +54,17 @@ impl Program {
 
 /// Pauses mount 0, evicts it, and wakes it after `meanwhile`.
 fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
+    evict_between(
+        cluster,
+        || cluster.pause("mount0"),
+        || {
+            meanwhile();
+            cluster.resume("mount0");
+        },
+    );
+}
+
+fn evict_between(cluster: &TestCluster, pause: impl FnOnce(), resume: impl FnOnce()) {
     // No process may exit with the locked file open, since that would save the mount's stores.
     let mut witness = Command::new("flock");
     witness.args(["--no-fork", "witness", "sh"]).current_dir(cluster.mount(0));
@@ -65,11 +76,10 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
         session = cluster.json("status")["blockers"][0]["session"].as_u64();
         session.is_some()
     });
-    cluster.pause("mount0");
+    pause();
     run(&mut cluster.shoal(&format!("evict {}", session.unwrap())));
     assert!(waiter.wait().unwrap().success());
-    meanwhile();
-    cluster.resume("mount0");
+    resume();
     witness.finish();
     // The witness's exit waits for no server. From a change the mount surely learns of its eviction.
     let _may_be_refused = std::os::unix::fs::chown(cluster.mount(0).join("witness"), Some(0), None);

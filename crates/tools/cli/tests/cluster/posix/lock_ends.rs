@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -95,5 +97,67 @@ fn a_call_that_ends_no_lock_does_not_wait_for_the_mappers_of_another_file() {
         shared.unwrap();
         let saved = witness.write_all_at(b"!", 0).and_then(|()| witness.sync_all());
         saved.expect("a call has waited until the mapper's eviction");
+    });
+}
+
+#[test]
+fn a_signal_ends_a_non_blocking_calls_wait_for_a_lock_that_is_ending() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 3);
+    let [here, there] = on_both(&cluster, "lock");
+    with_own_descriptors(|| {
+        // First, since a child that inherits the paused mount's file would wait for its flush.
+        let mut rival = Command::new("sh");
+        rival.args(["-c", "read go; timeout --foreground -sKILL 2 flock -n $0 true"]);
+        let mut rival = rival.arg(&there).stdin(Stdio::piped()).spawn().unwrap();
+        let [mut stored, _theirs] = shared_page(&cluster, [0, 2]);
+        let witness = open(cluster.mount(2).join("witness"));
+        witness.lock().unwrap();
+        let keeper = lock_by_mapping(&here);
+        stored[0] = 1;
+        cluster.pause("mount2");
+        drop(keeper);
+        thread::sleep(Duration::from_secs(2));
+        drop(rival.stdin.take());
+        let is_refused = !rival.wait().unwrap().success();
+        cluster.resume("mount2");
+        let saved = witness.write_all_at(b"!", 0).and_then(|()| witness.sync_all());
+        saved.expect("the killed call has waited until the mapper's eviction");
+        assert!(is_refused);
+    });
+}
+
+#[test]
+fn a_closed_files_lock_is_not_refused_while_a_bystanders_stores_are_saved() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], is_done) = (on_both(&cluster, "lock"), AtomicBool::new(false));
+    with_own_descriptors(|| {
+        let large = open(cluster.mount(0).join("large"));
+        large.set_len(64 << 20).unwrap();
+        let mut stored = map(&large);
+        let mut store = || stored.chunks_mut(PAGE).for_each(|it| it.fill(it[0].wrapping_add(1)));
+        store();
+        let pass_on = |_| {
+            let (first, next) = (File::create(&here)?, File::open(&there)?);
+            first.lock()?;
+            drop(first);
+            Ok(next.try_lock()?)
+        };
+        let passed: std::io::Result<()> = thread::scope(|threads| {
+            threads.spawn(|| {
+                while !is_done.load(Relaxed) {
+                    store();
+                }
+            });
+            let passed = (0..3).try_for_each(pass_on);
+            is_done.store(true, Relaxed);
+            passed
+        });
+        passed.unwrap();
     });
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -9,10 +10,10 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shoal_config::ClientConfig;
-use shoal_testkit::{cluster, eventually, known_bug, run};
+use shoal_testkit::{chmod, cluster, eventually, known_bug, run, signal};
 
-use super::{Program, evict};
-use crate::posix::Daemon;
+use super::{Program, evict, evict_between};
+use crate::posix::{Daemon, remount_from_a_container};
 
 fn change(dir: &Path) -> String {
     format!("touch {}/new && echo changed", dir.display())
@@ -60,35 +61,76 @@ fn a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount() {
     assert_eq!(holder.finish(), "closing\nchanged\n");
 }
 
-#[test]
-fn a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon() {
-    const HOLDS: &str = "
+/// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change, and another
+/// after the `munmap`.
+fn mapper(dir: &Path, uid: u32, name: &str, locking: &str) -> Program {
+    const MAPS: &str = "
 import ctypes, errno, fcntl, mmap, os, sys
 def change():
-    try: os.mkdir(sys.argv[1] + '/new'); print('changed')
+    try: os.mkdir(sys.argv[1] + '/' + os.urandom(8).hex()); print('changed')
     except OSError as error: print(errno.errorcode[error.errno])
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
-input()
-lock = os.open(sys.argv[1] + '/lock', os.O_RDWR)
-fcntl.flock(lock, fcntl.LOCK_EX)
+lock = os.open(sys.argv[2], os.O_RDWR)
+exec(input())
 pages = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, lock, ctypes.c_long(0))
 os.close(lock)
 input('locked\\n')
 change()
 assert libc.munmap(ctypes.c_void_p(pages), 4096) == 0
 change()";
+    let mut python = Command::new("python3");
+    Program::start(python.args(["-Ic", MAPS]).arg(dir).arg(dir.join(name)).uid(uid), locking)
+}
+
+#[test]
+fn a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon() {
     if !crate::posix::can_map_shared() {
         return;
     }
     let cluster = cluster!(mounts: 1);
-    fs::write(cluster.mount(0).join("lock"), "0").unwrap();
-    let mut holder =
-        Program::start(Command::new("python3").args(["-Ic", HOLDS]).arg(cluster.mount(0)), "");
+    let dir = cluster.mount(0);
+    fs::write(dir.join("lock"), "0").unwrap();
+    [&dir, &dir.join("lock")].into_iter().for_each(|it| chmod(it, 0o777));
+    let holders = [(0, ""), (1000, ""), (0, "os.setuid(1001)")].map(|(uid, then)| {
+        let name = format!("lock-{uid}{then}");
+        fs::copy(dir.join("lock"), dir.join(&name)).unwrap();
+        mapper(&dir, uid, &name, &format!("fcntl.flock(lock, fcntl.LOCK_EX); {then}"))
+    });
     cluster.kill("mount0");
     cluster.up();
-    holder.send("");
-    assert_eq!(holder.finish(), "EIO\nchanged\n");
+    for mut holder in holders {
+        holder.send("");
+        assert_eq!(holder.finish(), "EIO\nchanged\n");
+    }
+}
+
+#[test]
+fn a_daemons_restart_fences_no_mapper_who_cannot_have_had_the_lock() {
+    if !crate::posix::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let files = "echo >flock; echo >range; chmod 777 . flock range";
+    run(Command::new("sh").args(["-c", files]).current_dir(&dir));
+    let holder = mapper(&dir, 1000, "flock", "fcntl.flock(lock, fcntl.LOCK_SH)");
+    let by_range = "kept = open(sys.argv[1] + '/range'); fcntl.lockf(kept, fcntl.LOCK_SH)";
+    let range_holder = mapper(&dir, 0, "flock", by_range);
+    let mappers = [(1001, "flock"), (0, "range"), (1000, "flock")];
+    let mappers = mappers.map(|(uid, name)| mapper(&dir, uid, name, ""));
+    cluster.kill("mount0");
+    cluster.up();
+    let finish = |mut program: Program| {
+        program.send("");
+        program.finish()
+    };
+    let [other_user, beside_range, same_user] = mappers.map(finish);
+    assert_eq!([other_user, beside_range], ["changed\nchanged\n"; 2]);
+    assert_eq!([holder, range_holder].map(finish), ["EIO\nchanged\n", "EIO\nEIO\n"]);
+    known_bug::always("remount-fences-a-mere-mapper", || {
+        (same_user == "changed\nchanged\n").then_some(()).ok_or("it is fenced".into())
+    });
 }
 
 #[test]
@@ -104,4 +146,31 @@ fn a_daemons_restart_fences_nobody_who_only_had_a_locked_file_open() {
         (bystander.finish() == "changed\n").then_some(()).ok_or("it is fenced".into())
     });
     holder.finish();
+}
+
+#[test]
+fn a_holder_outside_the_daemons_container_is_fenced_until_it_lets_go() {
+    let cluster = cluster!(mounts: 2);
+    let (daemon, dir) = (remount_from_a_container(&cluster), cluster.mount(0));
+    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
+    let send = |it| signal(&daemon.0, it);
+    evict_between(&cluster, || send(Signal::SIGSTOP), || send(Signal::SIGCONT));
+    holder.send(&change(&dir));
+    assert_eq!(holder.finish(), "");
+    // No `close` waits for its release, which is all that this daemon sees of it.
+    eventually("the fence ends", Duration::from_secs(60), || {
+        fs::write(dir.join("new"), "").is_ok()
+    });
+}
+
+#[test]
+fn a_holder_outside_the_next_daemons_container_is_fenced() {
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
+    let _daemon = remount_from_a_container(&cluster);
+    holder.send(&change(&dir));
+    known_bug::always("contained-daemon-fences-nobody", || {
+        holder.finish().is_empty().then_some(()).ok_or("it has made a file".into())
+    });
 }
