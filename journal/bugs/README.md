@@ -22,6 +22,7 @@ Loses confirmed data, or is a serious security hole.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
+| [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
@@ -199,7 +200,7 @@ A crash, a hang, or a stall beyond a promise.
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
-| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **not reached** | none |
+| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
@@ -294,7 +295,7 @@ A wrong error, or another broken promise.
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
-| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **not reached** | none |
+| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **given up**; a part is fixed | yes |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | simulator-fault-tests-failed | list | **not reached** | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
@@ -323,6 +324,7 @@ A wrong error, or another broken promise.
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [killed-purge](killed-purge.md) | new | fixed |  |
+| [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed; its page names a case that is left |  |
 | [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |

@@ -8,6 +8,6 @@ Rank 2. Breaks P43. Fixed, and never released.
 
 **Fix.** The `close` commits the stores. The release does so again only if the locked file itself has pages, since a mapping may then have kept the lock. In that case the lock could still end late, until [others learned to wait for it](untouched-mapping-passes-on-no-stores.md).
 
-**Test.** None of the project's own, since the bug is a matter of 250 ms. The tester's script showed it.
+**Test.** `a_closed_files_lock_is_not_refused_while_a_bystanders_stores_are_saved`.
 
 **Cost.** The `close` waits for that commit.
