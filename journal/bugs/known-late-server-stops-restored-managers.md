@@ -12,4 +12,5 @@ Rank 3. Breaks P12, P153. Fixed.
 
 **Cost.** A server answers for a new shard only once the managers have told it of that shard.
 
-**Left.** By reading, a late server still takes messages until its first heartbeat is answered.
+**No harm found.** A late server still takes messages until the managers refuse it. But the restored members have far later terms, and heed none of its later shards.
+`a_late_server_that_boots_while_the_managers_are_away_changes_nothing` keeps that window open for 30 s, while none, one or both of the other members restart. It passes with no further fix.

@@ -144,9 +144,16 @@ impl<'a> Seating<'a> {
 
     /// Narrowing is costly, so groups widen only on servers that have all just shown that they work
     /// together. A newcomer may well be there to replace one that has died.
+    ///
+    /// A server that is gone and drains will never catch up, and may have no heir until the groups narrow.
     fn is_at_rest(&self) -> bool {
+        let has_left = |owner| self.is_gone(owner) && self.map.nodes[&owner].draining;
+        let has_caught_up = |group: &Group| {
+            let mut seats = group.positions().zip(&group.owners);
+            seats.all(|(position, &owner)| !group.is_catching_up(position) || has_left(owner))
+        };
         self.servers.values().all(|server| server.is_up)
-            && self.groups.iter().all(|group| group.catching_up == 0)
+            && self.groups.iter().all(has_caught_up)
             && !(0..self.groups.len()).any(|id| self.has_an_exile(id))
     }
 
@@ -177,6 +184,7 @@ impl<'a> Seating<'a> {
         let epoch = self.map.epoch + 1;
         for group in self.groups.iter_mut().filter(|group| group.owners.len() > width) {
             group.former.extend((width as u8..).zip(group.owners.drain(width..)));
+            group.catching_up &= !(u16::MAX << width);
             group.displaced.retain(|&(position, _)| usize::from(position) < width);
             (group.epoch, group.unaudited_since) = (epoch, Some(epoch));
         }

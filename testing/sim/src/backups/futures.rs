@@ -352,3 +352,69 @@ fn an_earlier_vouch_for_the_managers_holds_up_neither_a_narrowing_nor_a_restore(
     let (Findings { objects, .. }, repairs) = repair(cluster).unwrap();
     assert_eq!((objects.orphan_objects, repairs), (0, Repairs::default()));
 }
+
+#[test]
+fn a_backup_is_restored_after_most_of_its_object_servers_were_removed() {
+    let domains = Vec::from_iter("ABCDEFGH".chars().map(String::from));
+    let (cluster, dir) = (&mut Cluster::boot_in(0, &domains), tempfile::tempdir().unwrap());
+    fill(cluster);
+    let backup = back_up(cluster, &dir, "backup");
+    let leavers = &cluster.hosts_of(Some(Role::Object))[..5];
+    leavers.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+    cluster.world.run_for(30_000);
+    stories::back_up(cluster, &dir.path().join("next"), 0);
+    await_health(cluster, 200_000);
+    leavers.iter().for_each(|&host| remove(cluster, host));
+
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(10_000);
+    leavers.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+    cluster.world.run_for(90_000);
+    let without = Vec::from_iter(leavers.iter().map(|&it| cluster.world.name(it).to_owned()));
+    let delete_damaged = async move |client: &Client, operator: &Operator| {
+        let (options, root) = (Options { without: &without, ..Options::default() }, Caller::root());
+        let found = shoal_fsck::repair(client, operator, options, &mut Repairs::default()).await;
+        let damaged = found.unwrap().objects.written_off_inodes;
+        for (path, _) in shoal_fsck::paths_of(&client.session(), &damaged, &drop).await.unwrap() {
+            client.paths(&root).unlink(path.to_str().unwrap()).await.unwrap();
+        }
+    };
+    operate(cluster, delete_damaged).unwrap();
+    cluster.order(Request::ResumeCollection);
+    await_health(cluster, 200_000);
+    fill(cluster);
+}
+
+#[test]
+fn a_late_server_that_boots_while_the_managers_are_away_changes_nothing() {
+    for restarted in 0..3 {
+        let (cluster, dir) =
+            (&mut Cluster::boot_with(restarted as u64, &[], Some(3)), tempfile::tempdir().unwrap());
+        let (metas, mut saved) = (cluster.hosts_of(Some(Role::Meta)), fill(cluster));
+        let (late, backup) = (metas[0], back_up(cluster, &dir, "backup"));
+        for _later_term in 0..4 {
+            crate::slips::restart(cluster, &metas);
+            fill(cluster);
+        }
+        restore_without(cluster, &[late], |_| &backup);
+        cluster.world.run_for(15_000);
+        cluster.operate(late, Verb::Vouch);
+        cluster.world.run_for(15_000);
+        saved.insert(as_new_client(cluster, async |client| {
+            client.paths(&Caller::root()).mkdir("/since", 0o755).await.unwrap().file
+        }));
+
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        managers.iter().for_each(|&host| cluster.kill(host));
+        cluster.start(late);
+        crate::slips::restart(cluster, &metas[1..][..restarted]);
+        cluster.world.run_for(30_000);
+        managers.iter().for_each(|&host| cluster.start(host));
+        cluster.world.run_for(20_000);
+        crate::past::assert_status_says(cluster, "is refused");
+        swap(cluster, &[late], vec![Drive::empty()]);
+        await_health(cluster, 60_000);
+        let reached = operate(cluster, async |client, _| stories::walk(client).await).unwrap();
+        assert_eq!(reached, saved.len() as u64 + 1);
+    }
+}
