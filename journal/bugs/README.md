@@ -229,7 +229,7 @@ A crash, a hang, or a stall beyond a promise.
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
 | [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
-| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed; its page names a case that is left |  |
+| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
 | [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
 | [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
@@ -318,8 +318,10 @@ A wrong error, or another broken promise.
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
 | [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
+| [drain-waits-for-a-gone-server](drain-waits-for-a-gone-server.md) | new | fixed |  |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
+| [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
@@ -381,6 +383,7 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | Any mount in the namespace clears the preload library's answers | **not reached**; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
 | Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | **not reached** |
 | Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | **not reached** |
+| A test of growth needed certain groups to move | [fixed](growth-test-moves-too-little.md) |
 | Trials that repeat without bound on a slow machine | [fixed](test-run-hangs.md); a cluster's watchdog ends and names them |
 | The check for starvation excuses nearly any trial under load | **not reached** |
 

@@ -420,7 +420,7 @@ impl Search<'_> {
     }
 
     /// Looks for each fragment that was not found where it now belongs, since it may have been on
-    /// the move, and for each that no file referred to where it was, since it may have been deleted.
+    /// the move. One that no file referred to is also looked for where it was, since it may have been deleted.
     async fn look_again(&self, map: &ClusterMap, depth: Depth) {
         let mut by_holder = BTreeMap::<NodeId, Vec<Part>>::new();
         for part in self.slice.borrow().referred.values().flat_map(Tally::lacking) {
@@ -430,7 +430,9 @@ impl Search<'_> {
         }
         for (holder, part) in std::mem::take(&mut self.slice.borrow_mut().unreferred).into_values()
         {
-            by_holder.entry(holder).or_default().push(part);
+            for holder in BTreeSet::from_iter(map.groups.holders(part).chain([holder])) {
+                by_holder.entry(holder).or_default().push(part);
+            }
         }
         let inspect = async |id, parts: Vec<Part>| {
             for parts in parts.chunks(INSPECTED_AT_ONCE) {

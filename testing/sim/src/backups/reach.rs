@@ -167,3 +167,22 @@ fn the_repair_after_such_a_vouch_frees_the_objects_and_the_backup_is_no_longer_w
     cluster.world.run_for(5000);
     assert!(is_whole(cluster));
 }
+
+#[test]
+fn fsck_counts_every_orphan_while_their_fragments_move() {
+    let (cluster, dir) = (&mut boot(6), tempfile::tempdir().unwrap());
+    let backup = back_up(cluster, dir.path(), LIMIT);
+    save(cluster, 0..40);
+    restore(cluster, |_| &backup);
+    cluster.world.run_for(15_000);
+    (0..8).for_each(|_| cluster.add_server(Role::Object));
+    let counts = operate(cluster, async |client, _| {
+        let mut counts = Vec::new();
+        for _ in 0..8 {
+            let found = shoal_fsck::check(&client.session(), Depth::Index, &drop).await.unwrap();
+            counts.push(found.objects.orphan_objects);
+        }
+        counts
+    });
+    assert_eq!(counts.unwrap(), [40; 8]);
+}

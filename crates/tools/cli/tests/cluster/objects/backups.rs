@@ -242,7 +242,8 @@ fn a_repair_waits_for_the_object_servers_that_replaced_all_those_of_the_backup()
 fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
     let cluster = cluster!(object: 6);
     let backup = cluster.scratch("backup");
-    let (files, bytes) = (0..30, SIZES[1]);
+    // A full object in each of the 30 groups, since chance decides which groups give up the most positions.
+    let (files, bytes) = (0..30, 3 * MIB);
     let user = User::of(&cluster);
     files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
     drop(user);
