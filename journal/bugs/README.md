@@ -76,6 +76,7 @@ Loses confirmed data, or is a serious security hole.
 | [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
+| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed; its page names a case that is left |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |

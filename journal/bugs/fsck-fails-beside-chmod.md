@@ -8,6 +8,6 @@ Rank 4. Breaks P160. Fixed, and in no release. Found by an independent tester of
 
 **Fix.** It has the latest change time that is not from a change of names. With any change time, creates would hide a real flaw.
 
-**Test.** `two_looks_see_the_same_difference_of_stripes_beside_creates_but_not_beside_chmods`.
+**Test.** `two_looks_see_the_same_difference_of_stripes_beside_creates_but_not_beside_chmods`, which fails if that time is left out. No test runs a whole check beside `chmod`.
 
 **Cost.** None.

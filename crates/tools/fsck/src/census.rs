@@ -44,6 +44,29 @@ pub enum Flaw {
 }
 
 impl Flaw {
+    /// The same at every look, however often the inode changes. No shard takes an order that rests on its time.
+    pub fn timeless(mut self) -> Self {
+        match &mut self {
+            Self::Unreachable { changed, .. }
+            | Self::Cyclic { changed, .. }
+            | Self::WrongParent { changed, .. }
+            | Self::Miscounted { changed, .. }
+            | Self::SecondName { changed, .. }
+            | Self::StripesDiffer { set_at: changed, .. } => *changed = Timestamp::default(),
+            Self::Dangling { .. } | Self::Misplaced { .. } | Self::LacksStripes { .. } => {}
+        }
+        self
+    }
+
+    /// The inode, if this can be mended only while the inode does not change.
+    pub fn needs_rest(&self) -> Option<FileId> {
+        match self {
+            Self::Unreachable { file, .. } => Some(*file),
+            Self::Miscounted { file, holders, .. } if holders.is_empty() => Some(*file),
+            _ => None,
+        }
+    }
+
     /// The file, if an unlink could destroy it under another name.
     pub fn undercounted(&self) -> Option<FileId> {
         let Self::Miscounted { file, claimed, found, holders, .. } = self else { return None };

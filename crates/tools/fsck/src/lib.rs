@@ -44,7 +44,7 @@ pub enum Error {
     #[error("shard {0} does not answer, or does not hear the managers; `shoal status` says why")]
     Silent(ShardId),
     #[error(
-        "inode {0} has more names than links, and changes too often to be mended; stop the jobs \
+        "inode {0} has too few or too many names, and changes too often to be mended; stop the jobs \
          that use it, and repair again"
     )]
     Restless(FileId),

@@ -30,6 +30,8 @@ use crate::{Error, Findings, Objects, Progress, Tree, retention, tree};
 
 /// One repair can bring the next flaw to light: a name that is moved to its stripe may be a second one.
 const MOST_PASSES: usize = 16;
+/// For so many passes a repair waits for an inode that keeps changing.
+const RESTLESS_PASSES: usize = 4;
 const REPAIRS_AT_ONCE: usize = 128;
 const SHARD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -94,8 +96,9 @@ pub async fn repair(
     }
 
     let mut tree = findings.tree.clone();
-    for _ in 0..MOST_PASSES {
-        if !mender.mend_tree(&tree, repairs).await? && tree.undercounted.is_empty() {
+    for pass in 0..MOST_PASSES {
+        let may_come_to_rest = pass < RESTLESS_PASSES && !tree.restless.is_empty();
+        if !mender.mend_tree(&tree, repairs).await? && !may_come_to_rest {
             break;
         }
         tree = tree::check(&session, progress).await?;
@@ -103,8 +106,8 @@ pub async fn repair(
     mender.mend_objects(&findings.objects, repairs).await?;
     repairs.corrected_quotas = mender.correct_quotas().await?;
     retention::match_times(client).await.map_err(Error::Retention)?;
+    tree.restless.first().map_or(Ok(()), |file| Err(Error::Restless(*file)))?;
     if tree.flaws.is_empty() {
-        tree.undercounted.first().map_or(Ok(()), |file| Err(Error::Restless(*file)))?;
         operator.ask_managers(&manager::Request::Repaired(began.epoch)).await?;
     }
     let is_unchanged = findings.is_sound() && repairs.reinstated_objects == 0;

@@ -18,6 +18,9 @@ const CENSUS_INODES: u64 = 2 << 20;
 /// A bucket whose inodes are lost may still have so many names.
 const LEAST_BUCKET_INODES: u64 = 64;
 
+/// How often a flaw must be seen if its inode changes in between. Renames can fake a flaw, but not so often in a row.
+const BUSY_LOOKS: usize = 12;
+
 /// Each needs about 150 bytes.
 const MOST_FOUND: usize = 4 << 20;
 
@@ -39,9 +42,9 @@ pub struct Tree {
     /// Up to [`MOST_FOUND`] of them, for a repair.
     #[serde(skip)]
     pub(crate) found: Vec<Flaw>,
-    /// The files that had more names than links at every look, even if they changed in between.
+    /// The inodes that change too often to be mended, and all files that had more names than links at every look.
     #[serde(skip)]
-    pub(crate) undercounted: BTreeSet<FileId>,
+    pub(crate) restless: BTreeSet<FileId>,
 }
 
 /// What one reading of all inodes and names has left in doubt.
@@ -65,26 +68,52 @@ pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Er
             focus.insert(bucket);
             inodes += count.max(LEAST_BUCKET_INODES);
         }
-        let (mut suspects, mut undercounted) = (None, None);
-        for _ in 0..LOOKS {
+        let mut suspects = Suspects::default();
+        while suspects.need_a_look() {
             sleep(PAUSE).await;
             let look = tree.look(session, &focus, progress).await?;
             doubtful.retain(|bucket, _| look.doubtful.contains_key(bucket));
-            let files = look.flaws.iter().filter_map(Flaw::undercounted).collect();
-            if narrow(&mut undercounted, files) + narrow(&mut suspects, look.flaws) == 0 {
-                break;
-            }
+            suspects.narrow(look.flaws);
         }
-        tree.undercounted.extend(undercounted.into_iter().flatten());
-        suspects.into_iter().flatten().for_each(|flaw| tree.note(flaw));
+        let busy = suspects.busy();
+        tree.restless.extend(busy.iter().filter_map(Flaw::needs_rest).chain(suspects.undercounted));
+        suspects.unchanged.into_iter().chain(busy).for_each(|flaw| tree.note(flaw));
     }
     Ok(tree)
 }
 
-/// Keeps what this look has `seen` again. Returns how many are left.
-fn narrow<T: Ord>(suspects: &mut Option<BTreeSet<T>>, mut seen: BTreeSet<T>) -> usize {
-    seen.retain(|it| suspects.as_ref().is_none_or(|earlier| earlier.contains(it)));
-    suspects.insert(seen).len()
+/// What every look so far has seen.
+#[derive(Default)]
+struct Suspects {
+    looks: usize,
+    unchanged: BTreeSet<Flaw>,
+    timeless: BTreeSet<Flaw>,
+    undercounted: BTreeSet<FileId>,
+}
+
+impl Suspects {
+    fn narrow(&mut self, seen: BTreeSet<Flaw>) {
+        fn keep<T: Ord>(earlier: &mut BTreeSet<T>, looks: usize, seen: impl Iterator<Item = T>) {
+            *earlier = seen.filter(|it| looks == 0 || earlier.contains(it)).collect();
+        }
+        keep(&mut self.undercounted, self.looks, seen.iter().filter_map(Flaw::undercounted));
+        keep(&mut self.timeless, self.looks, seen.iter().cloned().map(Flaw::timeless));
+        keep(&mut self.unchanged, self.looks, seen.into_iter());
+        self.looks += 1;
+    }
+
+    /// The flaws whose inodes have changed between looks.
+    fn busy(&self) -> BTreeSet<Flaw> {
+        &self.timeless - &self.unchanged.iter().cloned().map(Flaw::timeless).collect()
+    }
+
+    fn need_a_look(&self) -> bool {
+        match self.looks {
+            0 => true,
+            1..LOOKS => !self.timeless.is_empty() || !self.undercounted.is_empty(),
+            looks => looks < BUSY_LOOKS && self.timeless.len() > self.unchanged.len(),
+        }
+    }
 }
 
 impl Tree {

@@ -1,5 +1,6 @@
 //! Trees whose shards are of different times, used and then repaired.
 
+mod busy;
 mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
