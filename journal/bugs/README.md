@@ -329,7 +329,8 @@ A wrong error, or another broken promise.
 | [killed-purge](killed-purge.md) | new | fixed |  |
 | [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
-| [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed; its page names a case that is left |  |
+| [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |  |
+| [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
 | [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |

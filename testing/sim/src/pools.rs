@@ -432,6 +432,45 @@ fn clients_that_have_not_heard_of_a_new_pool_yet_accept_it_and_write_to_it() {
 }
 
 #[test]
+fn a_client_that_can_get_no_map_for_some_seconds_still_writes_to_a_new_pool() {
+    crate::user::tell_of(0..2, |cluster| {
+        cluster.world.run_for(15_000);
+        let [writer] = users(cluster);
+        let file = writer.run(cluster, async |client| write(client, 0, all_in(flash())).await);
+        let sources = [Role::Manager, Role::Meta].map(|role| cluster.hosts_of(Some(role))).concat();
+        cluster.part(&[writer.host], &sources);
+        (0..3).for_each(|_| cluster.add_server_to(Role::Object, flash()));
+        cluster.world.run_for(5000);
+        let mut written = writer.begin(async |client| {
+            file.close().await.unwrap();
+            pools_of(client, 0).await
+        });
+        cluster.world.run_for(5000);
+        cluster.reunite(&[writer.host], &sources);
+        cluster.world.run_for(20_000);
+        assert_eq!(written.try_recv(), Ok([(flash(), FILE_BYTES as u64)].into()));
+    });
+}
+
+#[test]
+fn bytes_for_a_pool_that_does_not_exist_go_to_the_default_pool_even_without_managers() {
+    for are_away in [false, true] {
+        let cluster = &mut Cluster::boot(0);
+        cluster.world.run_for(15_000);
+        let [writer] = users(cluster);
+        if are_away {
+            cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        }
+        let mut written = writer.begin(async |client| {
+            write(client, 0, all_in(flash())).await.close().await.unwrap();
+            pools_of(client, 0).await
+        });
+        cluster.world.run_for(if are_away { 60_000 } else { 5000 });
+        assert_eq!(written.try_recv(), Ok([(DISK, FILE_BYTES as u64)].into()));
+    }
+}
+
+#[test]
 fn files_outlive_a_vouch_for_managers_that_have_forgotten_their_pools() {
     let (large, domains) =
         ("large".parse().unwrap(), Vec::from_iter("ABC".chars().map(String::from)));

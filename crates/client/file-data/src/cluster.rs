@@ -1,8 +1,10 @@
 //! What the data path needs of a session.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_proto::SessionId;
+use shoal_proto::manager::{Answer, Request};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
 use shoal_rpc::{BoxFuture, Endpoint};
@@ -22,6 +24,11 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
+
+    /// Whether the managers say, within a second, that no map is later than that of this epoch.
+    fn is_latest(&self, _epoch: u64) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
 
     /// See [`Session::await_credit`].
     fn await_credit(&self, bytes: u64) -> BoxFuture<'_, Option<Credit>>;
@@ -54,6 +61,13 @@ impl Cluster for Session {
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move { drop(self.refresh_map(epoch).await) })
+    }
+
+    fn is_latest(&self, epoch: u64) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let (limit, request) = (Duration::from_secs(1), Request::Map { known: epoch });
+            matches!(self.managers().call_within(limit, &request).await, Ok(Answer::Done))
+        })
     }
 
     fn await_credit(&self, bytes: u64) -> BoxFuture<'_, Option<Credit>> {

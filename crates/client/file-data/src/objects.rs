@@ -16,7 +16,7 @@ use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
 use shoal_proto::pool::{PoolName, Pools};
-use shoal_proto::timeouts::{CALL_TIMEOUT, READ_TIMEOUT};
+use shoal_proto::timeouts::{CALL_TIMEOUT, EVICTION_TIMEOUT, READ_TIMEOUT};
 use shoal_rpc::{Backoff, Env};
 use shoal_session::Credit;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +25,7 @@ use crate::cluster::Cluster;
 use crate::health::Health;
 use crate::place::Round;
 
+const MOST_UNKNOWN_POOLS: usize = 16;
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
 /// How often one that stands in line looks whether that is still of use.
@@ -40,8 +41,8 @@ pub struct Objects {
     rounds: Mutex<BTreeMap<PoolName, Round>>,
     /// Those of the map of this epoch.
     pools: Mutex<Option<(u64, Arc<Pools>)>>,
-    /// The last pool that was meant, and that no map could be had for.
-    unknown_pool: Mutex<PoolName>,
+    /// The last few pools that were meant, and that no map could be had for.
+    unknown_pools: Mutex<Vec<PoolName>>,
     reads: Outage,
     /// One for each pool, since a write to one pool says nothing of the others.
     writes: Mutex<BTreeMap<PoolName, Arc<Outage>>>,
@@ -134,7 +135,7 @@ impl Objects {
     pub fn new(cluster: Arc<dyn Cluster>) -> Self {
         let watched = cluster.clone();
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
-        let (next_serial, (health, rounds, pools, unknown_pool, reads, writes, last_stored)) =
+        let (next_serial, (health, rounds, pools, unknown_pools, reads, writes, last_stored)) =
             (AtomicU64::new(1), Default::default());
         Self {
             cluster,
@@ -143,7 +144,7 @@ impl Objects {
             next_serial,
             rounds,
             pools,
-            unknown_pool,
+            unknown_pools,
             reads,
             writes,
             last_stored,
@@ -159,14 +160,22 @@ impl Objects {
     }
 
     /// A layout may name a pool that is newer than this session's map, and its bytes must not go to another.
+    /// A session that outlasts this wait is in touch with the shards, and has their map.
     async fn learn_of(&self, pool: PoolName) {
-        let is_unknown = || self.pools(&self.map()).named(pool).is_none();
-        if pool.is_default() || !is_unknown() || *self.unknown_pool.lock() == pool {
-            return;
-        }
-        self.cluster.await_map(self.map().epoch + 1).await;
-        if is_unknown() {
-            *self.unknown_pool.lock() = pool;
+        let began = Instant::now();
+        let lacks = |map: &ClusterMap| self.pools(map).named(pool).is_none();
+        while !pool.is_default() && lacks(&self.map()) && !self.unknown_pools.lock().contains(&pool)
+        {
+            self.cluster.await_map(self.map().epoch + 1).await;
+            let map = self.map();
+            let is_late = began.elapsed() > EVICTION_TIMEOUT || self.cluster.has_ended();
+            if lacks(&map) && (is_late || self.cluster.is_latest(map.epoch).await) {
+                let mut unknown = self.unknown_pools.lock();
+                unknown.retain(|it| *it != pool);
+                unknown.insert(0, pool);
+                unknown.truncate(MOST_UNKNOWN_POOLS);
+                break;
+            }
         }
     }
 

@@ -332,10 +332,16 @@ impl<Ticket> Lead<Ticket> {
             (Request::Forgotten, _) => {
                 Ok(Answer::Forgotten(Vec::from_iter(cluster.forgotten.clone())))
             }
-            (Request::Recovery, _) => {
+            (Request::Recovery, asker) => {
                 let metas = self.watch.heartbeats(now).filter(|it| it.profile.role == Role::Meta);
-                let backup = cluster.last_backup(&metas.collect());
-                Ok(Answer::Recovery(Recovery { backup, restore: cluster.restore }))
+                let survey = Survey::from_iter(metas);
+                let (backup, restore) = (cluster.last_backup(&survey), cluster.restore);
+                // Only leaders tell of a backup, and an object server that hears of none rewrites without bound.
+                let is_told = cluster.map.shard_ids().any(|it| survey.shard(it).leader().is_some());
+                match asker {
+                    Identity::Session(_) if !is_told => Err(Refusal::NotReady),
+                    _ => Ok(Answer::Recovery(Recovery { backup, restore })),
+                }
             }
             (Request::Backup, Identity::Server(_)) => {
                 Ok(Answer::Backup(restore::backup(state, cluster).into()))

@@ -608,3 +608,12 @@ fn managers_that_have_gone_back_stay_stopped_under_a_leader_that_has_not_heard_t
     world.fail_over();
     assert_eq!(world.beat(0), Err(Refusal::NotReady));
 }
+
+#[test]
+fn a_new_leader_denies_no_backup_before_it_has_heard_the_shards() {
+    let (mut world, object_server) = (World::formed(3), Identity::Session(SessionId(1)));
+    world.fail_over();
+    assert_eq!(world.ask(object_server, Request::Recovery), Err(Refusal::NotReady));
+    world.run(1);
+    assert!(matches!(world.ask(object_server, Request::Recovery), Ok(Answer::Recovery(_))));
+}
