@@ -37,13 +37,14 @@ Independent readers (models) compared the changed tests with the old ones. These
 
 | test | what it no longer shows |
 |---|---|
-| The judge in `testing/check/src/verdict.rs` | That a sync gives `EIO` only after a writer's eviction. For each failure of a descriptor it requires a fault, at least 20 s earlier, of a client that had made or written the file. The record has no proof of an eviction. |
-| `on_a_full_metadata_disk_a_create_waits_…` | That a shard's first `ENOSPC` comes as soon as nothing is left to free. The shard cannot see what others keep, and waits 80 s. Later creates must be refused at once. |
-| `a_scan_through_a_mount_…` | That a scan lists no directory. It asks that only of small ones, since [long ones are now read from a listing](bugs/scan-misses-renamed-name.md). |
-| `packs_survive_faults_…` | That a pack which was written amid faults is emptied. It requires that only of [packs that it plants](bugs/pack-seeds-have-no-margin.md). |
-| `these_seeds_reach_every_mark` | That a reader goes back to the owner of a hot fragment. Only the test of launches requires that mark now. |
-| `…_make_its_name_and_their_target_symlinks`, which is gone | That a create which races with a chain of symlinks gives no error but `ESTALE` |
-| `the_names_of_queued_…` | That lookups run ahead where they share requests. Any 50 requests pass. |
 | Those that call `evict` in `posix/eviction.rs` | What a mount does just after it wakes. It now learns of its eviction first. |
 | The new one in `posix/splices.rs` | That [`sendfile` gives no `EINTR`](bugs/sendfile-stalls-a-rotated-log.md). It repeats the call. |
-| The new one in the simulator's `mtimes.rs` | Whose clock dates a write. Any server's passes, within 1 s. |
+
+Four tests stay as the cures left them, and others now show what they gave up:
+
+- The judge of `shoal-check` has no proof of an eviction. `a_sync_fails_only_if_the_paused_writer_has_indeed_been_evicted` has one, in the simulator.
+- `on_a_full_metadata_disk_a_create_waits_…` allows [a late first `ENOSPC`](bugs/first-enospc-comes-late.md), which has an expected failure.
+- `packs_survive_faults_…` plants its packs before the faults. `a_pack_that_was_written_while_servers_died_is_emptied` writes one amid faults.
+- `these_seeds_reach_every_mark` leaves one mark to the test of launches, which requires it under faults and checks every byte.
+
+`a_scan_through_a_mount_…` cannot forbid all listings again, since [long directories are now read from one](bugs/scan-misses-renamed-name.md). It allows none for small directories, and fewer for the whole tree than a crawl takes.

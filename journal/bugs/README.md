@@ -194,7 +194,7 @@ A crash, a hang, or a stall beyond a promise.
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
 | [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
-| [deep-path-stalls-under-load](../truthful-benchmark.md) | list | **not reached** | none |
+| [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
@@ -209,7 +209,7 @@ A crash, a hang, or a stall beyond a promise.
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | **not reached**; the simulator does not show it | none |
+| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |  |
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
@@ -261,13 +261,14 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [backlog-enomem](writers-bloat-the-daemon.md) | list | **not reached** | none |
+| [backlog-enomem](backlog-enomem.md) | list | no bug |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
+| [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
 | [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | new | **not reached** | yes |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
@@ -276,7 +277,7 @@ A wrong error, or another broken promise.
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](kept-files-pass-quota.md) | list | **given up** | yes |
 | [late-quota](late-quota.md) | list | **not reached**; a part is fixed | yes |
-| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached** | none |
+| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached**; no run shows it | none |
 | [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
 | [link-count-falls-to-zero](link-count-falls-to-zero.md) | list | **not reached** | yes |
@@ -285,7 +286,7 @@ A wrong error, or another broken promise.
 | [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
 | [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
 | [marks-false-alarm](marks-false-alarm.md) | list | **given up** | none |
-| [memory-still-rises](../results/release-checks.md) | list | **not reached**; a part is fixed | none |
+| [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
 | [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
@@ -298,7 +299,7 @@ A wrong error, or another broken promise.
 | [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
 | [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **given up**; a part is fixed | yes |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
-| simulator-fault-tests-failed | list | **not reached** | none |
+| [simulator-fault-tests-failed](simulator-fault-tests-failed.md) | list | **not reached**; its build and seeds are unknown | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | list | **given up**; a part is fixed | yes |

@@ -11,6 +11,6 @@ The test also requires that 15 seeds reach the mark of an emptied pack, where it
 
 **Tried in vain.** Twice the seeds with the same shares reached exactly 10 of 80. Writing the files once, with no look at the result, reached the mark in 19 seeds.
 
-**Test.** That test.
+**Test.** That test. Its planted packs are written before the faults, so `a_pack_that_was_written_while_servers_died_is_emptied` stages the other case.
 
 **Cost.** The test takes twice as long as in release 0.4.

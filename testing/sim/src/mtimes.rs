@@ -9,6 +9,7 @@ use shoal_proto::{FileId, Timestamp};
 
 use crate::cluster::Cluster;
 use crate::opener::Opener;
+use crate::starving::leaders;
 use crate::user::{tell_of, users};
 use crate::world::Millis;
 
@@ -144,7 +145,11 @@ fn a_commits_wait_for_a_leader_does_not_move_the_time() {
         tell(|cluster, writer, other| {
             writer.write(cluster, "new");
             let (file, servers) = (writer.file.clone(), cluster.hosts_of(Some(Role::Meta)));
-            // Any of them may be the next leader, and their clocks differ by seconds.
+            // Any of them may be the next leader, and only that one's clock may date the write.
+            servers
+                .iter()
+                .zip(1..)
+                .for_each(|(it, nth)| cluster.world.step_wall_clock(*it, 60 * nth));
             let written = Vec::from_iter(servers.iter().map(|it| cluster.world.wall_clock(*it)));
             servers[left..].iter().for_each(|it| cluster.kill(*it));
             cluster.world.run_for(PAUSE);
@@ -152,9 +157,9 @@ fn a_commits_wait_for_a_leader_does_not_move_the_time() {
             assert!(!cluster.world.run_until(PAUSE, || !saved.is_empty()));
             servers[left..].iter().for_each(|it| cluster.start(*it));
             assert!(cluster.world.run_until(60_000, || !saved.is_empty()));
-            let (found, drift) = (modified(cluster, other), 2 * TOLERANCE);
-            let is_near = |it: &Timestamp| (*it - drift..*it + drift).contains(&found);
-            assert!(written.iter().any(is_near), "{found:?} for a write at {written:?}");
+            let leader = leaders(cluster, &other.user)[usize::from(writer.file.id().shard().0)];
+            let leader = servers.iter().position(|it| leader.unwrap().0 as usize == it.0);
+            assert_modified_at(cluster, other, written[leader.unwrap()]);
         });
     }
 }

@@ -43,6 +43,36 @@ fn an_object_server_s_silent_death_in_mid_checkpoint_holds_no_close_up_for_five_
 }
 
 #[test]
+fn a_pack_that_was_written_while_servers_died_is_emptied() {
+    let story = |seed: u64| {
+        let domains = Vec::from_iter((0..7).map(|nth| format!("rack{nth}")));
+        let mut cluster = Cluster::boot_in(seed, &domains);
+        cluster.world.run_for(15_000);
+        let [writer, reader] = users(&mut cluster);
+        let mut made = writer.begin(sparse_pack::make);
+        marks::take();
+        let is_packing = || marks::take().contains_key(&Mark("files shared a pack"));
+        let victims = [Role::Object, Role::Meta].map(|role| cluster.hosts_of(Some(role))[0]);
+        cluster.world.network.set_dark(victims[0], true);
+        cluster.kill(victims[0]);
+        assert!(cluster.world.run_until(60_000, is_packing) && made.is_empty());
+        cluster.kill(victims[1]);
+        cluster.world.run_for(5000);
+        cluster.world.network.set_dark(victims[0], false);
+        victims.into_iter().for_each(|it| cluster.start(it));
+
+        cluster.world.run_for(150_000);
+        assert_eq!(made.try_recv(), Ok(Ok(())));
+        assert_eq!(reader.run(&mut cluster, crate::audit::sparse_packs), Ok(()));
+        reader.run(&mut cluster, sparse_pack::assert_survivors);
+    };
+    for seed in PACK_SEEDS.take(5) {
+        assert_eq!(panics::catch(|| story(seed)), Ok(()), "seed {seed}");
+        assert!(marks::take().contains_key(&Mark("a file was moved out of a sparse pack")));
+    }
+}
+
+#[test]
 fn files_are_overwritten_cut_and_renamed_while_their_pack_is_emptied_and_lose_no_change() {
     let story = |seed: u64| {
         let mut cluster = Cluster::boot(seed);

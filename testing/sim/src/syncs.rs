@@ -84,6 +84,30 @@ fn a_sync_fails_if_a_writer_that_it_waits_for_is_evicted() {
     });
 }
 
+/// The judge of `shoal-check` has no proof of an eviction, and excuses `EIO` after each of these pauses.
+#[test]
+fn a_sync_fails_only_if_the_paused_writer_has_indeed_been_evicted() {
+    let evictions = std::cell::Cell::new(0);
+    let pauses = [21, 25, 27, 28, 29, 30, 31, 35];
+    for seconds in pauses {
+        tell(|cluster, writer, other| {
+            let session = writer.run(cluster, async |client| client.session());
+            let [ours, _theirs] = open_before_a_death(cluster, writer, other);
+            let mut synced = other.begin(async move |client| {
+                (ours.sync().await, committed_size(client, ours.id()).await)
+            });
+            pause(cluster, writer, seconds * 1000);
+            cluster.world.run_for(10_000);
+            match synced.try_recv().unwrap() {
+                (Err(Errno::Io), _) if session.is_ended() => {}
+                synced => assert_eq!(synced, (Ok(()), 1), "after {seconds} s"),
+            }
+            evictions.update(|count| count + usize::from(session.is_ended()));
+        });
+    }
+    assert!((1..pauses.len()).contains(&evictions.get()));
+}
+
 #[test]
 fn a_sync_fails_if_another_writer_was_evicted_since_the_open_whatever_came_between() {
     for (has_failovers, writes_too) in [(false, false), (false, true), (true, false), (true, true)]

@@ -189,6 +189,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_users_waiting_writes_are_refused_only_at_the_listed_limit_and_leave_room_for_others() {
+        const MIB: usize = 1 << 20;
+        let users = Users::new(false, 0);
+        let _backlogs = [1000, 1001].map(|uid| {
+            let user = users.get(uid);
+            let in_memory =
+                Vec::from_iter(std::iter::from_fn(|| user.try_write_memory(MIB, false)));
+            let on_disk = Vec::from_iter(std::iter::from_fn(|| user.charge_overflow(MIB)));
+            assert_eq!((in_memory.len(), on_disk.len()), (256, 4096));
+            (in_memory, on_disk)
+        });
+    }
+
+    #[test]
     fn a_user_who_hoards_descriptors_leaves_room_for_others_and_many_users_for_root() {
         let users = Users::new(false, 0);
         let hoard =

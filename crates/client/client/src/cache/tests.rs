@@ -209,6 +209,22 @@ fn not_split_is_believed_for_a_lease_and_split_for_good() {
 }
 
 #[test]
+fn a_cache_remembers_only_so_many_split_directories() {
+    const MET: usize = 200_000;
+    shoal_testkit::known_bug::always("memory-still-rises", || {
+        let (mut cache, moved) = (cache(), Err(Refusal::Moved(Stripes::new(8, 8))));
+        for nth in 0..MET as u64 {
+            let topic = Topic::Name(FileId(FILE.0 + nth), name("a"));
+            cache.handle_reply(at(nth * 60_000), HOME, &topic, &moved, None);
+        }
+        match cache.hints.splits() {
+            ..MET => Ok(()),
+            kept => Err(format!("it remembers all {kept}")),
+        }
+    });
+}
+
+#[test]
 fn while_locks_are_scarce_a_reader_keeps_those_that_it_uses_and_gives_back_the_rest() {
     let mut cache = Cache::new(NameKey(1), 1 << 20);
     cache.hear("path", 0, 1, 1);

@@ -50,6 +50,19 @@ fn a_refused_writer_waits_until_a_file_that_was_just_deleted_is_gone() {
 }
 
 #[test]
+fn on_a_full_metadata_disk_a_create_is_refused_at_once_if_nothing_is_kept() {
+    shoal_testkit::known_bug::always("first-enospc-comes-late", || {
+        let mut world = keeping_world(2);
+        world.is_short_of_space = true;
+        let call = world.begin(create(ROOT, "new", Kind::File));
+        world.pass(TRASH_PATIENCE / 2);
+        let reply = world.poll(&call).ok_or("the create still waits")?;
+        assert_eq!(reply.result, Err(Errno::NoSpace.into()));
+        Ok(())
+    });
+}
+
+#[test]
 fn on_a_full_metadata_disk_a_create_waits_for_another_shards_kept_files() {
     let mut world = keeping_world(2);
     let dir = world.split_dir(ROOT, "dir");

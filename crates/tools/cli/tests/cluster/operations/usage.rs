@@ -82,6 +82,8 @@ fn a_scan_through_a_mount_finds_what_the_kernel_does_and_lists_no_small_director
     // A failover resets a shard's count.
     assert!(listings() <= before);
     let found = run(&mut as_nobody(&cluster, "find ."));
+    // The long directory takes a request for each page and stripe. A crawl would list the small ones too.
+    assert!(listings() < before + 107);
     assert_eq!(found.lines().count(), 1 + 12_001 + 107);
     assert_eq!(paths(found), paths(run(Command::new("find").current_dir(cluster.mount(1)))));
 

@@ -47,7 +47,7 @@ fn start_together(
     ranks
 }
 
-/// At most 50 of 100 calls may make a lookup in their turn. Lookups that are made ahead can share a request.
+/// At most 10 of 100 calls may make a lookup in their turn. Lookups that are made ahead can share a request.
 async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
@@ -67,7 +67,7 @@ async fn expect_lookups_ahead(verb: &str, make: fn(PathBuf) -> io::Result<()>) {
         }
         assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
         let all = count("lookup").await.unwrap_or(0);
-        if all <= lead + 50 {
+        if (1..=lead + 10).contains(&all) {
             return;
         }
     }

@@ -107,6 +107,20 @@ fn a_create_follows_no_symlink_that_an_earlier_call_of_its_thread_has_met() {
     });
 }
 
+/// That error is the open bug `create-meets-symlink`, which a story stages.
+#[test]
+fn a_create_gives_no_error_but_estale_while_others_make_its_name_and_their_target_symlinks() {
+    let cluster = cluster!(mounts: 4);
+    let name = cluster.mount(0).join("name");
+    beside_rivals(&cluster, make_and_remove_chain, || {
+        for _ in 0..2000 {
+            if let Err(error) = File::options().append(true).create(true).open(&name) {
+                assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+            }
+        }
+    });
+}
+
 #[test]
 fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo() {
     let cluster = cluster!(mounts: 4);
