@@ -309,7 +309,7 @@ A wrong error, or another broken promise.
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | none |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
-| [users-share-daemon-unfairly](../local-users.md) | list | **not reached** | none |
+| [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
