@@ -7,9 +7,9 @@ use shoal_proto::lock::{Delegation, FencingToken, FileLock, Generation, HeldLock
 use shoal_proto::meta::{Commit, CommitMode, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
-use super::{Planned, Planner, require};
+use super::{Planned, Planner, ask, require};
 use crate::step::{Author, XATTR_BYTES};
-use crate::{Delegate, Outcome, Registration, Step, Summary, Update, content};
+use crate::{Delegate, Fact, Outcome, Probe, Registration, Step, Summary, Update, content};
 
 impl Planner<'_> {
     pub(super) fn set_attr(
@@ -68,8 +68,21 @@ impl Planner<'_> {
                 && self.setting.level >= Level::FOUR,
         };
         // Every stripe checks permissions and keeps times.
-        let stripes = node.stripes.shards(file);
-        self.steps.extend(stripes.map(|shard| (shard, Step::Update(file, update.clone()))));
+        let may_differ = !self.setting.trusts_links && node.stripes.count() > 1;
+        if may_differ {
+            self.gather(node.stripes.shards(file).map(|shard| (shard, Probe::Node(file))))?;
+        }
+        for shard in node.stripes.shards(file) {
+            let mut update = update.clone();
+            // The home may have gone back to before a `chmod`. The repair finds that only by the difference.
+            if may_differ
+                && let Some(stripe) = ask!(self, shard, Node(file))
+                && stripe.access != node.access
+            {
+                update.access = with_named_changes(stripe.access, set, &update.access);
+            }
+            self.steps.push((shard, Step::Update(file, update)));
+        }
         if let Some(Rewrite { generation, delegation }) = set.rewrite {
             self.here(Step::Register(Registration { file, session, generation }))?;
             if let Some(generation) = delegation {
@@ -228,6 +241,20 @@ impl Planner<'_> {
         require(locks.len() <= PAGE_ITEMS && locks.iter().all(is_a_lock), Errno::Invalid)?;
         self.here(Step::Undelegate(Registration { file, session, generation }, locks.to_vec()))
     }
+}
+
+/// A stripe's `access` after `set`, which gives the directory's home `home`.
+fn with_named_changes(mut access: Access, set: &SetAttr, home: &Access) -> Access {
+    access.uid = set.uid.unwrap_or(access.uid);
+    access.gid = set.gid.unwrap_or(access.gid);
+    access.project = set.project.unwrap_or(access.project);
+    if set.mode.is_some() {
+        access.mode = home.mode;
+    }
+    if let Some((kind, acl)) = &set.acl {
+        access.set_acl(*kind, acl.clone());
+    }
+    access
 }
 
 fn is_a_lock(lock: &FileLock) -> bool {

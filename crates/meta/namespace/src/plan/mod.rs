@@ -51,6 +51,8 @@ pub struct Setting<'a> {
     /// Those that get no new directory or stripe, unless a user asks for it.
     pub unavailable: &'a [ShardId],
     pub level: Level,
+    /// False while a repair is due.
+    pub trusts_links: bool,
     pub name_key: NameKey,
     pub capability_key: &'a CapabilityKey,
     pub view: View<'a>,

@@ -313,6 +313,7 @@ mod tests {
         let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
         let outcome = |serial| {
             let setting = Setting {
+                trusts_links: true,
                 shard,
                 shards: 1,
                 unavailable: &[],

@@ -384,6 +384,7 @@ impl Turn<'_, '_> {
     fn plan(&self, op: &ChangeOp) -> Result<Plan, Halt> {
         let nothing = Heard::default();
         let setting = Setting {
+            trusts_links: self.config.trusts_links,
             shard: self.config.id,
             shards: self.config.shards.max(1),
             unavailable: &self.config.unavailable,

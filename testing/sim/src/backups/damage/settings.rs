@@ -1,13 +1,15 @@
 //! Settings of which every shard has a copy, after some shards have gone back to before them.
 
+use shoal_proto::meta::SetTime;
+
 use super::*;
 
-/// Restores the shards for which `is_old` holds from before `change` of a split directory, and repairs.
-fn repair_half_of(
+/// Restores the shards for which `is_old` holds from before `change` of a split directory.
+fn undo_half_of(
     cluster: &mut Cluster,
     change: impl AsyncFn(&Client, FileId) + 'static,
     is_old: impl Fn(ShardId, FileId) -> bool,
-) -> (FileId, Repairs) {
+) -> FileId {
     let folder = tempfile::tempdir().unwrap();
     cluster.world.run_for(15_000);
     let make = async |client: &Client, _: &Operator| {
@@ -23,7 +25,7 @@ fn repair_half_of(
     let new = back_up(cluster, &folder.path().join("new"), LIMIT);
     restore(cluster, |group| if is_old(ShardId(group.0 as u16), dir) { &old } else { &new });
     cluster.world.run_for(15_000);
-    (dir, repair(cluster).unwrap().1)
+    dir
 }
 
 #[test]
@@ -35,7 +37,8 @@ fn after_a_repair_every_stripe_goes_by_the_mode_and_project_that_the_directory_s
                 client.set_attr(&Caller::root(), dir, set).await.unwrap();
             };
             let is_old = |shard, dir: FileId| (shard == dir.shard()) == is_home_old;
-            let (dir, repairs) = repair_half_of(cluster, shut, is_old);
+            let dir = undo_half_of(cluster, shut, is_old);
+            let repairs = repair(cluster).unwrap().1;
             let check = async move |client: &Client, _: &Operator| {
                 let (root, stranger) = (Caller::root(), Caller::new(1000, 1000));
                 let project = if is_home_old { 7 } else { 8 };
@@ -61,7 +64,8 @@ fn a_repair_gives_the_quota_master_a_retention_time_that_only_the_other_shards_k
         let keep = async |client: &Client, _| {
             client.set_retention(&Caller::root(), 7, TIME).await.unwrap()
         };
-        repair_half_of(cluster, keep, |shard, _| shard == QUOTA_MASTER);
+        undo_half_of(cluster, keep, |shard, _| shard == QUOTA_MASTER);
+        repair(cluster).unwrap();
         let check = async |client: &Client, _: &Operator| {
             for shard in client.map().shard_ids() {
                 assert_eq!(client.retention(shard, &Caller::root(), 7).await, Ok(TIME), "{shard}");
@@ -78,9 +82,33 @@ fn a_repair_gives_a_directory_to_root_alone_if_its_stripes_name_two_owners() {
             let set = SetAttr { uid: Some(1000), ..SetAttr::default() };
             client.set_attr(&Caller::root(), dir, set).await.unwrap();
         };
-        let (dir, _) = repair_half_of(cluster, give, |shard, dir| shard != dir.shard());
+        let dir = undo_half_of(cluster, give, |shard, dir| shard != dir.shard());
+        repair(cluster).unwrap();
         let stat =
             async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
         assert!(operate(cluster, stat).unwrap().unwrap().access.is_only_roots());
     });
+}
+
+#[test]
+fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory() {
+    for (modified, gid) in [(Some(SetTime::Now), None), (None, Some(5))] {
+        tell_of(0..1, |cluster| {
+            let shut = async |client: &Client, dir| {
+                let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
+                client.set_attr(&Caller::root(), dir, set).await.unwrap();
+            };
+            let dir = undo_half_of(cluster, shut, |shard, dir| shard == dir.shard());
+            let change = async move |client: &Client, _: &Operator| {
+                let set = SetAttr { modified, gid, ..SetAttr::default() };
+                client.set_attr(&Caller::root(), dir, set).await.unwrap();
+            };
+            operate(cluster, change).unwrap();
+            let repairs = repair(cluster).unwrap().1;
+            let stat =
+                async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
+            assert_eq!(operate(cluster, stat).unwrap().unwrap().access.mode, 0o700);
+            assert_eq!(repairs.reset_inodes, [dir].into());
+        });
+    }
 }
