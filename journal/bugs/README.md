@@ -87,6 +87,7 @@ Loses confirmed data, or is a serious security hole.
 | [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |  |
 | [switch-clock](switch-clock.md) | new | fixed |  |
 | [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
+| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
 | [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
 | [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
 | [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
@@ -261,6 +262,8 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
+| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | **not reached** | yes |
 | [backlog-enomem](backlog-enomem.md) | list | no bug |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
@@ -293,6 +296,7 @@ A wrong error, or another broken promise.
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
+| [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
 | [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |

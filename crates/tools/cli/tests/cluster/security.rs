@@ -426,3 +426,25 @@ async fn another_sessions_capability_opens_no_file_that_is_closed_to_the_client_
     assert_eq!(reopen(files[0]).await, Err(Refusal::Errno(Errno::Denied)));
     assert_eq!(reopen(files[1]).await, Ok(()), "a handle outlasts its file's mode");
 }
+
+#[tokio::test]
+async fn a_handle_for_writing_is_reopened_though_its_file_has_become_immutable() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    let open = root(&client).open("/file", OpenFlags::WRITE.create(0o644)).await.unwrap();
+    let file = open.id();
+    open.close().await.unwrap();
+    let set = shoal_proto::meta::SetAttr { is_immutable: Some(true), ..Default::default() };
+    client.set_attr(&Caller::root(), file, set).await.unwrap();
+
+    let keys = NodeConfig::load(&cluster.node("meta0").config).unwrap().keys().unwrap();
+    let (of, session) = (client.session().id(), cluster.client().await.session());
+    let capability = keys.capability_key().issue(of, file, Rights::READ | Rights::WRITE);
+    let query = Query::Reopen { capability, of };
+    let reply = session.query(file.shard(), Caller::root(), Vec::new(), query).await;
+    shoal_testkit::known_bug::always("immutable-fails-a-reopen", || {
+        reply.result.as_ref().map(drop).map_err(|it| format!("the reopen gave {it:?}"))
+    });
+    let opened = root(&client).open("/file", OpenFlags::WRITE).await;
+    assert_eq!(opened.err(), Some(Errno::NotPermitted));
+}
