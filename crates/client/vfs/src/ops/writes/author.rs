@@ -31,6 +31,6 @@ pub async fn author(
     let caller = caller.unwrap_or_else(|_| Caller::new(uid, thread.gid));
     Ok(match caller.is_in(gid) {
         true => (Author::Member(caller), clears(true)),
-        false => (Author::Outsider(caller), true),
+        false => (Author::Outsider(caller), clears(false)),
     })
 }
