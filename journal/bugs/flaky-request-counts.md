@@ -11,6 +11,9 @@ A lapsed lease was the guess for the extra `getattr`, and that was wrong. It cam
 
 **Fix.** Five tests that count over time moved to the simulator's clock (`testing/sim/src/requests.rs`), with exact counts. The others ask each shard how long its lease is (`LeaseWindow`), and count only a trial that fitted into it. The listing's test has a namespace of mounts of its own, and its retry is gone.
 
+The extra `getattr` did not come back in twelve runs with paused servers, a paused daemon, a paused test, or one core. But a program that called `stat` on the mount point every 150 ms made the counts differ in all ten scenes, each time by fewer requests.
+So the tests that compare with a real mount now run in a process with its own namespace of mounts. The load generator's calls come from a child with one thread, whose memory no other thread can lock against the hint. That second cause was not staged.
+
 **Test.** Those tests themselves.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A preloaded program's threads used up its last descriptors
 
-Rank 4. Breaks P58. Fixed.
+Rank 4. Breaks P58. Partly fixed.
 
 **How it showed.** An independent tester of the clients (a model) ran 48 or more threads under `ulimit -n 1024`. The program's opens failed from about 765 descriptors on, and some new files showed a private name in `/proc`.
 
@@ -13,3 +13,4 @@ Rank 4. Breaks P58. Fixed.
 **Cost.** Threads beyond that go through the kernel. The library can still keep 128 of 1,024 descriptors.
 
 **Left.** The finder's script still fails: no private name shows, but only 897 of its 900 opens succeed under a limit of 1,024.
+`many_threads_leave_their_program_every_descriptor_that_its_limit_allows` is an expected failure.

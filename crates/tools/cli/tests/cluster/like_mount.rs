@@ -1,5 +1,6 @@
 //! The load generator's clients are held to what a user's mount does.
 
+mod apart;
 mod programs;
 
 use std::collections::BTreeMap;
@@ -19,8 +20,8 @@ use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster};
 use tokio::task::unconstrained;
 
+use self::apart::{call_alone, has_run_apart};
 use crate::library::{Counts, LeaseWindow, ROOT, root, write_new};
-use crate::posix::with_own_descriptors;
 
 async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
@@ -34,12 +35,11 @@ async fn caused_since(observer: &Client, before: &Counts) -> BTreeMap<String, u6
     counts
 }
 
-/// As [`Door::perform_as`], but no other test's child can flush the file, which would cost requests.
+/// As [`Door::perform_as`], but no other thread can add to its requests. Of a mount it tells only the error.
 async fn perform(door: &Door, program: Program, op: &Op) -> Seen {
     let Door::Mount(mount) = door else { return door.perform_as(program, op).await };
-    let mut seen = None;
-    with_own_descriptors(|| seen = Some(Mount::block(op.perform_as(program, &**mount))));
-    seen.unwrap()
+    let error = call_alone(|| Mount::block(op.perform_as(program, &**mount)).error);
+    Seen { error, ..Seen::default() }
 }
 
 /// Short runs of calls that begin with every lease lapsed. `mine` begins the names of one client,
@@ -64,6 +64,9 @@ fn scenes(mine: &str) -> Vec<Vec<Op>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
+    if has_run_apart() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     root(&observer).mkdir("/run", 0o755).await.unwrap();
@@ -106,6 +109,9 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_request() {
+    if has_run_apart() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     let doors = [Door::Mount(Arc::new(Mount(cluster.mount(0)))), like_mount(&cluster).await];
@@ -124,7 +130,7 @@ async fn a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_reque
             let window = LeaseWindow::open(&observer).await;
             door.perform(&Op::Stat { path: "/none".into() }).await;
             let before = Counts::take(&observer).await;
-            door.perform(&op(dir)).await;
+            perform(door, Program::Exclusive, &op(dir)).await;
             if let Some(counts) = window.counts_since(&before).await {
                 break counts;
             }

@@ -20,7 +20,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::{caused_since, like_mount, perform};
+use super::{caused_since, has_run_apart, like_mount, perform};
 use crate::library::{Counts, LeaseWindow, root};
 use crate::posix::with_own_descriptors;
 
@@ -93,6 +93,9 @@ impl Rank {
 }
 
 async fn costs_what_the_real_program_does(program: Program) {
+    if has_run_apart() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let observer = cluster.client().await;
     for directory in ["/run", "/run/restart"] {
@@ -161,6 +164,9 @@ async fn a_netcdf4_overwrite_asks_only_for_its_flock_however_many_closed_handles
 }
 
 async fn a_netcdf4_overwrite_asks_only_for_its_flock(closed_handles: usize) {
+    if has_run_apart() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let (observer, mut rank) =
         (cluster.client().await, Rank::real(&cluster, Program::Netcdf4).await);

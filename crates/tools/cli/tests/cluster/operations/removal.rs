@@ -198,3 +198,22 @@ fn a_record_that_was_cut_short_names_just_the_removed_files_after_the_next_purge
     let expected = format!("{part}\n# the line above was cut short, and is void\n{path}\n");
     assert_eq!((fs::read_to_string(record).unwrap(), file.exists()), (expected, false));
 }
+
+#[test]
+fn under_no_new_privs_a_purge_says_why_it_is_refused_and_the_other_tools_work() {
+    let cluster = cluster!(mounts: 1);
+    let top = cluster.mount(0).join("top");
+    fs::create_dir_all(top.join("dir")).and(fs::write(top.join("dir/file"), "text")).unwrap();
+    let tool = |arguments: &str| {
+        let mut command = Command::new("setpriv");
+        command.arg("--no-new-privs").arg(cluster.local().program());
+        command.args(arguments.split(' ')).arg(&top);
+        command
+    };
+    let said = complaint(&mut tool("purge --even-if-read --older-than 0s"));
+    assert!(said.contains("no_new_privs"), "{said}");
+    assert_eq!(run(&mut tool("find -type f")).lines().count(), 1);
+    assert_eq!(run(&mut tool("du")), run(cluster.tool("du").arg(&top)));
+    run(&mut tool("rm -r"));
+    assert!(!top.exists());
+}

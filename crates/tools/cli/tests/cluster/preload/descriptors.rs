@@ -9,7 +9,7 @@ use libc::{O_CLOEXEC, O_CREAT, O_EXCL, O_WRONLY};
 use nix::mount::{MsFlags, mount};
 use rustix::io::Errno;
 use shoal_bypass::open_at;
-use shoal_testkit::cluster;
+use shoal_testkit::{TestCluster, cluster};
 
 use super::answers::{await_service, learn, size_at};
 use crate::posix::isolate_mounts;
@@ -93,10 +93,11 @@ fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
     confined.join().unwrap();
 }
 
-#[test]
-fn many_threads_leave_descriptors_to_their_program_and_open_files_by_their_own_names() {
+/// Runs a program with a limit of 256 descriptors, whose 16 threads make 640 files. It prints how many of those had
+/// their own names, and then how many descriptors it has got, if it gets all that are `wanted`.
+fn after_many_threads(cluster: &TestCluster, wanted: u32) -> std::process::Output {
     const CREATES: &str = "
-import os, resource, threading
+import os, resource, sys, threading
 resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
 names, done, end = [], threading.Semaphore(0), threading.Event()
 def work(thread):
@@ -112,12 +113,26 @@ for thread in range(16):
     threading.Thread(target=work, args=[thread], daemon=True).start()
     done.acquire()
 print(sum('.shoal-' not in name for name in names), flush=True)
-print(len([os.dup(1) for _ in range(216)]))";
-    let cluster = cluster!(mounts: 1);
+print(len([os.dup(1) for _ in range(int(sys.argv[1]))]))";
     await_service(&cluster.mount(0));
     let mut program = super::preloaded().command("python3");
-    let output = program.args(["-Ic", CREATES]).current_dir(cluster.mount(0)).output().unwrap();
+    program.args(["-Ic", CREATES, &wanted.to_string()]);
+    program.current_dir(cluster.mount(0)).output().unwrap()
+}
+
+#[test]
+fn many_threads_leave_descriptors_to_their_program_and_open_files_by_their_own_names() {
+    let output = after_many_threads(&cluster!(mounts: 1), 216);
     assert_eq!(output.stdout, b"640\n216\n", "{output:?}");
+}
+
+#[test]
+fn many_threads_leave_their_program_every_descriptor_that_its_limit_allows() {
+    let output = after_many_threads(&cluster!(mounts: 1), 253);
+    assert!(output.stdout.starts_with(b"640\n"), "{output:?}");
+    shoal_testkit::known_bug::always("threads-use-up-hidden-descriptors", || {
+        output.status.success().then_some(()).ok_or(format!("{output:?}"))
+    });
 }
 
 #[test]
