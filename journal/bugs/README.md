@@ -311,7 +311,7 @@ A wrong error, or another broken promise.
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | list | **given up** | yes |
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
-| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | none |
+| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | yes |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
