@@ -32,6 +32,7 @@ Loses confirmed data, or is a serious security hole.
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
+| [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
@@ -72,11 +73,11 @@ Loses confirmed data, or is a serious security hole.
 | [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |  |
 | [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
 | [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
+| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed; its page names a case that is left |  |
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
-| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed; its page names a case that is left |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
@@ -120,9 +121,8 @@ A wrong answer.
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed |  |
-| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
+| [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
@@ -131,6 +131,7 @@ A wrong answer.
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
+| [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
 | [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
 | [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |  |
@@ -147,7 +148,9 @@ A wrong answer.
 | [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
 | [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed |  |
 | [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |  |
+| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
@@ -210,16 +213,16 @@ A crash, a hang, or a stall beyond a promise.
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |  |
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
-| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
+| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
 | [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
+| [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
 | [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
@@ -243,6 +246,7 @@ A crash, a hang, or a stall beyond a promise.
 | [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
+| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |  |
 | [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
 | [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |
 | [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |

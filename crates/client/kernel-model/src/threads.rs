@@ -127,6 +127,7 @@ impl Processes for Threads {
     fn write_call(
         &self,
         thread: Thread,
+        _: shoal_proto::FileId,
         _: Range<u64>,
         flags: i32,
     ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {

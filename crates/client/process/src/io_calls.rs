@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use procfs::process::{LimitValue, Process};
+use shoal_proto::{FileId, HashMap};
 use shoal_vfs::ports::SeenWrite;
 
 use crate::fields::Fields;
@@ -21,10 +22,10 @@ const AIO_READ_VECTOR: u16 = 7;
 const AIO_WRITE_VECTOR: u16 = 8;
 
 /// One request of an `io_submit`.
-pub struct Submitted {
-    pub kind: u16,
+struct Submitted {
+    kind: u16,
     /// As for `preadv2` or `pwritev2`.
-    pub arguments: [u64; 6],
+    arguments: [u64; 6],
 }
 
 /// If so, every request but the last is full, and nothing here blocks.
@@ -38,14 +39,24 @@ pub fn long_read(thread: u32, call: Registers, request: &Range<u64>) -> Option<R
         .filter(|call| call.start <= request.start && request.end <= call.end)
 }
 
-/// `call`, if it is a write whose `first` request has come through a descriptor with `flags`.
-pub fn write(thread: u32, call: Registers, first: Range<u64>, flags: i32) -> Option<SeenWrite> {
+/// `call`, if it is a write whose `first` request has come through a descriptor of `file` with `flags`.
+pub fn write(
+    thread: u32,
+    call: Registers,
+    file: FileId,
+    first: Range<u64>,
+    flags: i32,
+) -> Option<SeenWrite> {
     let (number, arguments @ [_, address, count, _, _, own_flags]) = call;
     let (len, flags) = match number {
         libc::SYS_write | libc::SYS_pwrite64 => (count, flags),
         libc::SYS_writev | libc::SYS_pwritev => (vector_bytes(thread, address, count)?, flags),
         libc::SYS_pwritev2 => (vector_bytes(thread, address, count)?, apply(own_flags, flags)),
-        libc::SYS_io_submit => submitted_write(thread, arguments, first.start, flags)?,
+        libc::SYS_io_submit => write_at(
+            submitted_writes(MOST_SUBMITTED, thread, file, arguments)?,
+            first.start,
+            flags,
+        )?,
         // These write what their pipe holds at a time, and have no flag to append.
         libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range => (0, flags),
         _ => return None,
@@ -103,20 +114,48 @@ fn apply(own_flags: u64, flags: i32) -> i32 {
     }
 }
 
-/// The length and flags of the write that begins at `start`, if all of a batch that may begin there agree.
-fn submitted_write(thread: u32, arguments: [u64; 6], start: u64, flags: i32) -> Option<(u64, i32)> {
+/// The length and flags of the write that begins at `start`, if all of a batch that may have a request there agree.
+fn write_at(batch: Vec<(Range<u64>, u64)>, start: u64, flags: i32) -> Option<(u64, i32)> {
     let mut writes = Vec::new();
-    for Submitted { kind, arguments } in submitted(MOST_SUBMITTED, thread, arguments)? {
-        let [_, buffer, count, offset, _, own_flags] = arguments;
+    for (bytes, own_flags) in batch {
         let flags = apply(own_flags, flags);
-        match kind {
-            _ if offset != start && flags & libc::O_APPEND == 0 => {}
-            AIO_WRITE => writes.push((count, flags)),
-            AIO_WRITE_VECTOR => writes.push((vector_bytes(thread, buffer, count)?, flags)),
-            _ => {}
+        if bytes.start == start || flags & libc::O_APPEND != 0 {
+            writes.push((bytes.end - bytes.start, flags));
+        } else if bytes.contains(&start) {
+            return None;
         }
     }
     writes.pop().filter(|last| writes.iter().all(|it| it == last))
+}
+
+/// The bytes and own flags of each write of such a batch, but for those that are seen not to go to `file`.
+pub fn submitted_writes(
+    most: u64,
+    thread: u32,
+    file: FileId,
+    arguments: [u64; 6],
+) -> Option<Vec<(Range<u64>, u64)>> {
+    let (mut writes, mut inode_of) = (Vec::new(), inodes(thread));
+    for Submitted { kind, arguments } in submitted(most, thread, arguments)? {
+        let [descriptor, buffer, count, offset, _, own_flags] = arguments;
+        let len = match kind {
+            _ if inode_of(descriptor as u32).is_some_and(|it| it != file) => continue,
+            AIO_WRITE => count,
+            AIO_WRITE_VECTOR => vector_bytes(thread, buffer, count)?,
+            _ => continue,
+        };
+        // An append may name any offset, such as -1.
+        let offset = offset.min(i64::MAX as u64);
+        writes.push((offset..offset + len.min(MOST_CALL_BYTES), own_flags));
+    }
+    Some(writes)
+}
+
+/// Tells the inode number behind each of `thread`'s descriptors, by one look.
+pub fn inodes(thread: u32) -> impl FnMut(u32) -> Option<FileId> {
+    let look = move |it: &u32| Fields::of_descriptor(thread, *it)?.number("ino").map(FileId);
+    let mut known = HashMap::default();
+    move |descriptor| *known.entry(descriptor).or_insert_with_key(look)
 }
 
 /// The bytes in the vector of a call such as `writev`, whose arguments these are.
@@ -126,11 +165,7 @@ fn vector_bytes(thread: u32, address: u64, count: u64) -> Option<u64> {
 }
 
 /// The batch of an `io_submit` with these arguments, if it has at `most` so many requests.
-pub fn submitted(
-    most: u64,
-    thread: u32,
-    [_, count, address, ..]: [u64; 6],
-) -> Option<Vec<Submitted>> {
+fn submitted(most: u64, thread: u32, [_, count, address, ..]: [u64; 6]) -> Option<Vec<Submitted>> {
     let memory = memory(thread).filter(|_| count <= most)?;
     let read = |block| {
         let [_, flags, kind, buffer, len, offset] = words(&memory, block, 6)?.try_into().ok()?;

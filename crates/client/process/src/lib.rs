@@ -208,13 +208,14 @@ impl Processes for Procfs {
     fn write_call(
         &self,
         thread: Thread,
+        file: FileId,
         first: Range<u64>,
         flags: i32,
     ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
         let workers = self.workers.clone();
         Box::pin(self.workers.within(LONG_LOOK, thread.uid, move || {
             let registers = syscall::awaited(thread.id)?;
-            let call = io_calls::write(thread.id, registers, first, flags)?;
+            let call = io_calls::write(thread.id, registers, file, first, flags)?;
             Some((call, writers::by_registers(workers, thread, registers)))
         }))
     }
@@ -235,6 +236,7 @@ impl Processes for Procfs {
     ) -> BoxFuture<'_, bool> {
         let look = move || match how {
             Placement::Positioned => Some(rings::is_positioned(thread.id, file, &request)),
+            Placement::NotAppended => rings::may_decline_to_append(thread.id, file, &request),
             Placement::Appended => Some(rings::is_ring_append(thread.id, file, &request)),
         };
         Box::pin(

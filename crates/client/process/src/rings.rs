@@ -7,11 +7,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use procfs::process::{MMapPath, Process};
-use shoal_proto::{FileId, HashMap};
+use shoal_proto::FileId;
 use shoal_vfs::RequestLimits;
 
-use crate::fields::Fields;
-use crate::io_calls::submitted;
+use crate::io_calls::{inodes, submitted_writes};
 use crate::syscall;
 
 /// `write`, `writev`, `pwrite64` and `pwritev` of a 32-bit program. In a 64-bit one, none of these numbers writes.
@@ -37,8 +36,10 @@ pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> bool {
         Some((libc::SYS_io_uring_enter, _)) => ring_writes(thread, file).is_some_and(|writes| {
             writes.iter().any(|it| it.explains(request)) && !writes.iter().any(|it| it.is_append)
         }),
-        Some((libc::SYS_io_submit, arguments)) => submitted(MOST_ENTRIES, thread, arguments)
-            .is_some_and(|batch| batch.iter().all(|it| !is_append(it.arguments[5] as i32))),
+        Some((libc::SYS_io_submit, arguments)) => {
+            submitted_writes(MOST_ENTRIES, thread, file, arguments)
+                .is_some_and(|batch| batch.iter().all(|(_, flags)| !is_append(*flags as i32)))
+        }
         call => call.is_some_and(|(number, _)| NARROW_WRITES.contains(&number)),
     }
 }
@@ -50,6 +51,18 @@ pub fn is_ring_append(thread: u32, file: FileId, request: &Range<u64>) -> bool {
     })
 }
 
+/// Whether `request` could be part of a write with `RWF_NOAPPEND`, in `thread`'s batch or its process's rings.
+pub fn may_decline_to_append(thread: u32, file: FileId, request: &Range<u64>) -> Option<bool> {
+    Some(match syscall::awaited(thread) {
+        Some((libc::SYS_io_submit, arguments)) => {
+            submitted_writes(MOST_ENTRIES, thread, file, arguments)?
+                .iter()
+                .any(|(bytes, flags)| declines(*flags as i32) && bytes.start == request.start)
+        }
+        _ => ring_writes(thread, file)?.iter().any(|it| it.declines && it.explains(request)),
+    })
+}
+
 /// A write in a submission queue. It stays there until the program needs its entry again.
 struct RingWrite {
     /// `None` for a registered file.
@@ -58,6 +71,7 @@ struct RingWrite {
     /// `None` for a vector, since the program may have freed its list.
     len: Option<u64>,
     is_append: bool,
+    declines: bool,
 }
 
 impl RingWrite {
@@ -74,6 +88,7 @@ impl RingWrite {
             offset: u64::from_ne_bytes(*entry[8..].first_chunk()?),
             len,
             is_append: is_append(word(28)? as i32),
+            declines: declines(word(28)? as i32),
         })
     }
 
@@ -98,12 +113,14 @@ fn is_append(flags: i32) -> bool {
     flags & libc::RWF_APPEND != 0
 }
 
+fn declines(flags: i32) -> bool {
+    flags & libc::RWF_NOAPPEND != 0
+}
+
 /// The writes in the rings of `thread`'s process, but for those through a descriptor that is not of `file`.
 fn ring_writes(thread: u32, file: FileId) -> Option<Vec<RingWrite>> {
-    let (entries, mut inodes) = (ring_entries(thread)?, HashMap::default());
-    let inode_of = |descriptor: &u32| Fields::of_descriptor(thread, *descriptor)?.number("ino");
-    let mut is_ours =
-        |descriptor| *inodes.entry(descriptor).or_insert_with_key(inode_of) == Some(file.0);
+    let (entries, mut inode_of) = (ring_entries(thread)?, inodes(thread));
+    let mut is_ours = |descriptor| inode_of(descriptor) == Some(file);
     let writes = entries.as_chunks().0.iter().filter_map(RingWrite::parse);
     Some(writes.filter(|it| it.descriptor.is_none_or(&mut is_ours)).collect())
 }

@@ -112,8 +112,9 @@ impl Vfs {
         let sb = Arc::new(Superblock::new(client, kernel, processes, options));
         let (fence, moves) = (Arc::new(Fence::new(sb.clone())), Arc::new(Moves::new(sb.clone())));
         let watches = Arc::new(Watches::new(sb.clone(), moves.clone()));
-        let files = Arc::new(Files::new(sb.clone(), fence.clone(), watches.clone()));
         let writes = Arc::new(Writes::new(sb.clone(), fence.clone()));
+        let files =
+            Arc::new(Files::new(sb.clone(), fence.clone(), watches.clone(), writes.clone()));
         Self {
             names: Names::new(sb.clone(), fence.clone(), watches.clone()),
             attributes: Attributes::new(sb.clone(), fence.clone(), moves.clone(), watches.clone()),

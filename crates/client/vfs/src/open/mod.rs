@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use shoal_client::{Charge, Client, File, Loan, MappingHold, RunHold, Withdrawal};
 use shoal_proto::{Errno, FileId, HashMap, Rights, SessionId};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedMutexGuard};
 
 use self::opens::Opens;
 use self::size::Resizer;
@@ -42,6 +42,8 @@ pub struct OpenInode {
     cached: Arc<CachedCell>,
     /// The kernel wants the same one for every open of an inode, also for one that cannot be mapped.
     twin: OnceCell<Arc<Twin>>,
+    /// See [`Self::await_turn_at_twin`].
+    outsiders_turn: Arc<tokio::sync::Mutex<()>>,
     resizer: Resizer,
     /// Held for a drop of the inode's own stale pages.
     dropping: tokio::sync::Mutex<()>,
@@ -74,6 +76,7 @@ pub struct Opening {
     pub charge: Charge,
     /// For the open of an `execve`, which the kernel keeps until the program and its forks have exited.
     pub run: Option<RunHold>,
+    pub turn: Option<OwnedMutexGuard<()>>,
 }
 
 /// One handle, from its open to its last release.
@@ -94,6 +97,8 @@ pub struct OpenFile {
 
 struct State {
     stage: Stage,
+    /// Held while it awaits its twin.
+    turn: Option<OwnedMutexGuard<()>>,
     run: Option<RunHold>,
     /// The process that last locked through it, or zero.
     locker: u32,
@@ -149,6 +154,7 @@ impl OpenInode {
             file,
             cached,
             twin,
+            outsiders_turn: Arc::default(),
             resizer,
             dropping,
             has_own_pages,
@@ -239,12 +245,20 @@ impl OpenInode {
         *self.has_had_mappable.lock() && self.twin().is_some_and(|it| it.first_fetch().is_some())
     }
 
+    /// Threads outside the daemon's namespace of process ids have no number, so only one of them at a time may be
+    /// between the reply to its open and its open of the twin.
+    pub async fn await_turn_at_twin(&self, thread: u32) -> Option<OwnedMutexGuard<()>> {
+        self.twin().filter(|_| thread == 0)?;
+        Some(self.outsiders_turn.clone().lock_owned().await)
+    }
+
     /// The handle of the open in whose midst `thread` opens the twin. `None` for an open of the daemon's own.
     pub fn open_twin(&self, thread: u32, flags: i32) -> Option<Handle> {
         let wanted = (thread, flags & libc::O_ACCMODE, Stage::AwaitsTwin);
         let open =
             self.opens.newest(|it| (it.opener, it.access, it.state.lock().stage) == wanted)?;
-        open.state.lock().stage = Stage::Both;
+        let mut state = open.state.lock();
+        (state.stage, state.turn) = (Stage::Both, None);
         Some(open.handle)
     }
 
@@ -284,7 +298,7 @@ impl MappedFiles for OpenInode {
 
 impl OpenFile {
     pub fn new(handle: Handle, inode: Arc<OpenInode>, opening: Opening) -> Arc<Self> {
-        let Opening { file, thread, flags, is_fenced, charge, run } = opening;
+        let Opening { file, thread, flags, is_fenced, charge, run, turn } = opening;
         let (stage, judged_in) = (Stage::AwaitsTwin, file.session());
         let is_mappable = open_flags(flags).rights.contains(Rights::READ | Rights::WRITE);
         let (locker, lock_owners, has_told) = Default::default();
@@ -295,7 +309,8 @@ impl OpenFile {
             opener: thread,
             access: flags & libc::O_ACCMODE,
             mappable_since: is_mappable.then_some(judged_in),
-            state: State { stage, run, locker, lock_owners, has_told, is_fenced, judged_in }.into(),
+            state: State { stage, turn, run, locker, lock_owners, has_told, is_fenced, judged_in }
+                .into(),
             appends: Mutex::default(),
             _charge: charge,
         });
@@ -362,6 +377,7 @@ impl OpenFile {
     pub fn release(&self, half: Half) -> bool {
         let (stage, _run) = {
             let mut state = self.state.lock();
+            state.turn = None;
             // The twin's file outlives the program's, so either release shows that a program has ended.
             (std::mem::replace(&mut state.stage, Stage::Released(half)), state.run.take())
         };

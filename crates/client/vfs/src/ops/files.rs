@@ -14,6 +14,7 @@ use shoal_proto::{Caller, Errno, FileId, Kind, Rights};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::locks;
+use super::writes::Writes;
 use crate::fence::Fence;
 use crate::open::{Half, OpenFile, Opening};
 use crate::ports::Activity;
@@ -36,13 +37,19 @@ pub struct Files {
     sb: Arc<Superblock>,
     fence: Arc<Fence>,
     watches: Arc<Watches>,
+    writes: Arc<Writes>,
     /// The files that have lost writes of which no `close` has told.
     unsaved: Mutex<BTreeSet<FileId>>,
 }
 
 impl Files {
-    pub(crate) fn new(sb: Arc<Superblock>, fence: Arc<Fence>, watches: Arc<Watches>) -> Self {
-        Self { sb, fence, watches, unsaved: Mutex::default() }
+    pub(crate) fn new(
+        sb: Arc<Superblock>,
+        fence: Arc<Fence>,
+        watches: Arc<Watches>,
+        writes: Arc<Writes>,
+    ) -> Self {
+        Self { sb, fence, watches, writes, unsaved: Mutex::default() }
     }
 
     pub async fn open(&self, thread: Thread, ino: Ino, flags: i32) -> Result<OpenReply, Errno> {
@@ -173,6 +180,7 @@ impl Files {
     /// As `fsync`. It also brings other clients' writes.
     pub async fn sync(&self, thread: u32, handle: Handle) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
+        self.writes.note_inode_lock(open.file().id());
         open.inode().write_back().await?;
         open.sync(thread).await
     }
@@ -298,7 +306,8 @@ impl Files {
         }
         let is_fenced = is_mappable && self.fence.is_fenced(thread).await;
         let twin = inode.twin().map(|it| it.id());
-        let opening = Opening { file, thread, flags, is_fenced, charge, run };
+        let turn = inode.await_turn_at_twin(thread).await;
+        let opening = Opening { file, thread, flags, is_fenced, charge, run, turn };
         let handle = sb.files.insert(|handle| OpenFile::new(handle, inode, opening));
         self.watches.note_use();
         Ok(OpenReply { handle, is_direct: flags & libc::O_DIRECT != 0 || !sb.is_cached(), twin })

@@ -108,6 +108,7 @@ pub trait Processes: Send + Sync {
     fn write_call(
         &self,
         _: Thread,
+        _: FileId,
         _first: Range<u64>,
         _flags: i32,
     ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
@@ -264,6 +265,8 @@ pub enum Placement {
     Positioned,
     /// By `RWF_APPEND`.
     Appended,
+    /// By `RWF_NOAPPEND`.
+    NotAppended,
 }
 
 /// A system call that takes a path. Its program may say anything here.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use shoal_client::LongWrite;
 use shoal_proto::{FileId, HashMap};
@@ -20,10 +21,40 @@ use crate::types::Handle;
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
 /// The same once somebody waits for an unseen write. It doubles with each look.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
+/// How long an [`OutsideAppender`] may take from one request to the next.
+const MOST_OUTSIDE_PAUSE: Duration = Duration::from_secs(3);
 
-/// By thread.
 #[derive(Default)]
-pub struct Calls(Mutex<HashMap<u32, Call>>);
+pub struct Calls(Mutex<HashMap<Maker, Call>>);
+
+/// Who is in a call.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Maker {
+    Thread(u32),
+    /// Threads outside the daemon's namespace of process ids have no number. But an append has its inode locked
+    /// alone, so its file names it.
+    Outsider(FileId),
+}
+
+/// A thread that cannot be looked at. A barrier finds its append's end, unless the one who waits has the inode
+/// locked. Only then does the time decide.
+#[derive(Default)]
+pub struct OutsideAppender(Mutex<Option<(u64, Instant)>>);
+
+impl Writer for OutsideAppender {
+    fn has_left(&self, offset: u64) -> BoxFuture<'_, bool> {
+        let mut progress = self.0.lock();
+        progress.take_if(|it| it.0 != offset);
+        let (_, since) = progress.get_or_insert((offset, Instant::now()));
+        Box::pin(std::future::ready(since.elapsed() > MOST_OUTSIDE_PAUSE))
+    }
+}
+
+impl Maker {
+    pub fn new(thread: u32, file: FileId) -> Self {
+        if thread == 0 { Self::Outsider(file) } else { Self::Thread(thread) }
+    }
+}
 
 /// What each further request of a call has.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +99,7 @@ impl Calls {
     /// A call whose `first` request has come through `open`.
     pub fn begin(
         self: &Arc<Self>,
-        (thread, writer): (u32, Arc<dyn Writer>),
+        (maker, writer): (Maker, Arc<dyn Writer>),
         open: &OpenFile,
         first: Sequel,
         sight: Sight,
@@ -86,10 +117,10 @@ impl Calls {
             loop {
                 let is_newly_awaited = timeout(pause, &mut awaited).await.is_ok();
                 pause = if is_newly_awaited { FIRST_PAUSE } else { WATCH_PERIOD.min(2 * pause) };
-                if let Some(next) = calls.next_of(thread)
+                if let Some(next) = calls.next_of(maker)
                     && writer.has_left(next.offset).await
                 {
-                    calls.end_before(thread, next);
+                    calls.end_before(maker, next);
                 }
                 if is_newly_awaited {
                     inode.send_write_barrier().await;
@@ -105,28 +136,33 @@ impl Calls {
         }
     }
 
-    pub fn suspend(&self, thread: u32, call: Call) {
-        self.0.lock().insert(thread, call);
+    pub fn suspend(&self, maker: Maker, call: Call) {
+        self.0.lock().insert(maker, call);
     }
 
     /// The call that a request goes on with. Any other call of its thread has ended.
-    pub fn resume(&self, thread: u32, request: Sequel) -> Option<Call> {
-        self.0.lock().remove(&thread).filter(|call| call.next == request)
+    pub fn resume(&self, maker: Maker, request: Sequel) -> Option<Call> {
+        self.0.lock().remove(&maker).filter(|call| call.next == request)
+    }
+
+    /// For any other call that has got the inode's lock.
+    pub fn end_outsiders(&self, file: FileId) {
+        self.0.lock().remove(&Maker::Outsider(file));
     }
 
     pub fn end_all_in(&self, file: FileId) {
         self.0.lock().retain(|_, call| call.file != file);
     }
 
-    fn next_of(&self, thread: u32) -> Option<Sequel> {
-        self.0.lock().get(&thread).map(|call| call.next)
+    fn next_of(&self, maker: Maker) -> Option<Sequel> {
+        self.0.lock().get(&maker).map(|call| call.next)
     }
 
     /// Ends a call, unless it has come further meanwhile.
-    fn end_before(&self, thread: u32, next: Sequel) {
+    fn end_before(&self, maker: Maker, next: Sequel) {
         let mut calls = self.0.lock();
-        if calls.get(&thread).is_some_and(|call| call.next == next) {
-            calls.remove(&thread);
+        if calls.get(&maker).is_some_and(|call| call.next == next) {
+            calls.remove(&maker);
         }
     }
 }

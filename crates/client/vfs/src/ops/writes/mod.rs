@@ -17,11 +17,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_client::WriteCall;
-use shoal_proto::{Caller, Errno};
+use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::{Instant, timeout};
 
 use self::author::author;
-use self::calls::{Call, Calls, Sequel};
+use self::calls::{Call, Calls, Maker, Sequel};
 use self::piece::Piece;
 use crate::cached::PrivilegeChecks;
 use crate::fence::Fence;
@@ -71,10 +71,13 @@ impl Writes {
 
     pub fn begin(&self, request: WriteRequest) -> PendingWrite {
         let WriteRequest { thread, handle, offset, flags, .. } = request;
-        PendingWrite {
-            request,
-            earlier: self.calls.resume(thread.id, Sequel { handle, offset, flags }),
-        }
+        let earlier = self.sb.files.get(handle).ok().and_then(|open| {
+            let (file, sequel) = (open.file().id(), Sequel { handle, offset, flags });
+            let earlier = self.calls.resume(Maker::new(thread.id, file), sequel);
+            self.note_inode_lock(file);
+            earlier
+        });
+        PendingWrite { request, earlier }
     }
 
     /// The `bytes` may have to wait for memory.
@@ -113,6 +116,7 @@ impl Writes {
         mode: i32,
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
+        self.note_inode_lock(open.file().id());
         self.sb.inodes().note_privileges(open.file().id().into(), PrivilegeChecks::on_allocation);
         // This request does not say whether its caller may keep the setuid and setgid bits.
         let is_privileged =
@@ -125,6 +129,11 @@ impl Writes {
     /// The kernel has asked whether the file has capabilities, which a coming change would remove.
     pub fn note_privilege_check(&self, ino: Ino) {
         self.sb.inodes().note_privileges(ino, PrivilegeChecks::on_check);
+    }
+
+    /// A call has got the inode's lock, which shows the end of an append that nothing else may show.
+    pub fn note_inode_lock(&self, file: FileId) {
+        self.calls.end_outsiders(file);
     }
 
     /// The kernel has the inode locked alone. A call has it locked from its first request to its last, so no write

@@ -7,7 +7,7 @@ use shoal_client::{LongWrite, Manner, WriteCall};
 use shoal_proto::Errno;
 
 use super::append::UnseenWrite;
-use super::calls::{Call, Calls, Sequel, Sight};
+use super::calls::{Call, Calls, Maker, OutsideAppender, Sequel, Sight};
 use crate::open::OpenFile;
 use crate::ports::{SeenWrite, Writer};
 use crate::request_limits::RequestLimits;
@@ -41,7 +41,11 @@ impl Piece<'_> {
         let unfinished = match earlier {
             Some(call) => Box::pin(self.go_on(call)).await?,
             None if self.write_alone().await? => None,
-            None => match self.sb.processes.write_call(self.thread, self.range(), self.flags).await
+            None => match self
+                .sb
+                .processes
+                .write_call(self.thread, self.open.file().id(), self.range(), self.flags)
+                .await
             {
                 Some((call, writer)) => Box::pin(self.begin_seen(call, writer)).await?,
                 None => Box::pin(self.begin_unseen()).await?,
@@ -54,7 +58,7 @@ impl Piece<'_> {
         if self.flags & libc::O_DSYNC != 0 {
             self.open.file().save_for(&self.call, Manner::PieceOf(&call.whole)).await?;
         }
-        self.calls.suspend(self.thread.id, call);
+        self.calls.suspend(self.maker(), call);
         Ok(())
     }
 
@@ -78,9 +82,8 @@ impl Piece<'_> {
     /// Whether the request goes to the same bytes whatever its call's flags are. The kernel gives an append
     /// the offset at which it takes the file to end, and the daemon cannot know which that was.
     fn is_well_placed(&self) -> bool {
-        let cannot_append = || {
-            self.flags & libc::O_APPEND == 0 && self.sb.processes.writes_one_buffer(self.thread.id)
-        };
+        let cannot_append =
+            || !self.appends() && self.sb.processes.writes_one_buffer(self.thread.id);
         self.open.file().own_end().is_some_and(|end| end == self.offset || cannot_append())
     }
 
@@ -103,10 +106,13 @@ impl Piece<'_> {
 
     async fn begin_unseen(&self) -> Result<Option<Call>, Errno> {
         let (file, len) = (self.open.file(), self.bytes.len() as u64);
-        let may_be_append = self.flags & libc::O_APPEND == 0 && self.unseen().may_be_append().await;
+        if self.appends() {
+            self.unseen().check_not_declined().await?;
+        }
+        let may_be_append = !self.appends() && self.unseen().may_be_append().await;
         let mut unfinished = None;
         if self.may_go_on_unseen()
-            && let Some(writer) = self.sb.processes.find_writer(self.thread).await
+            && let Some(writer) = self.find_writer().await
         {
             let whole = file.begin_open_ended_write(self.place(self.flags), len).await?;
             let sight = Sight::Unseen {
@@ -126,6 +132,13 @@ impl Piece<'_> {
             self.open.inode().show_size(file.size()).await?;
         }
         Ok(unfinished)
+    }
+
+    async fn find_writer(&self) -> Option<Arc<dyn Writer>> {
+        match self.thread.id {
+            0 if self.appends() => Some(Arc::new(OutsideAppender::default())),
+            _ => self.sb.processes.find_writer(self.thread).await,
+        }
     }
 
     async fn go_on(&self, mut call: Call) -> Result<Option<Call>, Errno> {
@@ -158,7 +171,7 @@ impl Piece<'_> {
 
     fn begin(&self, writer: Arc<dyn Writer>, sight: Sight, whole: LongWrite) -> Call {
         let first = Sequel { handle: self.open.handle(), offset: self.offset, flags: self.flags };
-        self.calls.begin((self.thread.id, writer), self.open, first, sight, whole)
+        self.calls.begin((self.maker(), writer), self.open, first, sight, whole)
     }
 
     async fn write(&self, manner: Manner<'_>, flags: i32) -> Result<(), Errno> {
@@ -167,6 +180,14 @@ impl Piece<'_> {
 
     fn unseen(&self) -> UnseenWrite<'_> {
         UnseenWrite { sb: self.sb, open: self.open, thread: self.thread, range: self.range() }
+    }
+
+    fn maker(&self) -> Maker {
+        Maker::new(self.thread.id, self.open.file().id())
+    }
+
+    fn appends(&self) -> bool {
+        self.flags & libc::O_APPEND != 0
     }
 
     /// `None` for an append.

@@ -1,5 +1,6 @@
 //! A write is one step, though the kernel cuts its call into requests and leaves its flags out.
 
+mod batches;
 mod unseen;
 
 use std::fs::{self, File};
@@ -156,26 +157,6 @@ fn a_sole_writers_vector_of_more_pieces_than_fit_in_a_request_is_not_torn() {
         }
     });
     assert_eq!(torn, 0);
-}
-
-#[test]
-fn an_asynchronous_append_by_flag_overwrites_nothing() {
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "log");
-    let (file, mut context) = (open(&here), 0u64);
-    fs::write(there, "a").unwrap();
-    // SAFETY: all zeros are a valid request. It lasts until its context has ended.
-    unsafe {
-        let mut write = std::mem::zeroed::<libc::iocb>();
-        // `IOCB_CMD_PWRITE`.
-        (write.aio_lio_opcode, write.aio_fildes) = (1, file.as_raw_fd() as u32);
-        (write.aio_buf, write.aio_nbytes) = (c"b".as_ptr() as u64, 1);
-        write.aio_rw_flags = libc::RWF_APPEND;
-        assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
-        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut write].as_ptr()), 1);
-        assert_eq!(libc::syscall(libc::SYS_io_destroy, context), 0);
-    }
-    assert_eq!(fs::read_to_string(here).unwrap(), "ab");
 }
 
 /// A ring of one entry, unless the kernel allows none.

@@ -82,3 +82,26 @@ fn a_listing_that_an_outsider_opens_again_and_resumes_shows_each_lasting_name_on
     let _daemon = remount_from_a_container(&cluster);
     super::listings::resume_beside_changes(&cluster);
 }
+
+#[test]
+fn a_close_outside_the_daemons_container_ends_its_lock_though_others_have_opened_the_file_at_once()
+{
+    const OPENERS: usize = 8;
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount_from_a_container(&cluster);
+    let (path, start) = (cluster.mount(0).join("lock"), std::sync::Barrier::new(OPENERS));
+    fs::write(&path, "").unwrap();
+    let open_at_once = || {
+        start.wait();
+        File::open(&path).unwrap()
+    };
+    for _ in 0..30 {
+        let files = std::thread::scope(|threads| {
+            [(); OPENERS].map(|()| threads.spawn(open_at_once)).map(|it| it.join().unwrap())
+        });
+        for file in files {
+            let patience = std::time::Duration::from_secs(60);
+            shoal_testkit::eventually("the closed lock ends", patience, || file.try_lock().is_ok());
+        }
+    }
+}

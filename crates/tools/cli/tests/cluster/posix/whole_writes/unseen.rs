@@ -232,6 +232,57 @@ fn an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end()
     assert_eq!([100, 1].map(|len| size_after_append(&cluster, &ring, len)), [101, 2]);
 }
 
+/// Returns the result of a write at the start of a log of "abc" under `O_APPEND`, and the log after a further "d".
+fn decline_to_append(cluster: &TestCluster, ring: &Ring) -> (i32, String) {
+    let path = cluster.mount(0).join("log");
+    fs::write(&path, "abc").unwrap();
+    let log = File::options().append(true).open(&path).unwrap();
+    let result = ring.write(libc::RWF_NOAPPEND, &log, b"x", 0);
+    write(ring, &log, b"d", 0);
+    (result, fs::read_to_string(path).unwrap())
+}
+
+#[test]
+fn a_write_through_io_uring_that_declines_to_append_is_not_appended() {
+    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
+    assert_eq!(decline_to_append(&cluster!(mounts: 1), &ring), (-libc::EOPNOTSUPP, "abcd".into()));
+}
+
+#[test]
+fn a_write_from_outside_the_daemons_container_that_declines_to_append_is_not_appended() {
+    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount_from_a_container(&cluster);
+    known_bug::always("ring-noappend-appends", || match &*decline_to_append(&cluster, &ring).1 {
+        "abcd" | "xbcd" => Ok(()),
+        log => Err(format!("the log has {log:?}")),
+    });
+}
+
+#[test]
+fn large_appends_from_outside_the_daemons_container_are_not_torn() {
+    const BYTES: usize = 3 * MIB;
+    const RECORDS: usize = 24;
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    let paths = on_both(&cluster, "log");
+    File::create(&paths[0]).unwrap();
+    race(|side, letter, barrier| {
+        let logs = [(); 2].map(|()| File::options().append(true).open(&paths[side]).unwrap());
+        // It begins at a page, so no short request tells where a call ends.
+        let mut record = memmap2::MmapMut::map_anon(BYTES).unwrap();
+        record.fill(letter);
+        for _ in 0..RECORDS / logs.len() {
+            barrier.wait();
+            logs.iter().for_each(|log| assert_eq!(rustix::io::write(log, &record), Ok(BYTES)));
+            logs[0].sync_all().unwrap();
+        }
+    });
+    let log = fs::read(&paths[1]).unwrap();
+    let count = |letter| log.chunks(BYTES).filter(|it| *it == vec![letter; BYTES]).count();
+    assert_eq!(b"ab".map(count), [RECORDS; 2]);
+}
+
 #[test]
 fn an_append_by_flag_from_outside_the_daemons_container_lands_in_no_hole() {
     let Some(ring) = Ring::new() else { return };

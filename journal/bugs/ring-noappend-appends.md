@@ -1,0 +1,21 @@
+# An unseen write with `RWF_NOAPPEND` was appended
+
+Rank 2. Breaks P33. Refused where the daemon can read the ring or the batch, and given up elsewhere. Found by an independent tester of the clients (a model).
+
+**How it showed.** A program rewrote a log's header through io_uring, on a descriptor with `O_APPEND`. The write succeeded, and its bytes were at the log's end.
+
+**Cause.** `fuse_write_flags` sends only the descriptor's flags, and the daemon went by those.
+
+| cure | outcome |
+|---|---|
+| Write at the offset that the ring names | Not built. The entry may be an old one, and an append would then overwrite data. |
+| Refuse each append whose offset is not the kernel's size | Not built. A `stat` can change that size while an append is on its way, as `an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_beside_a_stat` shows. A shared log's plain appends would fail. |
+| **Refuse it if the ring or the batch shows the flag too** | Chosen. |
+
+**Fix.** Such a write gives `EOPNOTSUPP` and changes nothing, as on every file system before Linux 6.9. `pwritev2` takes the flag as before.
+
+**Tests.** `a_write_through_io_uring_that_declines_to_append_is_not_appended` and `a_write_that_declines_to_append_is_not_appended_beside_another_of_its_batch` failed without the fix.
+
+**Left.** The write is still appended for a caller outside the daemon's container, which has an expected failure. By reading, so it is for a ring that the daemon cannot read or whose entry is reused, and at an offset that equals the kernel's outdated size.
+
+**Cost.** An unseen append to a file that others change takes a look at its program's rings.
