@@ -110,6 +110,7 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | open | none |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
@@ -204,6 +205,7 @@ A crash, a hang, or a stall beyond a promise.
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
+| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | open | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
