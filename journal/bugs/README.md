@@ -211,9 +211,9 @@ A crash, a hang, or a stall beyond a promise.
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
-| [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | none |
+| [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | yes |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
-| [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | none |
+| [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
@@ -294,10 +294,11 @@ A wrong error, or another broken promise.
 | [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
 | [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
 | [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
-| [marks-false-alarm](marks-false-alarm.md) | list | **given up** | none |
+| [marks-false-alarm](marks-false-alarm.md) | list | **given up** | yes |
 | [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
-| [no-freeing-without-managers](two-old-disks.md) | list | **not reached** | none |
+| [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
+| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | **not reached** | yes |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |

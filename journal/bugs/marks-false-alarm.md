@@ -8,4 +8,4 @@ Rank 4. Breaks P138. Given up.
 
 **Why it stays.** A host that is given a truly old disk of an unknown lineage sees just the same. To trust the one is to trust the other, which would bring back [a silent loss](two-old-disks.md). The vouch keeps the best log that any member has.
 
-**Test.** None.
+**Test.** `the_latest_disk_is_trusted_after_an_old_one_has_run_with_no_mark` is expected to fail.

@@ -12,4 +12,4 @@ Rank 3. Breaks P7. Fixed for reads. From the list of known bugs.
 
 **Cost.** Another program that touches those pages within the 10 s also waits only 3 s.
 
-**Left.** The row's other half was not reached. A session learns of an outage only by an attempt of its own, so a write in a crowd can pass its 120 s by two turns of its relay's line.
+**Left.** The row's other half was not reached. A session learns of an outage only by an attempt of its own, so a write in a crowd can pass its 120 s by two turns of its relay's line. `a_close_that_stands_in_a_long_line_of_other_nodes_gives_up_in_time` is expected to fail: with turns of 105 s, the close takes 315 s.

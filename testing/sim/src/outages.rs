@@ -6,6 +6,8 @@ use shoal_proto::Caller;
 use shoal_proto::manager::{Status, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
+use shoal_proto::object::Depth;
+use shoal_testkit::known_bug;
 
 use crate::cluster::Cluster;
 use crate::perform::DIRECT_READ;
@@ -394,4 +396,54 @@ fn calls_that_can_get_no_new_session_give_up_together() {
         futures_util::future::join_all((1..=5).map(stat)).await
     });
     assert!(cluster.world.run_until(130_000, || failed.try_recv() == Ok(vec![true; 5])));
+}
+
+fn stored_bytes(cluster: &Cluster) -> u64 {
+    cluster.servers.values().map(|server| server.drive.fragment_bytes()).sum()
+}
+
+#[test]
+fn deleting_makes_room_while_the_managers_are_away() {
+    let cluster = &mut Cluster::boot(0);
+    await_health(cluster, 60_000);
+    as_new_client(cluster, async |client| {
+        save(client, 1).await;
+        client.close().await
+    });
+    let (user, managers) = (User::on(cluster, 1), cluster.hosts_of(Some(Role::Manager)));
+    let without_it = stored_bytes(cluster) - contents(1).len() as u64;
+    managers.iter().for_each(|&host| cluster.kill(host));
+    user.run(cluster, async |client| client.paths(&Caller::root()).unlink("/1").await.unwrap());
+    cluster.world.run_for(120_000);
+    let is_freed = stored_bytes(cluster) < without_it;
+    known_bug::always("no-freeing-without-managers", || {
+        is_freed.then_some(()).ok_or("the file's objects are still stored".into())
+    });
+    managers.iter().for_each(|&host| cluster.start(host));
+    cluster.world.run_for(120_000);
+    assert!(stored_bytes(cluster) < without_it);
+}
+
+#[test]
+fn one_full_disk_holds_up_no_second_parity_in_a_pool_that_has_grown() {
+    let cluster = &mut Cluster::boot_in(0, &["A", "B", "C"].map(String::from));
+    await_health(cluster, 60_000);
+    as_new_client(cluster, async |client| save(client, 1).await);
+    let full = cluster.hosts_of(Some(Role::Object))[0];
+    cluster.servers[&full].drive.set_fragment_room(1);
+    (0..6).for_each(|_| cluster.add_server(Role::Object));
+    cluster.world.run_for(60_000);
+    let exposed = |cluster: &mut Cluster| {
+        as_new_client(cluster, async |client| {
+            let found = shoal_fsck::check(&client.session(), Depth::Index, &drop).await;
+            found.unwrap().objects.exposed_objects
+        })
+    };
+    known_bug::always("one-full-disk-stops-rewrites", || {
+        (exposed(cluster) == 0).then_some(()).ok_or("the file still has one parity".into())
+    });
+    crate::past::assert_status_says(cluster, "make room on the disks");
+    cluster.servers[&full].drive.set_fragment_room(1 << 30);
+    await_health(cluster, 60_000);
+    assert_eq!(exposed(cluster), 0);
 }

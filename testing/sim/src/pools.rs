@@ -575,3 +575,39 @@ fn a_pool_whose_servers_are_all_drained_or_lost_keeps_its_files_and_holds_up_no_
         assert!(problems.concat().contains("pool flash cannot be removed"), "{problems:?}");
     });
 }
+
+#[test]
+fn a_file_is_read_without_the_managers_though_no_server_has_its_writers_map() {
+    let cluster = &mut Cluster::boot_with(0, &[], Some(3));
+    cluster.world.run_for(15_000);
+    let [writer, reader] = users(cluster);
+    let [managers, metas, disks] =
+        [Role::Manager, Role::Meta, Role::Object].map(|role| cluster.hosts_of(Some(role)));
+    (0..3).for_each(|_| cluster.add_server_to(Role::Object, flash()));
+    let flash_hosts = &cluster.hosts_of(Some(Role::Object))[disks.len()..];
+    let informed = [&managers, &metas[..1], flash_hosts].concat();
+    let others = [&metas[1..], &disks, &[reader.host]].concat();
+    cluster.part(&informed, &others);
+    cluster.part(&[writer.host], &others);
+    cluster.world.run_for(20_000);
+    assert!(writer.run(cluster, async |client| client.pools().contains(&flash())));
+    managers.iter().chain(&metas[..1]).for_each(|&host| cluster.kill(host));
+    cluster.reunite(&[writer.host], &others);
+    cluster.world.run_for(5000);
+    writer.run(cluster, async |client| {
+        write(client, 0, all_in(flash())).await.close().await.unwrap();
+    });
+    crate::slips::restart(cluster, flash_hosts);
+    cluster.reunite(&informed, &others);
+
+    let mut outcome = reader.begin(async |client| read(client, 0, DIRECT_READ).await);
+    cluster.world.run_for(130_000);
+    let outcome = outcome.try_recv().unwrap().map(|bytes| assert!(bytes == contents(0)));
+    shoal_testkit::known_bug::always("reads-wait-for-lost-map", || {
+        outcome.map_err(|errno| errno.to_string())
+    });
+    managers.iter().for_each(|&host| cluster.start(host));
+    cluster.world.run_for(20_000);
+    let bytes = reader.run(cluster, async |client| read(client, 0, DIRECT_READ).await);
+    assert!(bytes == Ok(contents(0)));
+}

@@ -148,3 +148,18 @@ fn a_real_directory_is_a_copy_only_beside_a_sound_mark_that_was_not_copied_with_
         assert_eq!(start_in(&root.path().join("all"), &mut progress), verdict, "{change}");
     }
 }
+
+#[test]
+fn the_latest_disk_is_trusted_after_an_old_one_has_run_with_no_mark() {
+    let (host, mut latest) = settled();
+    let mut snapshot = latest;
+    latest.start(&host);
+    let blank = MemoryMark::default();
+    snapshot.start(&blank).note_caught_up();
+    shoal_testkit::known_bug::always("marks-false-alarm", || {
+        match latest.start(&blank).verdict() {
+            Verdict::Old => Err("it is taken for an old disk".into()),
+            _ => Ok(()),
+        }
+    });
+}

@@ -222,6 +222,18 @@ async fn closes_that_stand_in_line_while_no_server_answers_give_up_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_close_that_stands_in_a_long_line_of_other_nodes_gives_up_in_time() {
+    let mut servers = Servers::start(3);
+    servers.line = 7 * MINUTE / 4;
+    (0..3).for_each(|server| servers.kill(server));
+    let (results, took) = close_together(&servers, 1).await;
+    assert_eq!(results, [Err(Errno::Io)]);
+    shoal_testkit::known_bug::always("outage-limits-overrun", || {
+        (took < 3 * MINUTE).then_some(()).ok_or(format!("it took {took:?}"))
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_of_many_objects_and_its_close_give_up_within_one_limit() {
     let servers = Servers::start(3);
     (0..3).for_each(|server| servers.kill(server));
