@@ -157,7 +157,7 @@ A wrong answer.
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
 | [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
 | [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
-| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left |  |
+| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left | yes |
 | [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
 | [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
 | [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
@@ -196,11 +196,11 @@ A crash, a hang, or a stall beyond a promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
-| [change-waits-unkillably](late-rename.md) | list | **not reached** | none |
+| [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
 | [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
-| [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | none |
+| [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
@@ -218,10 +218,12 @@ A crash, a hang, or a stall beyond a promise.
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
+| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
+| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
 | [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
-| [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | none |
+| [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | yes |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
 | [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |

@@ -25,6 +25,7 @@ The graph holds 65,536 waits, and 1,024 of one session, and a search visits 1,02
 
 **Test.** `one_of_two_that_wait_for_each_others_range_is_told_of_the_deadlock`, `one_of_a_long_ring_is_told_of_the_deadlock_whichever_server_dies`,
 `two_that_wait_for_each_other_by_turns_are_in_no_deadlock`, `open_files_that_wait_for_each_other_are_in_no_deadlock`, and those of `deadlocks.rs`.
+`a_cycle_is_found_though_a_members_session_has_many_other_waits` is an expected failure for the bound of a session.
 
 **Cost.** No request for a lock that is free, a wait under 250 ms, or a waiter that holds no lock. Any other wait makes two more queries a second, and twenty while it seems to be in a cycle. Nothing is logged.
 Of two processes on two mounts one was told after 1.1 s, in each of five runs on a busy machine. ext4 tells at once.

@@ -8,7 +8,8 @@ Rank 2. Breaks P45, P46. Fixed.
 
 **Fix.** It remembers the earlier daemons of its config that still run, and looks at their `flock` before each change. Mappings count like descriptors.
 
-**Left.** By reading: an old daemon that is evicted, but not killed, fences its holders only on its own mount. So kill it.
+**Left.** An old daemon that is evicted, but not killed, fences its holders only on its own mount. So kill it. `a_holder_is_fenced_whose_replaced_daemon_is_evicted_and_not_killed` is an expected failure.
+A hung daemon cannot tell the new one of its eviction, and the new one would learn of it from a map only after the lock's next holder. A cure would have each change name the old session to its shard, and was not built.
 
 **Test.** `a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount` and `a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon` failed without the fix.
 

@@ -23,6 +23,7 @@ That costs each netCDF-4 file one request, which waits for a sync. The test is `
 **Not built.** A request for each return at a close would end the third case. It would cost every netCDF-4 rank on a mount a fourth request.
 
 **Test.** `a_delegate_excludes_others_through_a_failover_and_in_silence_only_from_its_own_family`. `a_return_is_repeated_whichever_server_fails_as_it_is_sent`, which failed with the repeats taken out. The load of locks under faults passed 24 seeds.
+`a_closed_lock_is_free_though_its_return_was_lost_and_its_client_is_silent` is an expected failure for the third case.
 
 **Cost,** by counting. A program that uses both families on a file at once sets its locks at the shard. One that takes an `fcntl` lock on a new file pays a request for the delegation. An open file's idle delegation costs a request, where it cost a message.
 

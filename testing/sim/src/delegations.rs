@@ -248,6 +248,24 @@ fn a_return_that_was_lost_is_asked_for_before_anybody_needs_it() {
 }
 
 #[test]
+fn a_closed_lock_is_free_though_its_return_was_lost_and_its_client_is_silent() {
+    tell(|cluster, holder, rival| {
+        let (file, servers) = (hold(cluster, holder, FLOCK), cluster.hosts_of(Some(Role::Meta)));
+        servers.iter().for_each(|it| cluster.world.set_paused(*it, true));
+        holder.run(cluster, async move |_| drop(file));
+        cluster.world.run_for(2000);
+        cluster.world.set_paused(holder.host, true);
+        servers.iter().for_each(|it| cluster.kill(*it));
+        servers.iter().for_each(|it| cluster.start(*it));
+        shoal_testkit::known_bug::always("silent-delegate-holds-free-locks", || {
+            try_lock(cluster, rival, FLOCK)
+                .inspect_err(|it| assert_eq!(*it, Errno::WouldBlock))
+                .map_err(|it| it.to_string())
+        });
+    });
+}
+
+#[test]
 fn a_return_is_repeated_whichever_server_fails_as_it_is_sent() {
     for is_closed in [true, false] {
         tell(|cluster, holder, rival| {

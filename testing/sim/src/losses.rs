@@ -11,6 +11,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{Query, RenameMode, SetAttr};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::{Caller, Errno, FileId, Name, NodeId, ShardId};
+use shoal_testkit::known_bug;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -299,15 +300,44 @@ async fn is_renamed(client: &Client) -> bool {
 
 #[test]
 fn a_rename_that_an_eviction_has_failed_does_not_land_later() {
-    fail_a_rename_by_eviction(false);
+    fail_a_rename_by_eviction(false, |_, _| {});
 }
 
 #[test]
 fn a_rename_that_a_lost_lock_has_failed_does_not_land_later() {
-    fail_a_rename_by_eviction(true);
+    fail_a_rename_by_eviction(true, |_, _| {});
 }
 
-fn fail_a_rename_by_eviction(holds_lock: bool) {
+type Call = oneshot::Receiver<Result<(), Errno>>;
+
+fn gives_up(cluster: &mut Cluster, call: &mut Call) -> Result<(), String> {
+    cluster.world.run_for(300_000);
+    call.try_recv().map(drop).or(Err("it still waits after 300 s".into()))
+}
+
+#[test]
+fn a_change_gives_up_while_its_shard_has_no_leader() {
+    tell(|cluster, user, _| {
+        cluster
+            .hosts_of(Some(Role::Meta))
+            .into_iter()
+            .for_each(|it| cluster.world.set_paused(it, true));
+        let mut changed = user.begin(async |client: &Client| {
+            let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
+            client.set_attr(&Caller::root(), FileId::ROOT, set).await.map(drop)
+        });
+        known_bug::always("late-rename", || gives_up(cluster, &mut changed));
+    });
+}
+
+#[test]
+fn a_change_that_an_eviction_meets_gives_up_while_its_shard_has_no_leader() {
+    fail_a_rename_by_eviction(false, |cluster, renamed| {
+        known_bug::always("rename-lands-after-eviction", || gives_up(cluster, renamed));
+    });
+}
+
+fn fail_a_rename_by_eviction(holds_lock: bool, once_evicted: fn(&mut Cluster, &mut Call)) {
     tell(|cluster, victim, other| {
         let (_, down) = majority_of_another_shard(cluster, other);
         let (unflushed, path) = victim.run(cluster, async move |client| {
@@ -346,6 +376,7 @@ fn fail_a_rename_by_eviction(holds_lock: bool) {
         pause(cluster, victim, 40_000);
         cluster.world.run_for(5000);
         assert!(session.is_ended());
+        once_evicted(cluster, &mut renamed);
         let early = renamed.try_recv().is_ok() && !other.run(cluster, is_renamed);
 
         down.iter().for_each(|host| cluster.world.set_paused(*host, false));

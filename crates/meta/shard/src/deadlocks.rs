@@ -169,6 +169,19 @@ mod tests {
     }
 
     #[test]
+    fn a_cycle_is_found_though_a_members_session_has_many_other_waits() {
+        let mut graph = WaitGraph::default();
+        for owner in 1..=1024 {
+            let wait = LockWait { owner, id: 0, round: 0, holder: (SessionId(8), 0) };
+            graph.report(Time::default(), SessionId(1), wait);
+        }
+        let told = victims(&mut graph, &[(1, 2), (2, 1)]);
+        shoal_testkit::known_bug::always("deadlocks-go-unnoticed", || {
+            (told == [2]).then_some(()).ok_or(format!("{told:?} were told"))
+        });
+    }
+
+    #[test]
     fn one_session_cannot_fill_the_graph_and_silent_waits_are_forgotten() {
         let (mut graph, flooder) = (WaitGraph::default(), SessionId(9));
         let wait = |id| LockWait { owner: 0, id, round: 0, holder: (SessionId(8), 0) };

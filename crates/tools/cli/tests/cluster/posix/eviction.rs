@@ -235,6 +235,16 @@ fn sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock() {
 
 #[test]
 fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
+    lose_stores_after(|_| {});
+}
+
+/// A `read` has the daemon take the stores from the kernel's page, and commits nothing.
+#[test]
+fn stores_that_the_daemon_has_taken_are_dropped_with_an_eviction_and_msync_says_so() {
+    lose_stores_after(|file| assert_eq!(std::io::read_to_string(file).unwrap(), "XXder"));
+}
+
+fn lose_stores_after(call: fn(&File)) {
     if !super::can_map_shared() {
         return;
     }
@@ -249,6 +259,7 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
     with_eviction(&cluster, &there, |await_eviction| {
         let (file, idle) = (open(here), open(idle_here));
         let mapping = store(&file);
+        call(&file);
         await_eviction();
 
         assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
@@ -256,28 +267,6 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
         assert_eq!(fs::read(&there).unwrap(), b"newer");
         store(&idle).flush().expect("a file that had no pages has lost nothing");
         assert_eq!(fs::read(&idle_there).unwrap(), b"XXder");
-    });
-}
-
-/// A `read` has the daemon take the stores from the kernel's page, and commits nothing.
-#[test]
-fn stores_that_the_daemon_has_taken_are_dropped_with_an_eviction_and_msync_says_so() {
-    if !super::can_map_shared() {
-        return;
-    }
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "file");
-    fs::write(&there, "older").unwrap();
-    with_eviction(&cluster, &there, |await_eviction| {
-        let file = open(here);
-        let mut mapping = map(&file);
-        mapping[..2].copy_from_slice(b"XX");
-        assert_eq!(std::io::read_to_string(&file).unwrap(), "XXder");
-        await_eviction();
-
-        assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
-        drop((mapping, file));
-        assert_eq!(fs::read(&there).unwrap(), b"newer");
     });
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shoal_config::ClientConfig;
-use shoal_testkit::{chmod, cluster, eventually, known_bug, run, signal};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, run, signal};
 
 use super::{Program, evict, evict_between};
 use crate::posix::{Daemon, remount_from_a_container};
@@ -35,17 +35,41 @@ fn a_job_that_has_outlived_its_script_is_fenced_though_it_has_opened_the_locked_
     assert_eq!(Program(script).finish(), "late\n");
 }
 
-#[test]
-fn a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount() {
-    let cluster = cluster!(mounts: 1);
+/// Replaces mount 0, and leaves its daemon running.
+fn mount_again(cluster: &TestCluster) -> Daemon {
     let (dir, path) = (cluster.mount(0), &cluster.node("mount0").config);
-    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
-    let old = cluster.local().pid(cluster.node("mount0")).unwrap();
     // The old daemon still has that port.
     ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
     run(Command::new("umount").arg("-l").arg(&dir));
-    let _next = Daemon(cluster.tool("mount --config").arg(path).arg(&dir).spawn().unwrap());
+    let next = Daemon(cluster.tool("mount --config").arg(path).arg(&dir).spawn().unwrap());
     eventually("it is mounted", Duration::from_secs(60), || dir.join("lock").exists());
+    next
+}
+
+#[test]
+fn a_holder_is_fenced_whose_replaced_daemon_is_evicted_and_not_killed() {
+    let cluster = cluster!(mounts: 2);
+    let (dir, mut next) = (cluster.mount(0), None);
+    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
+    let old = Pid::from_raw(cluster.local().pid(cluster.node("mount0")).unwrap() as i32);
+    let replace = || {
+        next = Some(mount_again(&cluster));
+        kill(old, Signal::SIGSTOP).unwrap();
+    };
+    evict_between(&cluster, replace, || kill(old, Signal::SIGCONT).unwrap());
+    holder.send(&change(&dir));
+    known_bug::always("remount-misses-a-lost-lock", || {
+        holder.finish().is_empty().then_some(()).ok_or("it has made a file".into())
+    });
+}
+
+#[test]
+fn a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount() {
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
+    let old = cluster.local().pid(cluster.node("mount0")).unwrap();
+    let _next = mount_again(&cluster);
     holder.send(&format!(
         "mkdir {0}/with-lock && touch {1:?}",
         dir.display(),
