@@ -9,11 +9,11 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | source | fixed | no bug | given up | not reached |
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 46 | 5 | 30 | 58 |
-| *new*: found later, some in fixes that no release had | 94 | 1 | 3 | 15 |
+| *list*: gathered from the journal, the documents and the tests of 0.4 | 47 | 8 | 31 | 53 |
+| *new*: found later, some in fixes that no release had | 105 | 1 | 8 | 20 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 107 open entries, 49 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 113 open entries, 76 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -24,10 +24,12 @@ Loses confirmed data, or is a serious security hole.
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
+| [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | **not reached**; fixed for `fcntl` locks | yes |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
+| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | **not reached**; fixed but for `chmod` | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
@@ -88,7 +90,6 @@ Loses confirmed data, or is a serious security hole.
 | [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |  |
 | [switch-clock](switch-clock.md) | new | fixed |  |
 | [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
-| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
 | [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
 | [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
 | [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
@@ -110,7 +111,7 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | open | none |
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | **not reached** | none |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
@@ -205,7 +206,7 @@ A crash, a hang, or a stall beyond a promise.
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | open | none |
+| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | **not reached** | none |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
@@ -216,10 +217,8 @@ A crash, a hang, or a stall beyond a promise.
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
-| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | none |
-| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | none |
-| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
+| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
 | [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |

@@ -11,6 +11,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno};
+use shoal_testkit::known_bug;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
@@ -164,6 +165,43 @@ fn a_lock_hides_no_evicted_writer_that_held_none() {
             assert_eq!(sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
         });
     }
+}
+
+/// The writer has ended its `flock` before it writes, and dies before it has returned the delegation.
+fn sync_under_a_lock_after_a_delegates_death(
+    cluster: &mut Cluster,
+    (writer, other): (&User, &User),
+    lock: FileLock,
+) -> Result<(), Errno> {
+    let _unlocked = writer.run(cluster, async |client| {
+        let file = open(client, "/file").await;
+        file.try_lock(FLOCK).await.unwrap();
+        file.try_lock(FileLock { mode: LockMode::Unlocked, ..FLOCK }).await.and(Ok(file)).unwrap()
+    });
+    let [ours, _theirs] = open_before_a_death(cluster, writer, other);
+    cluster.world.run_for(45_000);
+    let ours = other.run(cluster, async move |_| ours.try_lock(lock).await.and(Ok(ours)).unwrap());
+    sync_twice(cluster, other, ours)[0]
+}
+
+fn must_fail(synced: Result<(), Errno>) -> Result<(), String> {
+    synced.err().map(drop).ok_or("the sync succeeds without the dead writer's byte".into())
+}
+
+#[test]
+fn a_range_lock_hides_no_evicted_writer_that_had_a_delegation_of_flocks() {
+    tell(|cluster, writer, other| {
+        let synced = sync_under_a_lock_after_a_delegates_death(cluster, (writer, other), HEADER);
+        assert_eq!(synced, Err(Errno::Io));
+    });
+}
+
+#[test]
+fn a_flock_hides_no_evicted_writer_that_had_just_ended_its_own() {
+    tell(|cluster, writer, other| {
+        let synced = sync_under_a_lock_after_a_delegates_death(cluster, (writer, other), FLOCK);
+        known_bug::always("fsync-hides-a-dead-delegate", || must_fail(synced));
+    });
 }
 
 #[test]

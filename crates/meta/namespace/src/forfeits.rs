@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
+use shoal_proto::lock::{FileLock, HeldLock, LockMode};
 use shoal_proto::{FileId, SessionId};
 
 use crate::delegations::Delegate;
@@ -26,11 +26,9 @@ impl Forfeits {
 
     /// A delegate may have held any lock that its delegation allows.
     pub(crate) fn add_delegate(&mut self, Delegate { file, session, delegation }: Delegate) {
-        let mode = if delegation.is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        for family in [LockFamily::Flock, LockFamily::Fcntl] {
-            let lock = FileLock { family, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
-            self.add(file, HeldLock { session, lock });
-        }
+        let (family, mode) = (delegation.family, delegation.mode());
+        let lock = FileLock { family, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
+        self.add(file, HeldLock { session, lock });
     }
 
     /// Whether `session` has ended with a lock that stood in the way of `lock`.

@@ -330,3 +330,22 @@ fn a_file_gives_way_though_it_still_had_a_name_when_its_first_deletion_was_judge
     }
     assert!(!is_there(&world, file));
 }
+
+#[test]
+fn full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted() {
+    let mut world = keeping_world(1);
+    world.pass(TRASH_PATIENCE);
+    let file = discard_in(&mut world, "file", 0, 1);
+    fill(&mut world, 0, true);
+    assert!(be_refused_for(&mut world, TRASH_PATIENCE / 2));
+    let ended = std::iter::once(77..78).collect();
+    let fences = shoal_proto::map::Fences { version: 2, ended, ..Default::default() };
+    world.input(ShardId(0), Input::Fences(fences.into()));
+    world.pass(TRASH_PERIOD);
+    assert!(is_there(&world, file));
+    world.fail_over(ShardId(0));
+    be_refused_for(&mut world, TRASH_PATIENCE / 4);
+    shoal_testkit::known_bug::always("census-reaps-held-file", || {
+        is_there(&world, file).then_some(()).ok_or("the file is gone".into())
+    });
+}

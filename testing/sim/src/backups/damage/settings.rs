@@ -90,25 +90,39 @@ fn a_repair_gives_a_directory_to_root_alone_if_its_stripes_name_two_owners() {
     });
 }
 
+/// Undoes a `chmod 700` on a directory's home, applies `set` and repairs. Returns the mode, and whether it is listed.
+fn repair_after(cluster: &mut Cluster, set: SetAttr) -> (u16, bool) {
+    let shut = async |client: &Client, dir| {
+        let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
+        client.set_attr(&Caller::root(), dir, set).await.unwrap();
+    };
+    let dir = undo_half_of(cluster, shut, |shard, dir| shard == dir.shard());
+    let change = async move |client: &Client, _: &Operator| {
+        client.set_attr(&Caller::root(), dir, set.clone()).await.unwrap();
+    };
+    operate(cluster, change).unwrap();
+    let repairs = repair(cluster).unwrap().1;
+    let stat = async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
+    (operate(cluster, stat).unwrap().unwrap().access.mode, repairs.reset_inodes == [dir].into())
+}
+
 #[test]
 fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory() {
     for (modified, gid) in [(Some(SetTime::Now), None), (None, Some(5))] {
         tell_of(0..1, |cluster| {
-            let shut = async |client: &Client, dir| {
-                let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
-                client.set_attr(&Caller::root(), dir, set).await.unwrap();
-            };
-            let dir = undo_half_of(cluster, shut, |shard, dir| shard == dir.shard());
-            let change = async move |client: &Client, _: &Operator| {
-                let set = SetAttr { modified, gid, ..SetAttr::default() };
-                client.set_attr(&Caller::root(), dir, set).await.unwrap();
-            };
-            operate(cluster, change).unwrap();
-            let repairs = repair(cluster).unwrap().1;
-            let stat =
-                async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
-            assert_eq!(operate(cluster, stat).unwrap().unwrap().access.mode, 0o700);
-            assert_eq!(repairs.reset_inodes, [dir].into());
+            let set = SetAttr { modified, gid, ..SetAttr::default() };
+            assert_eq!(repair_after(cluster, set), (0o700, true));
         });
     }
+}
+
+/// As `chmod g+s`, which reads the home's old mode.
+#[test]
+fn a_chmod_of_one_bit_before_the_repair_does_not_open_a_closed_directory() {
+    tell_of(0..1, |cluster| {
+        let (mode, _) = repair_after(cluster, SetAttr { mode: Some(0o2777), ..SetAttr::default() });
+        shoal_testkit::known_bug::always("touch-reopens-a-closed-directory", || {
+            (mode & 0o77 == 0).then_some(()).ok_or(format!("its mode is {mode:o}"))
+        });
+    });
 }
