@@ -257,6 +257,7 @@ A crash, a hang, or a stall beyond a promise.
 | [retired-holder](retired-holder.md) | new | fixed |  |
 | [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | fixed; its page names a case that is left |  |
 | [seat-on-full-server](seat-on-full-server.md) | list | fixed |  |
+| [shared-disk-stops-rewrites](shared-disk-stops-rewrites.md) | new | fixed |  |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |

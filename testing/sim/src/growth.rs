@@ -286,8 +286,8 @@ impl Site {
         taken.unwrap().unwrap()
     }
 
-    fn fill_three_quarters(&self) {
-        self.cluster.servers.values().for_each(|it| it.drive.fill_three_quarters());
+    fn fill(&self, percent: u64) {
+        self.cluster.servers.values().for_each(|it| it.drive.fill(percent));
     }
 
     /// Returns the servers.
@@ -668,7 +668,7 @@ fn a_backup_is_restored_whole_though_rewrites_have_reached_its_bound() {
         site.save(6);
         let backup = site.back_up_within(dir.path().join("small"), 1 << 20);
         if is_cramped {
-            site.fill_three_quarters();
+            site.fill(75);
         }
         site.add(added);
         site.drain_first(drained);
@@ -688,7 +688,7 @@ fn rewrites_go_on_with_each_new_backup_however_little_it_retains() {
     let (mut site, dir) = (Site::new(0, "ABCDE"), tempfile::tempdir().unwrap());
     site.save(6);
     site.back_up_within(dir.path().join("first"), 1000);
-    site.fill_three_quarters();
+    site.fill(75);
     site.add("F");
     let is_done = |nth: &u32| {
         site.cluster.world.run_for(15_000);
@@ -705,7 +705,7 @@ fn a_lost_servers_retired_positions_are_rebuilt_while_a_narrowing_waits() {
     let (mut site, dir) = (Site::new(0, "ABCDEFG"), tempfile::tempdir().unwrap());
     site.save(6);
     site.back_up_within(dir.path().join("small"), 1000);
-    site.fill_three_quarters();
+    site.fill(75);
     site.drain_first(3);
     assert!((0..1000).any(|_| site.is_narrowing()));
     let (lost, _) = site.cluster.domains.pop_last().unwrap();

@@ -208,9 +208,10 @@ impl Drive {
         self.fragments.set_total_bytes(total_bytes);
     }
 
+    /// Has other programs' files take so much of the disk.
     #[cfg(test)]
-    pub fn fill_three_quarters(&self) {
-        self.fragments.set_foreign_bytes(SPACE.total_bytes / 4 * 3);
+    pub fn fill(&self, percent: u64) {
+        self.fragments.set_foreign_bytes(SPACE.total_bytes / 100 * percent);
     }
 
     pub fn set_full(&self, is_full: bool) {

@@ -219,8 +219,12 @@ pub struct ObjectReport {
 
 crate::optional_fields!(ObjectReport { pool, held, has_later_disk });
 
-/// A narrower code takes more room. The servers' rewrites leave one part in so many of a disk to the jobs.
-pub const LEFT_FREE_BY_REWRITES: u64 = 20;
+/// A narrower code takes more room, so a server's rewrites leave a twentieth of its room to the jobs. What
+/// other programs' files take of the disk is no part of that room.
+pub fn left_free_by_rewrites(free_bytes: u64, stored_bytes: u64) -> u64 {
+    free_bytes.saturating_add(stored_bytes) / 20
+}
+
 /// While over one part in so many of its disk is free, a server's rewrites wait for no backup.
 pub const PLENTY_FREE: u64 = 3;
 

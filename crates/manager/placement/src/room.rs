@@ -6,7 +6,7 @@ use shoal_proto::group::{Group, Groups};
 use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::object::LEFT_FREE_BY_REWRITES;
+use shoal_proto::object::left_free_by_rewrites;
 use shoal_proto::pool::PoolName;
 use shoal_proto::spread::{MOST_PARITY, Promise};
 
@@ -45,7 +45,8 @@ pub fn drain_shortfall(
     let wanted = (stored * if narrows { overhead(narrow) / overhead(wide) } else { 1.0 }) as u64;
 
     let room = staying.filter_map(|(_, report)| report).map(|(space, report)| {
-        let reserve = if narrows { space.total_bytes / LEFT_FREE_BY_REWRITES } else { 0 };
+        let left_free = left_free_by_rewrites(space.free_bytes, report.stored_bytes);
+        let reserve = if narrows { left_free } else { 0 };
         let free = space.free_bytes.saturating_sub(reserve.max(2 * margin(*space)));
         // However large a disk is, it takes one fragment of each object.
         free.saturating_add(report.stored_bytes).min(wanted.div_ceil(narrow.max(1) as u64))

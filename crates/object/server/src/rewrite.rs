@@ -13,7 +13,7 @@ use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::object::{LEFT_FREE_BY_REWRITES, PLENTY_FREE, Part};
+use shoal_proto::object::{PLENTY_FREE, Part, left_free_by_rewrites};
 use shoal_proto::recovery::Retention;
 use shoal_session::Session;
 use tokio::time::sleep;
@@ -141,11 +141,12 @@ impl Rewriter<'_> {
     fn has_room(&self, map: &ClusterMap) -> bool {
         let pool = map.groups.pool_of_server(self.server.me);
         let mut full = map.groups.servers.iter().filter(|(_, it)| it.is_full && it.pool == pool);
+        let stored = self.server.store.index().bytes();
         !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
             && self
                 .server
                 .store
                 .space()
-                .is_ok_and(|it| it.free_bytes > it.total_bytes / LEFT_FREE_BY_REWRITES)
+                .is_ok_and(|it| it.free_bytes > left_free_by_rewrites(it.free_bytes, stored))
     }
 }

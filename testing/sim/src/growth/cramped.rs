@@ -134,3 +134,23 @@ fn three_domains_become_two_once_the_thirds_servers_are_relabelled() {
     site.save(1);
     site.assert_survival_once_healthy();
 }
+
+#[test]
+fn files_get_their_second_parity_on_disks_that_other_programs_have_nearly_filled() {
+    let mut site = Site::new(0, "ABCDE");
+    site.save(6);
+    site.fill(97);
+    site.add("F");
+    site.assert_survival_once_healthy();
+    assert_eq!(site.fsck().exposed_objects, 0);
+}
+
+#[test]
+fn a_drain_narrows_the_files_on_disks_that_other_programs_have_nearly_filled() {
+    let mut site = Site::new(0, "ABCDEFG");
+    site.save(6);
+    site.fill(97);
+    let leaving = site.drain_first(3);
+    site.forget_once_empty(&leaving);
+    site.assert_survival_once_healthy();
+}
