@@ -1,5 +1,6 @@
 //! Deleted files come back right through failovers, and leave nothing behind when they expire.
 
+mod added_shards;
 mod model;
 mod reach;
 mod room;

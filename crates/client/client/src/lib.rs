@@ -43,7 +43,7 @@ pub use shoal_file_data::{Caching, Snapshot, Sought, Withdrawal};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::FAILOVER_LIMIT;
-use shoal_proto::{Caller, Errno, FileId, Time};
+use shoal_proto::{Caller, Errno, FileId, ShardId, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
 use shoal_session::{Notices, Session};
@@ -232,6 +232,12 @@ impl Client {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.current().session.map()
+    }
+
+    /// For whoever must ask all shards, or know that one does not exist: [`Self::map`] lacks those just added.
+    pub async fn all_shards(&self) -> Result<Vec<ShardId>, Errno> {
+        let state = self.session_state().await?;
+        Ok(Box::pin(state.session.latest_map()).await.shard_ids().collect())
     }
 
     /// The state of the latest session, which may have ended.

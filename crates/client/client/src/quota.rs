@@ -54,7 +54,7 @@ impl Client {
             loop {
                 self.change(QUOTA_MASTER, caller, set.clone()).await?;
                 sleep(RESEND_PERIOD / 10).await;
-                let shards = self.map().shard_ids();
+                let shards = self.all_shards().await?.into_iter();
                 let known = try_join_all(shards.map(|at| self.retention(at, caller, project)));
                 if known.await?.iter().all(|it| *it == time) {
                     return Ok(());
@@ -121,8 +121,8 @@ impl Client {
         first: Account,
         count: u16,
     ) -> Result<Vec<Vec<Usage>>, Errno> {
-        try_join_all((0..self.map().shards.len() as u16).map(|shard| async move {
-            let answer = self.query(ShardId(shard), caller, Query::Usage { first, count }).await?;
+        try_join_all(self.all_shards().await?.into_iter().map(|shard| async move {
+            let answer = self.query(shard, caller, Query::Usage { first, count }).await?;
             unpack!(answer, Usage(page) => page)
         }))
         .await

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_client::{Charge, Client, ListingMemory};
 use shoal_proto::meta::Change;
 use shoal_proto::undelete::Deletion;
-use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, Time};
+use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, ShardId, Time};
 
 use self::search::{Unsearched, search};
 use self::window::Age;
@@ -44,6 +44,8 @@ pub struct Outcome {
 /// One run of `shoal undelete`.
 pub struct Undelete {
     run: Run,
+    /// As of the first search, so they have all that was deleted before the run.
+    shards: Vec<ShardId>,
     /// A stack.
     unsearched: Vec<Unsearched>,
     unrestored: Vec<Candidate>,
@@ -122,6 +124,7 @@ impl Undelete {
         let top = Directory { base: dir, way, ids, ages, path, depth, is_unsearchable, _charge };
         Self {
             run: Run { client, caller, memory, wanted, began, untold },
+            shards: Vec::new(),
             unsearched: vec![(top.into(), None)],
             unrestored: Vec::new(),
             charges: Vec::new(),
@@ -145,9 +148,12 @@ impl Undelete {
 
     async fn search_some(&mut self) -> Result<(), Errno> {
         self.charges.clear();
+        if self.shards.is_empty() {
+            self.shards = self.run.client.all_shards().await?;
+        }
         let mut dirs = take_batch(&mut self.unsearched);
         dirs.reverse();
-        let window = search(&self.run, &dirs).await?;
+        let window = search(&self.run, &self.shards, &dirs).await?;
         for ((place, name), history) in window.names {
             let (dir, may_be_directory) = (dirs[place].0.clone(), history.may_be_directory);
             let deletions = history.into_deletions();

@@ -281,6 +281,21 @@ impl Session {
         self.map()
     }
 
+    /// The managers' map. If they are silent for about a second, it is the latest that the relay had meanwhile.
+    pub async fn latest_map(&self) -> Arc<ClusterMap> {
+        let request = manager::Request::Map { known: self.map().epoch };
+        tokio::select! {
+            biased;
+            Ok(answer) = self.managers().call(&request) => {
+                if let manager::Answer::Update(update) = answer {
+                    self.0.shared.update_map(&update);
+                }
+                self.map()
+            }
+            map = self.refresh_map(u64::MAX) => map,
+        }
+    }
+
     /// Whether it is closed or evicted. True before any outcome says so.
     pub fn is_ended(&self) -> bool {
         self.0.shared.ended.is_cancelled()

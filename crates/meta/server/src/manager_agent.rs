@@ -212,6 +212,11 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.kept.as_ref().is_some_and(|kept| kept.map.stood_down.contains(&server))
     }
 
+    /// A server that is down may be only cut off. Its replicas then keep up by detours, which no relay takes.
+    fn should_not_lead(&self, server: NodeId) -> bool {
+        self.is_stood_down(server) || self.kept.as_ref().is_some_and(|it| !it.map.is_up(server))
+    }
+
     fn obey(&mut self, orders: Orders, commits: Option<Commits>) {
         let Orders { seen, map, fences, duties, .. } = orders;
         if let Some(map) = map {
@@ -259,7 +264,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.shards = members.len() as u16;
         }
         for (shard, members) in (0..).zip(members) {
-            let stood_down = members.iter().copied().filter(|&id| self.is_stood_down(id)).collect();
+            let stood_down =
+                members.iter().copied().filter(|&id| self.should_not_lead(id)).collect();
             let placement = Placement { members, stood_down, is_new: shard >= born };
             self.replicas.place(group_of(ShardId(shard)), placement);
         }

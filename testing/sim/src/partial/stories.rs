@@ -46,6 +46,18 @@ fn work_goes_on_while_two_metadata_servers_cannot_reach_each_other() {
     endure(|it| fault(it, Fault::LastingCut, Role::Meta, vec![it.hosts_of(Some(Role::Meta))[1]]));
 }
 
+/// The first server is down in the map, yet its replicas keep up by way of others.
+#[test]
+fn work_goes_on_while_one_of_five_replicas_is_cut_off_and_two_others_cannot_reach_each_other() {
+    let first = crate::FIVE_REPLICA_SEEDS.start;
+    endure_with(Some(5), first..first + 3, |it| {
+        let metas = it.hosts_of(Some(Role::Meta));
+        let managers = it.hosts_of(Some(Role::Manager));
+        it.part(&metas[1..2], &metas[4..]);
+        fault(it, Fault::LastingCut, Role::Meta, [&metas[..], &managers[..2]].concat())
+    });
+}
+
 /// So many servers leave out rounds of probes, and most pairs have no links for Raft.
 fn endure_among_many(kind: Fault) {
     endure_with(Some(24), 0..1, |it| {

@@ -25,7 +25,7 @@ struct Search<'a> {
     window: Mutex<Window>,
 }
 
-pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
+pub async fn search(run: &Run, shards: &[ShardId], dirs: &[Unsearched]) -> Result<Window, Errno> {
     let heirs = Vec::from_iter(dirs.iter().flat_map(|(dir, _)| &dir.ids).map(|it| it.id));
     let (forebears, unmoved) = forebears(run, heirs.iter()).await?;
     let (mut ids, mut places) = (Vec::new(), HashMap::default());
@@ -51,7 +51,7 @@ pub async fn search(run: &Run, dirs: &[Unsearched]) -> Result<Window, Errno> {
         }
     }
     let search = Search { run, dirs, places, window: Mutex::new(Window::new(&run.memory)) };
-    let reads = Vec::from_iter(run.client.map().shard_ids().map(|it| search.read(it, &ids)));
+    let reads = Vec::from_iter(shards.iter().map(|it| search.read(*it, &ids)));
     let listings = Vec::from_iter((0..dirs.len()).map(|place| search.list(place)));
     try_join(try_join_all(reads), try_join_all(listings)).await?;
     Ok(search.window.into_inner())

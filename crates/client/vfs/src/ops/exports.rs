@@ -30,8 +30,12 @@ impl Exports {
             return Err(Errno::Stale);
         }
         let file = file_named_by(ino).or_else(|| Ino::from(sb.file(ino)).own_file());
-        let file = file.filter(|it| usize::from(it.shard().0) < sb.client.map().shards.len());
-        let attr = sb.client.committed(&caller, file.ok_or(Errno::Stale)?).await?;
+        let file = file.ok_or(Errno::Stale)?;
+        let is_known = usize::from(file.shard().0) < sb.client.map().shards.len();
+        if !is_known && !sb.client.all_shards().await?.contains(&file.shard()) {
+            return Err(Errno::Stale);
+        }
+        let attr = sb.client.committed(&caller, file).await?;
         if attr.links == 0 {
             return Err(Errno::Stale);
         }
