@@ -77,7 +77,7 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 | [Damaged managers form nothing](bugs/damaged-managers-start-afresh.md) | They wait for their logs or for a vouch. |
 | [A late server is ignored](bugs/known-late-server-stops-restored-managers.md) | A server answers for a new shard only after the managers' word. |
 | [Level 4's kept files trust no clock](bugs/switch-clock.md) | They stay for up to twice their time. |
-| [A census spares held files](bugs/census-reaps-held-file.md) | They keep their room for 45 s after an unmount too. |
+| [A census spares held files](bugs/census-reaps-held-file.md) | They keep their room for 45 s after an unmount too, and a writer on full disks waits for that after a failover. |
 | [A mount asks for a new pool](bugs/mount-misses-a-new-pool.md) | A misspelt pool is refused only after 6 s. |
 | [A missing copy is counted](bugs/healthy-misses-a-copy.md) | Health can come two heartbeats later. |
 | [`shoal rm` waits in the kernel](bugs/killed-rm.md) | One more call for each batch. In an outage a killed command ends late. |

@@ -29,7 +29,7 @@ Loses confirmed data, or is a serious security hole.
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
-| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | **not reached**; fixed but for `chmod` | yes |
+| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
@@ -111,7 +111,7 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | **not reached** | none |
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed |  |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
@@ -206,8 +206,8 @@ A crash, a hang, or a stall beyond a promise.
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | **not reached** | none |
-| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | none |
+| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |  |
+| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | yes |
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | none |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
@@ -271,7 +271,7 @@ A wrong error, or another broken promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
-| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | **not reached** | yes |
+| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |  |
 | [backlog-enomem](backlog-enomem.md) | list | no bug |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
@@ -324,7 +324,7 @@ A wrong error, or another broken promise.
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
-| [census-reaps-held-file](census-reaps-held-file.md) | list | fixed; its page names a case that is left |  |
+| [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
 | [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |

@@ -6,7 +6,7 @@ Rank 2. Breaks P11 and P118. Fixed. Found by an independent tester of undelete, 
 
 **Cause.** Only the leader's memory said that expired files still took room. A new leader found no deletions, and answered that no room would come. It also began their grace period of 45 s afresh.
 
-**Fix.** A new leader of a shard that has had deletions says for 60 s that room may come. If it has found unlinked files and room is needed, it asks the clients which unlinked files they have open, and frees the others at once. The writer waits for as long as a shard says so, up to the 120 s of any call.
+**Fix.** A new leader of a shard that has had deletions says for 60 s that room may come. If it has found unlinked files and room is needed, it asks the clients which unlinked files they have open, and frees the others at once, unless [a reader may just have been evicted](census-reaps-held-file.md). The writer waits for as long as a shard says so, up to the 120 s of any call.
 
 **Test.** `a_failover_neither_ends_a_writers_wait_nor_doubles_it`.
 

@@ -25,6 +25,6 @@ On the test's disk, whose files have 1 MiB, it stayed full with 0.5 and 1 MiB fr
 In two runs the release before did not wedge a lone server; the test below stages that state.
 
 **Test.** `wedged_tables_are_replaced_one_at_a_time` and `the_last_of_three_wedged_members_goes_first_whoever_leads`, in `crates/base/raft/tests/groups/room.rs`, and `a_batch_that_never_fits_is_returned_though_small_ones_pass_it`.
-For one copy, `a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows` in `full.rs`. Without the restart, 4 MiB more did not free it in two minutes.
+For one copy, `a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows` in `full.rs`. Without the restart, 4 MiB more did not free it in two minutes. `a_log_that_has_no_room_for_a_step_is_freed_by_deleting_older_rows` is an expected failure.
 
 **Cost.** A group is at two copies from when a member drops its table until the next fits, which may take deleting. That begins about a minute after the upgrade.

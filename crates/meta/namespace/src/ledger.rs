@@ -221,6 +221,13 @@ impl Ledger {
         self.uncovered(charges)
     }
 
+    /// What a restoring `step` would lack if its file counted for nothing yet. Only a leader may ask for that
+    /// much, since all replicas must judge an old entry as they always have.
+    pub fn shortfall_anew(&self, view: View<'_>, shard: ShardId, step: &Step) -> Shortfall {
+        let charges = self.foresee(view, shard, step);
+        self.uncovered(charges.map(|(before, after)| (before.ended(), after)))
+    }
+
     /// What [`Self::room`] would be after a commit of so many bytes, which end by `end`, or else its shortfall.
     pub fn room_after(
         &self,

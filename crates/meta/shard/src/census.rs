@@ -32,6 +32,9 @@ pub struct Census {
     resend_at: Time,
     /// Until then a client whose session has ended may come back with its files.
     returns_until: Time,
+    /// The same without the sessions that are known to have read nothing here, or to have ended long ago.
+    /// Writers cannot wait for those each time that a shard with full disks gets a new leader.
+    readers_return_until: Time,
     /// Whether the files of this census are only refunded, for the sake of such a client.
     spares: bool,
     /// For each reader, the serials of the files that it may hold.
@@ -48,15 +51,49 @@ pub struct Census {
     recounted_at: u64,
 }
 
+/// When a reader's session has last ended, as any replica can tell. The log does not say when.
+#[derive(Default)]
+pub struct Departures {
+    /// False until the first look at a table that has been loaded. A reader may have ended just before.
+    is_watching: bool,
+    last: Option<Time>,
+}
+
+impl Departures {
+    /// Call before `records` are applied.
+    pub fn note(&mut self, now: Time, namespace: &Namespace, records: &[Record]) {
+        let ends_reader = |record: &Record| match record {
+            Record::Fence(fences) | Record::FenceInRuns(fences) => {
+                namespace.readers().iter().any(|reader| fences.has_ended(*reader))
+            }
+            _ => false,
+        };
+        let has_missed =
+            !std::mem::replace(&mut self.is_watching, true) && has_any_ended(namespace);
+        if has_missed || records.iter().any(ends_reader) {
+            self.last = Some(now);
+        }
+    }
+
+    /// A client could report nothing while the shard had no leader, so its time begins afresh.
+    pub fn pass_to(&self, census: &mut Census, now: Time, vacant_since: Time) {
+        if self.last.is_some_and(|last| vacant_since < last + READER_GRACE) {
+            census.readers_return_until = now + READER_GRACE;
+        }
+    }
+}
+
+fn has_any_ended(namespace: &Namespace) -> bool {
+    namespace.fences().ended != Default::default()
+}
+
 impl Census {
     pub fn new(now: Time, namespace: &Namespace) -> Self {
         let first_serial = namespace.last_serial();
-        // The log does not tell when a session has ended.
-        let has_any_ended = namespace.fences().ended != Default::default();
         Self {
             first_serial,
             served: namespace.readers().iter().map(|&reader| (reader, 0..=first_serial)).collect(),
-            returns_until: if has_any_ended { now + READER_GRACE } else { now },
+            returns_until: if has_any_ended(namespace) { now + READER_GRACE } else { now },
             knows_all_from: (!namespace.knows_all_readers()).then_some(now + READER_GRACE),
             ..Self::default()
         }
@@ -164,6 +201,7 @@ impl Turn<'_, '_> {
             && self.config.level >= Level::FOUR
         {
             (census.returns_until, census.spares) = (self.cx.now + READER_GRACE, true);
+            census.readers_return_until = census.returns_until;
         }
         self.leader.quotas.unlinked.forget_ended(fences);
     }
@@ -174,7 +212,7 @@ impl Turn<'_, '_> {
             && self.namespace.knows_all_readers()
     }
 
-    /// A reader that is still on its way into the log has been given nothing yet. A refund would not help full disks.
+    /// A reader that is still on its way into the log has been given nothing yet.
     pub fn begin_census(&mut self, files: BTreeSet<FileId>, are_disks_full: bool) {
         if files.is_empty() {
             return;
@@ -184,7 +222,8 @@ impl Turn<'_, '_> {
         let census = &mut self.leader.census;
         let may_hold_one = |it: &_| serials.range(census.may_hold(*it)).next().is_some();
         census.awaited = self.namespace.readers().iter().copied().filter(may_hold_one).collect();
-        census.spares = !are_disks_full && self.cx.now < census.returns_until;
+        let until = if are_disks_full { census.readers_return_until } else { census.returns_until };
+        census.spares = self.cx.now < until;
         census.deadline = self.cx.now + CENSUS_DEADLINE;
         census.id = CensusId(stamp.term.0.rotate_right(24) ^ stamp.serial);
         census.resend_at = self.cx.now + RESEND_PERIOD;

@@ -77,6 +77,7 @@ use shoal_state_machine::{Context, Empty, Machine, Read};
 pub use thresholds::Thresholds;
 
 use crate::bequests::Bequests;
+use crate::census::Departures;
 use crate::leader::{Leader, Turn};
 
 /// What a replica is told of its shard and its file system.
@@ -198,6 +199,7 @@ pub struct Shard {
     /// From the last entry that was applied, if that was one.
     handover: Option<Handover>,
     bequests: Bequests,
+    departures: Departures,
     /// When a client or another shard last sent it something.
     last_work: Time,
 }
@@ -205,8 +207,8 @@ pub struct Shard {
 impl Shard {
     pub fn new(config: Config) -> Self {
         let namespace = Namespace::load(config.id, config.name_key, &Empty);
-        let (leader, fences, handover, bequests, last_work) = Default::default();
-        Self { config, namespace, leader, fences, handover, bequests, last_work }
+        let (leader, fences, handover, bequests, departures, last_work) = Default::default();
+        Self { config, namespace, leader, fences, handover, bequests, departures, last_work }
     }
 
     fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
@@ -221,6 +223,7 @@ impl Machine for Shard {
 
     fn load(&mut self, store: &dyn Read) {
         self.namespace = Namespace::load(self.config.id, self.config.name_key, store);
+        self.departures = Departures::default();
     }
 
     fn apply(&mut self, cx: &mut Context<'_, Output>, entry: &[u8]) {
@@ -233,6 +236,7 @@ impl Machine for Shard {
             _ => None,
         };
         self.bequests.note(cx.now, &records);
+        self.departures.note(cx.now, &self.namespace, &records);
         let (applied, discards) = self.namespace.apply(cx.store, wall, records);
         if let Some(mut turn) = self.turn(cx) {
             turn.leader.trash.ranks.note_unbound(&discards.unbound);
@@ -255,6 +259,9 @@ impl Machine for Shard {
             vacant_since,
             cx.leases.inherited_until,
         ));
+        let census = &mut self.leader.as_mut().expect("just now").census;
+        self.departures.note(cx.now, &self.namespace, &[]);
+        self.departures.pass_to(census, cx.now, vacant_since);
         let (fences, handover) = (self.fences.clone(), self.handover.take());
         let mut turn = self.turn(cx).expect("just now");
         turn.take_over(fences);
@@ -340,6 +347,7 @@ impl Machine for Shard {
     }
 
     fn flush(&mut self, cx: &mut Context<'_, Output>) {
+        self.departures.note(cx.now, &self.namespace, &[]);
         if let Some(mut turn) = self.turn(cx) {
             turn.flush();
         } else {

@@ -69,22 +69,29 @@ fn one_small_file_can_be_overwritten_without_a_pause() {
     });
 }
 
+/// Deletes a file, sets its owner's `limit`, and tries to undelete the file within its grace period.
+async fn undelete_under(client: &Client, limit: usize) -> Result<(), Errno> {
+    let (root, user) = (&Caller::root(), &Caller::new(1000, 1000));
+    client.set_retention(root, 0, DAY).await.unwrap();
+    client.paths(root).mkdir("/tmp", 0o777).await.unwrap();
+    store(client, user, "/tmp/large").await.unwrap();
+    let limit = SetLimit::hard(Account::User(user.uid), Some(limit as u64), None);
+    client.set_limit(root, limit).await.unwrap();
+    client.paths(user).unlink("/tmp/large").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let restored = undelete(client, user, "/tmp/large", Budget::unlimited()).await;
+    let [(_, result)] = &restored[..] else { panic!("the undelete gave {restored:?}") };
+    *result
+}
+
 #[test]
 fn a_file_that_was_just_deleted_is_not_restored_beyond_a_lowered_limit() {
     on_small_disks(async |client| {
-        let (root, user) = (&Caller::root(), &Caller::new(1000, 1000));
-        client.set_retention(root, 0, DAY).await.unwrap();
-        client.paths(root).mkdir("/tmp", 0o777).await.unwrap();
-        store(client, user, "/tmp/large").await.unwrap();
-        let limit = SetLimit::hard(Account::User(user.uid), Some(FILE_BYTES as u64 / 2), None);
-        client.set_limit(root, limit).await.unwrap();
-        client.paths(user).unlink("/tmp/large").await.unwrap();
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        let restored = undelete(client, user, "/tmp/large", Budget::unlimited()).await;
-        let [(_, result)] = &restored[..] else { panic!("the undelete gave {restored:?}") };
-        known_bug::always("undelete-passes-a-new-limit", || match result {
-            Err(_) => Ok(()),
-            Ok(()) => Err("the file is back, at twice the limit".to_string()),
-        });
+        assert_eq!(undelete_under(client, FILE_BYTES / 2).await, Err(Errno::OverQuota));
     });
+}
+
+#[test]
+fn a_file_that_was_just_deleted_is_restored_if_it_just_fits() {
+    on_small_disks(async |client| assert_eq!(undelete_under(client, FILE_BYTES).await, Ok(())));
 }

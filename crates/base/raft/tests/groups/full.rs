@@ -1,7 +1,7 @@
 //! A real log and table on a small disk that fills up. Mounting one takes root.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -453,4 +453,26 @@ fn a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows() {
     small.resize(MsFlags::MS_REMOUNT, SmallDisk::MIB + 4);
     let disk = open(small.path(), "ours", 1).unwrap().disk();
     recover_by_deleting(&*disk, Rows::open(&*disk), |row| row <= 500);
+}
+
+/// The same without that room. Whatever comes free before the deletions is taken, so the log has none for a step.
+#[test]
+fn a_log_that_has_no_room_for_a_step_is_freed_by_deleting_older_rows() {
+    let small = SmallDisk::mount();
+    let mut ballast = File::create(small.path().join("ballast")).unwrap();
+    let (disk, mut rows) = wedge(&small);
+    for index in 501..=rows.last {
+        let spare = small.free_bytes().saturating_sub(256 << 10);
+        // The disk's own threads may take a part of it first.
+        _ = io::copy(&mut io::repeat(0).take(spare), &mut ballast);
+        rows.apply(index);
+    }
+    (1..=500u64).for_each(|row| rows.table.delete(&row.to_be_bytes()));
+    rows.table.advance(&rows.table.recover());
+    shoal_testkit::known_bug::always("wedged-log-needs-its-files-deleted", || {
+        let mut looks = (0..10).inspect(|_| sleep(Duration::from_millis(500)));
+        let is_freed = looks.any(|_| rows.cut() && !disk.is_short_of_space());
+        is_freed.then_some(()).ok_or("the disk stays full".into())
+    });
+    small.resize(MsFlags::MS_REMOUNT, 4 * SmallDisk::MIB);
 }

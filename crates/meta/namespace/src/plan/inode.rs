@@ -79,7 +79,8 @@ impl Planner<'_> {
                 && let Some(stripe) = ask!(self, shard, Node(file))
                 && stripe.access != node.access
             {
-                update.access = with_named_changes(stripe.access, set, &update.access);
+                update.access =
+                    with_named_changes(stripe.access, set, &node.access, &update.access);
             }
             self.steps.push((shard, Step::Update(file, update)));
         }
@@ -243,17 +244,25 @@ impl Planner<'_> {
     }
 }
 
-/// A stripe's `access` after `set`, which gives the directory's home `home`.
-fn with_named_changes(mut access: Access, set: &SetAttr, home: &Access) -> Access {
+/// A stripe's `access` after `set`, which takes the directory's home from `old` to `new`.
+///
+/// A program may have derived a mode or a list from the home's. So the stripe goes on refusing what the home allowed before.
+fn with_named_changes(mut access: Access, set: &SetAttr, old: &Access, new: &Access) -> Access {
     access.uid = set.uid.unwrap_or(access.uid);
     access.gid = set.gid.unwrap_or(access.gid);
     access.project = set.project.unwrap_or(access.project);
-    if set.mode.is_some() {
-        access.mode = home.mode;
-    }
+    let mut refused = old.mode & !access.mode & 0o777;
+    let sticky = access.mode & !old.mode & Access::STICKY;
     if let Some((kind, acl)) = &set.acl {
+        if access.acl(*kind) != old.acl(*kind) {
+            refused |= 0o077;
+        }
         access.set_acl(*kind, acl.clone());
     }
+    if set.mode.is_some() {
+        access.mode = new.mode | sticky;
+    }
+    access.mode &= !refused;
     access
 }
 

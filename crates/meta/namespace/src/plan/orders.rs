@@ -148,9 +148,11 @@ impl Planner<'_> {
         let home = self.own_node(dir)?;
         self.gather(home.stripes.shards(dir).map(|shard| (shard, Probe::Node(dir))))?;
         let (mut access, mut shards, mut differs) = (home.access.clone(), Vec::new(), false);
+        let mut is_immutable = false;
         for shard in home.stripes.shards(dir) {
             let Some(stripe) = ask!(self, shard, Node(dir)) else { continue };
             narrow(&mut access, &stripe.access);
+            is_immutable |= stripe.is_immutable;
             differs |= (&stripe.access, stripe.layout, stripe.is_immutable)
                 != (&home.access, home.layout, home.is_immutable);
             shards.push(shard);
@@ -163,7 +165,7 @@ impl Planner<'_> {
             accessed: None,
             modified: None,
             marks_mtime: false,
-            is_immutable: Some(home.is_immutable),
+            is_immutable: Some(is_immutable),
         };
         self.steps.extend(shards.into_iter().map(|it| (it, Step::Update(dir, update.clone()))));
         Ok(Outcome::Done)

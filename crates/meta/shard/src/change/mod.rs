@@ -332,8 +332,7 @@ impl Turn<'_, '_> {
         self.await_returning_watchers(id, &op.moved)
             .inspect_err(|_| self.let_go(&mut op.holdings))?;
 
-        let ledger = self.namespace.ledger();
-        let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);
+        let shortfall = self.shortfall(&here, &outcome);
         if !shortfall.is_empty() {
             self.retire(op);
             self.await_allowance(id, op.came, op.began, &shortfall)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use falls::Falls;
 pub use master::Master;
 use serde::{Deserialize, Serialize};
-use shoal_namespace::{Charge, Count, Record, Round, Shortfall, Step};
+use shoal_namespace::{Charge, Count, Outcome, Record, Round, Shortfall, Step};
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, Policy, QUOTA_MASTER, Usage};
@@ -86,6 +86,20 @@ impl Turn<'_, '_> {
                 self.leader.log.note(Record::Retentions(retentions));
             }
             self.leader.log.note(Record::Joined(limits));
+        }
+    }
+
+    /// What a change lacks. A deleted file that nobody has open may still be charged, but its account is not
+    /// shown that. So restoring it takes an allowance too, and the wait for one ends that charge.
+    pub fn shortfall(&self, steps: &[Step], outcome: &Outcome) -> Shortfall {
+        let (ledger, view, shard) = (self.namespace.ledger(), self.view(), self.config.id);
+        let is_unheld = |file| {
+            view.attr(file).is_some_and(|it| it.links == 0)
+                && !self.leader.quotas.unlinked.is_held(file)
+        };
+        match steps.iter().find(|it| matches!(it, Step::Restore { file, .. } if is_unheld(*file))) {
+            Some(step) => ledger.shortfall_anew(view, shard, step),
+            None => ledger.shortfall(view, shard, steps, outcome),
         }
     }
 

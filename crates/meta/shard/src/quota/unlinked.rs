@@ -49,6 +49,10 @@ impl Unlinked {
         is_unlinked
     }
 
+    pub fn is_held(&self, file: FileId) -> bool {
+        self.holders.contains_key(&file)
+    }
+
     pub fn forget_ended(&mut self, fences: &Fences) {
         let all = self.holders.iter().flat_map(|(file, all)| all.iter().map(|it| (*file, *it)));
         for (file, session) in Vec::from_iter(all.filter(|(_, it)| fences.has_ended(*it))) {
@@ -90,6 +94,6 @@ impl Unlinked {
     }
 
     fn unheld_charge(&self, file: FileId) -> Option<Charge> {
-        self.charges.get(&file).copied().filter(|_| !self.holders.contains_key(&file))
+        self.charges.get(&file).copied().filter(|_| !self.is_held(file))
     }
 }

@@ -8,9 +8,9 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::pool::PoolName;
 use shoal_proto::quota::{Account, SetLimit};
-use shoal_proto::timeouts::{TRASH_PATIENCE, TRASH_PERIOD};
+use shoal_proto::timeouts::{READER_GRACE, TRASH_PATIENCE, TRASH_PERIOD};
 use shoal_proto::undelete::{Deletion, FindDeletions};
-use shoal_proto::{Errno, FileId, Kind, ShardId, Timestamp};
+use shoal_proto::{Errno, FileId, Kind, SessionId, ShardId, Timestamp};
 use shoal_shard::Input;
 
 use crate::limits::{commit, extent};
@@ -345,7 +345,30 @@ fn full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted() {
     assert!(is_there(&world, file));
     world.fail_over(ShardId(0));
     be_refused_for(&mut world, TRASH_PATIENCE / 4);
-    shoal_testkit::known_bug::always("census-reaps-held-file", || {
-        is_there(&world, file).then_some(()).ok_or("the file is gone".into())
-    });
+    assert!(is_there(&world, file));
+    assert!(be_refused_for(&mut world, READER_GRACE - TRASH_PATIENCE / 4 + 2 * TRASH_PERIOD));
+    assert!(!is_there(&world, file));
+}
+
+/// A follower has applied the end of the session, so it knows whether and when a reader was evicted.
+#[test]
+fn a_follower_that_takes_over_on_full_disks_waits_only_for_a_reader_that_has_just_been_evicted() {
+    let (reader, other) = (SessionId(77), SessionId(78));
+    for (ended, ago, stays) in [(reader, 0, true), (reader, 2, false), (other, 0, false)] {
+        let mut world = keeping_world(1);
+        let present = std::mem::replace(&mut world.session, reader);
+        world.make(ROOT, "read", Kind::File);
+        world.session = present;
+        world.pass(TRASH_PATIENCE);
+        let ended = std::iter::once(ended.0..ended.0 + 1).collect();
+        let fences = shoal_proto::map::Fences { version: 2, ended, ..Default::default() };
+        world.input(ShardId(0), Input::Fences(fences.into()));
+        world.pass(ago * READER_GRACE + TRASH_PERIOD);
+        let file = discard_in(&mut world, "file", 0, 1);
+        fill(&mut world, 0, true);
+        assert!(be_refused_for(&mut world, TRASH_PATIENCE / 4));
+        world.fail_over_after_short_leases(ShardId(0));
+        be_refused_for(&mut world, TRASH_PATIENCE / 4);
+        assert_eq!(is_there(&world, file), stays, "{ago} grace periods ago");
+    }
 }

@@ -1,6 +1,7 @@
 //! Settings of which every shard has a copy, after some shards have gone back to before them.
 
 use shoal_proto::meta::SetTime;
+use shoal_proto::{Acl, AclKind, Masked, Rights};
 
 use super::*;
 
@@ -90,11 +91,24 @@ fn a_repair_gives_a_directory_to_root_alone_if_its_stripes_name_two_owners() {
     });
 }
 
-/// Undoes a `chmod 700` on a directory's home, applies `set` and repairs. Returns the mode, and whether it is listed.
-fn repair_after(cluster: &mut Cluster, set: SetAttr) -> (u16, bool) {
-    let shut = async |client: &Client, dir| {
-        let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
-        client.set_attr(&Caller::root(), dir, set).await.unwrap();
+fn chmod(mode: u16) -> SetAttr {
+    SetAttr { mode: Some(mode), ..SetAttr::default() }
+}
+
+/// An access list that lets others write, but not these users.
+fn shut_out(users: &[u32]) -> SetAttr {
+    let (users, groups) = (users.iter().map(|it| (*it, Rights::READ)).collect(), [].into());
+    let masked = Some(Masked { own_group: Rights::READ, users, groups });
+    SetAttr {
+        acl: Some((AclKind::Access, Some(Acl { mode: 0o777, masked }))),
+        ..SetAttr::default()
+    }
+}
+
+/// Undoes the change `lost` on a directory's home, applies `set` and repairs. Returns the mode, and whether it is listed.
+fn repair_after(cluster: &mut Cluster, lost: SetAttr, set: SetAttr) -> (u16, bool) {
+    let shut = async move |client: &Client, dir| {
+        client.set_attr(&Caller::root(), dir, lost.clone()).await.unwrap();
     };
     let dir = undo_half_of(cluster, shut, |shard, dir| shard == dir.shard());
     let change = async move |client: &Client, _: &Operator| {
@@ -111,7 +125,7 @@ fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory
     for (modified, gid) in [(Some(SetTime::Now), None), (None, Some(5))] {
         tell_of(0..1, |cluster| {
             let set = SetAttr { modified, gid, ..SetAttr::default() };
-            assert_eq!(repair_after(cluster, set), (0o700, true));
+            assert_eq!(repair_after(cluster, chmod(0o700), set), (0o700, true));
         });
     }
 }
@@ -119,10 +133,34 @@ fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory
 /// As `chmod g+s`, which reads the home's old mode.
 #[test]
 fn a_chmod_of_one_bit_before_the_repair_does_not_open_a_closed_directory() {
-    tell_of(0..1, |cluster| {
-        let (mode, _) = repair_after(cluster, SetAttr { mode: Some(0o2777), ..SetAttr::default() });
-        shoal_testkit::known_bug::always("touch-reopens-a-closed-directory", || {
-            (mode & 0o77 == 0).then_some(()).ok_or(format!("its mode is {mode:o}"))
+    for (lost, left) in [(0o700, 0o2700), (0o1777, 0o3777)] {
+        tell_of(0..1, |cluster| {
+            assert_eq!(repair_after(cluster, chmod(lost), chmod(0o2777)), (left, true));
         });
+    }
+}
+
+/// As `setfacl -m`, which reads the home's old mode and list.
+#[test]
+fn a_new_entry_of_a_list_before_the_repair_does_not_open_a_closed_directory() {
+    for lost in [chmod(0o700), shut_out(&[1000])] {
+        tell_of(0..1, |cluster| {
+            assert_eq!(repair_after(cluster, lost.clone(), shut_out(&[2000])), (0o700, true));
+        });
+    }
+}
+
+#[test]
+fn a_repair_leaves_a_directory_immutable_if_its_home_has_lost_that_flag() {
+    tell_of(0..1, |cluster| {
+        let freeze = async |client: &Client, dir| {
+            let set = SetAttr { is_immutable: Some(true), ..SetAttr::default() };
+            client.set_attr(&Caller::root(), dir, set).await.unwrap();
+        };
+        let dir = undo_half_of(cluster, freeze, |shard, dir| shard == dir.shard());
+        assert_eq!(repair(cluster).unwrap().1.reset_inodes, [dir].into());
+        let stat =
+            async move |client: &Client, _: &Operator| client.stat(&Caller::root(), dir).await;
+        assert!(operate(cluster, stat).unwrap().unwrap().is_immutable);
     });
 }
