@@ -1,11 +1,114 @@
 # What the cures of release 0.5 cost
 
-Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. No run isolates one cure, so the causes are by reading.
+Release 0.4 (a1be90ae) against the cures together. No run isolates one cure, so the causes are by reading.
 
-- **A write under a separate lock file takes six times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).
-- **Making small files one by one takes a third longer,** as [each is looked up first](bugs/create-truncates-a-renamed-file.md).
-- **A netCDF-4 checkpoint takes a fifth longer,** as its lock is a request of its own.
-- Other checkpoints of mounts take 7 to 9% longer. For the one with `O_EXCL` no cause is known.
+- **A write under a separate lock file takes six to seven times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).
+- **A netCDF-4 checkpoint takes a fifth to a third longer,** as its lock is a request of its own.
+- **Making small files one by one takes a tenth to a third longer,** as [each is looked up first](bugs/create-truncates-a-renamed-file.md).
+- **Small reads take a tenth to a sixth longer,** as [each looks into `/proc`](bugs/long-read-is-torn.md).
+- Other checkpoints of mounts take 7 to 22% longer. For the one with `O_EXCL` no cause is known.
+
+| seconds | release 0.4 | 2e0cc2f1 | change |
+|---|---|---|---|
+| Checkpoint, libraries | 0.492 (0.440 to 0.562) | 0.487 (0.461 to 0.540) | -1% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.819 (0.767 to 1.177) | 0.899 (0.847 to 1.001) | +10% |
+| The same, `fopen` | 0.900 (0.767 to 1.293) | 1.076 (1.029 to 1.223) | +20% |
+| The same, netCDF-4 | 1.293 (1.257 to 1.614) | 1.732 (1.637 to 1.859) | **+34%** |
+| List 50,400 names | 0.082 (0.055 to 0.115) | 0.064 (0.061 to 0.091) | -22% |
+| Make 1,000 files of 4 KiB, one by one | 3.795 (2.756 to 4.228) | 4.485 (3.921 to 4.556) | +18% |
+| Remove them by a preloaded `rm -r` | 1.333 (1.015 to 1.517) | 1.491 (1.428 to 1.605) | +12% |
+| Write 1 GiB | 1.526 (1.286 to 1.648) | 1.672 (1.586 to 1.734) | +10% |
+| Read it on another mount | 0.859 (0.739 to 0.936) | 0.966 (0.952 to 0.996) | **+12%** |
+| 1,000 writes, each with `fsync` | 1.323 (1.098 to 1.489) | 1.472 (1.463 to 1.623) | +11% |
+| 1,000 writes, each under a lock file | 0.258 (0.178 to 0.316) | 1.744 (1.635 to 1.795) | **+576%** |
+| 1,000 stores, each with `msync` | 1.859 (1.620 to 2.149) | 2.049 (1.990 to 2.054) | +10% |
+| Everyday: 50,000 cold reads of 4 KiB | 4.232 (3.984 to 4.689) | 4.926 (4.796 to 5.024) | **+16%** |
+| Everyday: 20,000 random reads of them | 1.607 (1.440 to 1.633) | 1.760 (1.756 to 1.874) | **+10%** |
+| Everyday: ten passes over a mapping, beside opens | 0.055 (0.054 to 0.061) | 0.054 (0.047 to 0.056) | -2% |
+| Everyday: ten starts of Python with imports | 9.536 (7.821 to 10.180) | 9.489 (9.392 to 9.762) | -0% |
+| Everyday: `ls -l` of 5,000 names | 5.891 (5.312 to 6.397) | 6.223 (5.596 to 6.574) | +6% |
+| Everyday: `rm -r` of them | 8.042 (7.362 to 8.405) | 8.732 (7.976 to 9.187) | +9% |
+
+In these runs of about 90 s, the cores together waited 0.4 to 38 s for their host.
+
+The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
+
+## Waits and further work
+
+| cure | cost |
+|---|---|
+| [A mapping grows past 2 GiB](bugs/mapping-past-2-gib-dies.md) | Some opens take a log entry, and wait for a silent writer's eviction. |
+| [A lock's close commits first](bugs/closed-lock-waits-for-a-bystander.md) | The `close` waits for that commit. |
+| [A mapping catches up after a lock](bugs/lock-file-misses-an-untouched-mapping.md) | One request at a file's first page. |
+| [Rewrites spare the backup](bugs/sixth-server-spoils-the-backup.md) | At the bound of retained objects, rewrites wait for the next backup. Those for safety first fill the disks to two thirds. |
+| [A narrowing drain checks for room](bugs/narrowing-drain-fills-the-disks.md) | The drain waits for room and for [a silent server](bugs/drain-asks-to-delete-files.md), and `--wait` fails after 90 s without progress. |
+| [A misread log is not cut](bugs/long-misread-cuts-log.md) | On a full disk the start can wait for about 32 MiB of room. |
+| [A written-off replica is kept](bugs/written-off-replica-is-erased.md) | The server waits for room for `discarded/`, which an operator must delete. |
+| [Five replicas trust no clock](bugs/five-replicas-trust-clocks.md) | A rejoin takes one more round of questions, and perhaps an election. |
+| [A vouch hears all managers](bugs/managers-vouch-passes-a-member.md) | It waits for each that it does not name. |
+| [Damaged managers form nothing](bugs/damaged-managers-start-afresh.md) | They wait for their logs or for a vouch. |
+| [A late server is ignored](bugs/known-late-server-stops-restored-managers.md) | A server answers for a new shard only after the managers' word. |
+| [Level 4's kept files trust no clock](bugs/switch-clock.md) | They stay for up to twice their time. |
+| [A census spares held files](bugs/census-reaps-held-file.md) | They keep their room for 45 s after an unmount too, and a writer on full disks waits for that after a failover. |
+| [A mount asks for a new pool](bugs/mount-misses-a-new-pool.md) | A misspelt pool is refused only after 6 s. |
+| [A missing copy is counted](bugs/healthy-misses-a-copy.md) | Health can come two heartbeats later. |
+| [`shoal rm` waits in the kernel](bugs/killed-rm.md) | One more call for each batch. In an outage a killed command ends late. |
+| [A purge records first](bugs/killed-purge.md) | One more change for each file, and a sync for each batch. |
+| [Scans read a snapshot](bugs/scan-misses-renamed-name.md) | A long directory takes memory, local disk, and a second request for each page. |
+| [No guess about appends](bugs/stat-makes-appends-overwrite.md) | A sole writer's write that is not at the file's end takes a look into `/proc`. |
+| [Every flush commits guarded stores](bugs/unclosed-flock-leaves-stores-behind.md) | A lock holder's exit or `execve` waits for that commit. |
+| [No flush waits for an `execve`](bugs/exec-hangs-the-mount.md) | On Linux 6.1 the `execve` waits 250 ms for each descriptor that has lost writes. |
+| [A create waits for a passing symlink](bugs/create-meets-symlink.md) | Up to 2 s on each try, which holds up its node's other changes in that directory. |
+| [A `stat` commits first](bugs/close-moves-mtime.md) | A loop of `write` and `fstat` took 6 to 9 times as long, on a busy machine. The `stat` waits out an outage of the object servers. |
+| [No vector of tiny pieces tears](bugs/long-read-is-torn.md) | A look into `/proc` for each read of 256 bytes or more. |
+| [A write-only open probes other writers](bugs/write-only-rank-misses-a-dead-rank.md) | 1.5 s behind a silent one. |
+| [`getcwd` is right across a failover](bugs/getcwd-old-after-failover.md) | One more request for an `rmdir` or a directory's `rename`, and up to 5 s in a failover. |
+| [Set-id bits go by the writer](bugs/setgid-goes-by-the-opener.md) | Shared appends by a user outside the file's group take half as many requests again. |
+
+## Refusals
+
+| what is refused | cure |
+|---|---|
+| Writes to a file with more names than links, after a repair | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
+| Creates on a shard that has no inode numbers left, after over 500 leaps | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
+| `shoal local` in an open folder whose names may have changed | [local-trusts-renamed-files](bugs/local-trusts-renamed-files.md) |
+| `mount -t shoal` over a mount with other options | [mount-helper-ignores-options](bugs/mount-helper-ignores-options.md) |
+| `remount,rw` of a mount with `kernel_cache` | [remount-says-writable](bugs/remount-says-writable.md) |
+| `open(O_CREAT)` that meets a new and lasting symlink or special file on both tries, with `ESTALE` | [create-follows-a-removed-symlink](bugs/create-follows-a-removed-symlink.md) |
+| The preload socket, and so `shoal purge`, under `no_new_privs` or seccomp | [preload-socket-passes-sandbox](bugs/preload-socket-passes-sandbox.md) |
+| `shoal rm file/` | [rm-ignores-a-slash](bugs/rm-ignores-a-slash.md) |
+| `shoal migrate` and `undelete` of 0.4 on a mount of 0.5 | [tools-fail-between-releases](bugs/tools-fail-between-releases.md) |
+
+## Formats
+
+[The list of level 5's encodings](../testing/encodings/level-5.txt) is complete. Among those of the later cures are these:
+
+| format | cure |
+|---|---|
+| `Filing::last_id`, the `unmoved` of `Answer::Forebears`, and a moved directory's mark in `Attr` | The order of deletions [after renames](bugs/undelete-prefers-a-live-directorys-older-file.md) and [in a remade tree](bugs/undelete-of-a-remade-tree-goes-by-clocks.md) |
+| `Repair::CountedLinks` and its table | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
+| `Record::SkipSerials`, and a count in the shard's header | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
+| `Step::Purged` and its table | [purge-spares-hard-links](bugs/purge-spares-hard-links.md) |
+| A time in the shard's header | [switch-clock](bugs/switch-clock.md) |
+| `CommitMode::Rewrite`, `Query::Rewritable` and `Answer::Files` | [sixth-server-spoils-the-backup](bugs/sixth-server-spoils-the-backup.md) |
+| `Query::RoomInPool`, and the pool in `Message::WriteRefused` | [refused-pool-drops-anothers-files](bugs/refused-pool-drops-anothers-files.md) |
+| The held positions in `ObjectReport`, and a flag in the managers' state | [managers-vouch-renumbers-groups](bugs/managers-vouch-renumbers-groups.md) |
+
+## Method
+
+```sh
+make build && benchmarks/cure-costs.py target/release/shoal NEW_DIR
+```
+
+The rows "Everyday" are from the customer's script of everyday work, which is not in this project. It ran on two mounts of another new cluster of that shape.
+
+The builds ran in three turns, 0.4 first, with no warm-up and on new clusters. Each cell is the median, with the best and worst run in brackets. No run was dropped. A change is bold where the ranges do not overlap. A checkpoint has 50,400 ranks on 2,400 clients, and its figure is the slowest close.
+
+Eight metadata servers, six object servers and the clients shared one virtual machine that ran nothing else: 32 cores of an AMD EPYC and 128 GiB.
+
+## Earlier measurements
+
+Of bb9defca, on Linux 6.18. In runs of about 30 s, the cores together waited under 1 s for their host.
 
 | seconds | release 0.4 | bb9defca | change |
 |---|---|---|---|
@@ -21,8 +124,6 @@ Release 0.4 (a1be90ae) against bb9defca, with all of its cures together. No run 
 | 1,000 writes, each with `fsync` | 1.138 (1.078 to 1.317) | 1.122 (1.101 to 1.134) | -1% |
 | 1,000 writes, each under a lock file | 0.214 (0.212 to 0.225) | 1.282 (1.257 to 1.285) | **+499%** |
 | 1,000 stores, each with `msync` | 1.549 (1.490 to 1.688) | 1.688 (1.577 to 1.783) | +9% |
-
-## Later cures
 
 The same measurement of 26317b20, three times in turn, on a noisier host. Only the small files and the lock file differ by more than the ranges.
 
@@ -58,76 +159,3 @@ The same measurement of 7ef8b9c5, three times in turn. The host was noisier: in 
 | 1,000 writes, each under a lock file | 0.251 (0.225 to 0.290) | 1.404 (1.370 to 1.461) | **+459%** |
 | 1,000 stores, each with `msync` | 1.767 (1.592 to 1.793) | 1.860 (1.769 to 1.947) | +5% |
 | Read 200 MiB by `dd bs=4k`, on the mount that wrote them | 2.651 (2.470 to 2.794) | 3.110 (3.082 to 3.182) | **+17%** |
-
-The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
-
-### Waits and further work
-
-| cure | cost |
-|---|---|
-| [A mapping grows past 2 GiB](bugs/mapping-past-2-gib-dies.md) | Some opens take a log entry, and wait for a silent writer's eviction. |
-| [A lock's close commits first](bugs/closed-lock-waits-for-a-bystander.md) | The `close` waits for that commit. |
-| [A mapping catches up after a lock](bugs/lock-file-misses-an-untouched-mapping.md) | One request at a file's first page. |
-| [Rewrites spare the backup](bugs/sixth-server-spoils-the-backup.md) | At the bound of retained objects, rewrites wait for the next backup. Those for safety first fill the disks to two thirds. |
-| [A narrowing drain checks for room](bugs/narrowing-drain-fills-the-disks.md) | The drain waits for room and for [a silent server](bugs/drain-asks-to-delete-files.md), and `--wait` fails after 90 s without progress. |
-| [A misread log is not cut](bugs/long-misread-cuts-log.md) | On a full disk the start can wait for about 32 MiB of room. |
-| [A written-off replica is kept](bugs/written-off-replica-is-erased.md) | The server waits for room for `discarded/`, which an operator must delete. |
-| [Five replicas trust no clock](bugs/five-replicas-trust-clocks.md) | A rejoin takes one more round of questions, and perhaps an election. |
-| [A vouch hears all managers](bugs/managers-vouch-passes-a-member.md) | It waits for each that it does not name. |
-| [Damaged managers form nothing](bugs/damaged-managers-start-afresh.md) | They wait for their logs or for a vouch. |
-| [A late server is ignored](bugs/known-late-server-stops-restored-managers.md) | A server answers for a new shard only after the managers' word. |
-| [Level 4's kept files trust no clock](bugs/switch-clock.md) | They stay for up to twice their time. |
-| [A census spares held files](bugs/census-reaps-held-file.md) | They keep their room for 45 s after an unmount too, and a writer on full disks waits for that after a failover. |
-| [A mount asks for a new pool](bugs/mount-misses-a-new-pool.md) | A misspelt pool is refused only after 6 s. |
-| [A missing copy is counted](bugs/healthy-misses-a-copy.md) | Health can come two heartbeats later. |
-| [`shoal rm` waits in the kernel](bugs/killed-rm.md) | One more call for each batch. In an outage a killed command ends late. |
-| [A purge records first](bugs/killed-purge.md) | One more change for each file, and a sync for each batch. |
-| [Scans read a snapshot](bugs/scan-misses-renamed-name.md) | A long directory takes memory, local disk, and a second request for each page. |
-| [No guess about appends](bugs/stat-makes-appends-overwrite.md) | A sole writer's write that is not at the file's end takes a look into `/proc`. |
-| [Every flush commits guarded stores](bugs/unclosed-flock-leaves-stores-behind.md) | A lock holder's exit or `execve` waits for that commit. |
-| [No flush waits for an `execve`](bugs/exec-hangs-the-mount.md) | On Linux 6.1 the `execve` waits 250 ms for each descriptor that has lost writes. |
-| [A create waits for a passing symlink](bugs/create-meets-symlink.md) | Up to 2 s on each try, which holds up its node's other changes in that directory. |
-| [A `stat` commits first](bugs/close-moves-mtime.md) | A loop of `write` and `fstat` took 6 to 9 times as long, on a busy machine. The `stat` waits out an outage of the object servers. |
-| [No vector of tiny pieces tears](bugs/long-read-is-torn.md) | A look into `/proc` for each read of 256 bytes or more. |
-| [A write-only open probes other writers](bugs/write-only-rank-misses-a-dead-rank.md) | 1.5 s behind a silent one. |
-| [`getcwd` is right across a failover](bugs/getcwd-old-after-failover.md) | One more request for an `rmdir` or a directory's `rename`, and up to 5 s in a failover. |
-| [Set-id bits go by the writer](bugs/setgid-goes-by-the-opener.md) | Shared appends by a user outside the file's group take half as many requests again. |
-
-### Refusals
-
-| what is refused | cure |
-|---|---|
-| Writes to a file with more names than links, after a repair | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
-| Creates on a shard that has no inode numbers left, after over 500 leaps | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
-| `shoal local` in an open folder whose names may have changed | [local-trusts-renamed-files](bugs/local-trusts-renamed-files.md) |
-| `mount -t shoal` over a mount with other options | [mount-helper-ignores-options](bugs/mount-helper-ignores-options.md) |
-| `remount,rw` of a mount with `kernel_cache` | [remount-says-writable](bugs/remount-says-writable.md) |
-| `open(O_CREAT)` that meets a new and lasting symlink or special file on both tries, with `ESTALE` | [create-follows-a-removed-symlink](bugs/create-follows-a-removed-symlink.md) |
-| The preload socket, and so `shoal purge`, under `no_new_privs` or seccomp | [preload-socket-passes-sandbox](bugs/preload-socket-passes-sandbox.md) |
-| `shoal rm file/` | [rm-ignores-a-slash](bugs/rm-ignores-a-slash.md) |
-| `shoal migrate` and `undelete` of 0.4 on a mount of 0.5 | [tools-fail-between-releases](bugs/tools-fail-between-releases.md) |
-
-### Formats
-
-[The list of level 5's encodings](../testing/encodings/level-5.txt) is complete. Among those of the later cures are these:
-
-| format | cure |
-|---|---|
-| `Filing::last_id`, the `unmoved` of `Answer::Forebears`, and a moved directory's mark in `Attr` | The order of deletions [after renames](bugs/undelete-prefers-a-live-directorys-older-file.md) and [in a remade tree](bugs/undelete-of-a-remade-tree-goes-by-clocks.md) |
-| `Repair::CountedLinks` and its table | [half-undone-rename-leaves-two-names](bugs/half-undone-rename-leaves-two-names.md) |
-| `Record::SkipSerials`, and a count in the shard's header | [ids-repeat-after-vouches](bugs/ids-repeat-after-vouches.md) |
-| `Step::Purged` and its table | [purge-spares-hard-links](bugs/purge-spares-hard-links.md) |
-| A time in the shard's header | [switch-clock](bugs/switch-clock.md) |
-| `CommitMode::Rewrite`, `Query::Rewritable` and `Answer::Files` | [sixth-server-spoils-the-backup](bugs/sixth-server-spoils-the-backup.md) |
-| `Query::RoomInPool`, and the pool in `Message::WriteRefused` | [refused-pool-drops-anothers-files](bugs/refused-pool-drops-anothers-files.md) |
-| The held positions in `ObjectReport`, and a flag in the managers' state | [managers-vouch-renumbers-groups](bugs/managers-vouch-renumbers-groups.md) |
-
-## Method
-
-```sh
-make build && benchmarks/cure-costs.py target/release/shoal NEW_DIR
-```
-
-The builds ran in three turns, 0.4 first, with no warm-up and on new clusters. Each cell is the median, with the best and worst run in brackets. No run was dropped. A change is bold where the ranges do not overlap. A checkpoint has 50,400 ranks on 2,400 clients, and its figure is the slowest close.
-
-Eight metadata servers, six object servers and the clients shared one virtual machine that ran nothing else: 32 cores of an AMD EPYC, 128 GiB and Linux 6.18. In runs of about 30 s, its cores together waited under 1 s for their host.
