@@ -17,6 +17,8 @@ use crate::Failure;
 use crate::history::{Event, Fill, History, Op, Seen};
 use crate::model::{Model, Rule};
 
+const FIRST_WIDTH: usize = 256;
+
 /// A state, and which of the calls in progress have taken effect to reach it.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Explanation {
@@ -38,12 +40,14 @@ struct Search<'a> {
 }
 
 pub fn check(history: &History) -> Result<(), Failure> {
-    let (foundlings, mut width) = (&foundlings(history)?, 256);
+    let (foundlings, mut width) = (&foundlings(history)?, FIRST_WIDTH);
     loop {
-        let (running, unknown, has_left_out) = Default::default();
-        let mut search = Search { history, running, unknown, foundlings, width, has_left_out };
+        let mut search = Search::new(history, foundlings, width);
         match explain(&mut search) {
-            Err(_) if search.has_left_out => width *= 4,
+            Err(failure) if search.has_left_out => {
+                tracing::warn!(width, %failure, "the search begins again, and wider");
+                width *= 4;
+            }
             verdict => return verdict,
         }
     }
@@ -82,7 +86,12 @@ fn explain(search: &mut Search<'_>) -> Result<(), Failure> {
     Ok(())
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn new(history: &'a History, foundlings: &'a BTreeSet<FileId>, width: usize) -> Self {
+        let (running, unknown, has_left_out) = Default::default();
+        Self { history, running, unknown, foundlings, width, has_left_out }
+    }
+
     /// Every way to go on from `explanations` until call `id` has taken effect.
     fn place(&self, id: usize, explanations: &[Explanation]) -> Vec<Explanation> {
         let (mut frontier, mut seen, mut done) =
@@ -121,6 +130,7 @@ impl Search<'_> {
 
     /// Keeps those that still have the most of the blocks which calls after `id` will read, and of the
     /// modes that they will see next. A write in progress can still be placed, and counts for none.
+    /// Nor does a hole: it would match those of any file, and so favour the longest.
     fn narrow(&mut self, explanations: &mut Vec<Explanation>, id: usize) {
         let later = self.history.calls[id..].iter().filter_map(|call| match &call.outcome {
             Some(Ok(Seen::Blocks(blocks))) => Some(blocks.iter().copied().enumerate()),
@@ -132,7 +142,7 @@ impl Search<'_> {
         });
         let pending = Vec::from_iter(pending);
         let read: HashSet<(usize, Fill)> =
-            later.flatten().filter(|(_, fill)| !pending.contains(fill)).collect();
+            later.flatten().filter(|(_, fill)| *fill != 0 && !pending.contains(fill)).collect();
         let modes = self.history.calls[id..].iter().rev().filter_map(|call| {
             match (&call.op, &call.outcome) {
                 (Op::Stat(file), Some(Ok(Seen::Attr { mode, .. } | Seen::Directory { mode }))) => {
@@ -214,14 +224,16 @@ mod tests {
 
     const FILE: FileId = FileId(u64::MAX / 2);
 
+    fn together(history: &mut History, calls: Vec<(Op, Seen)>) {
+        let begin = |(op, seen)| (history.begin(0, Host(0), op), seen);
+        let begun = Vec::from_iter(calls.into_iter().map(begin));
+        begun.into_iter().for_each(|(id, seen)| history.end(0, id, Some(Ok(seen))));
+    }
+
     /// Two writes race for each block, with twice its number plus 1 and 2. Then the file is read.
     fn races(reads: &[Vec<Fill>]) -> History {
         let mut history = History::default();
-        let mut together = |calls: Vec<(Op, Seen)>| {
-            let begin = |(op, seen)| (history.begin(0, Host(0), op), seen);
-            let begun = Vec::from_iter(calls.into_iter().map(begin));
-            begun.into_iter().for_each(|(id, seen)| history.end(0, id, Some(Ok(seen))));
-        };
+        let mut together = |calls| together(&mut history, calls);
         let create = Op::Create { at: (FileId::ROOT, 'a'), what: Making::File };
         together(vec![(create, Seen::File(FILE))]);
         for block in 0..reads[0].len() {
@@ -281,6 +293,21 @@ mod tests {
     #[test]
     fn one_order_is_found_among_a_trillion() {
         assert!(check(&races(&[winners(40)])).is_ok());
+    }
+
+    /// Nobody reads what the first races have left. Then an append races with a write beyond the end.
+    #[test]
+    fn the_first_search_keeps_an_append_that_comes_before_a_write_which_leaves_a_hole() {
+        let mut history = races(&[winners(12)]);
+        history.calls.last_mut().unwrap().outcome = None;
+        let file = FileId(FILE.0 + 1);
+        let write = |at, fill| (Op::Write { file, at, blocks: 1, fill, hold: 0 }, Seen::Done);
+        let create = Op::Create { at: (FileId::ROOT, 'b'), what: Making::File };
+        together(&mut history, vec![(create, Seen::File(file))]);
+        together(&mut history, vec![write(None, 101), write(Some(5), 102)]);
+        let blocks = Seen::Blocks(vec![101, 0, 0, 0, 0, 102]);
+        together(&mut history, vec![(Op::Read(file), blocks)]);
+        explain(&mut Search::new(&history, &BTreeSet::new(), FIRST_WIDTH)).unwrap();
     }
 
     #[test]

@@ -14,7 +14,7 @@ use shoal_client::Client;
 use shoal_proto::map::Role;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
-use shoal_proto::{Caller, Errno, FileId, SessionId};
+use shoal_proto::{Caller, Errno, SessionId};
 use shoal_session::Session;
 use shoal_shared_file::{
     Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, Tally, judge,
@@ -59,8 +59,8 @@ struct Record {
     failed_syncs: Vec<FailedSync>,
     /// Those in which each descriptor's calls have begun or ended.
     sessions: BTreeMap<u64, BTreeSet<SessionId>>,
-    /// Those of them that the audit has found ended. It asks only if a sync has failed.
-    evicted: BTreeSet<SessionId>,
+    /// Those of them that a file's shard has ended, by the file's number. The audit asks only if a sync has failed.
+    evicted: BTreeMap<u64, BTreeSet<SessionId>>,
 }
 
 /// It has given `EIO` on a client that has kept its session, which only another writer's eviction allows.
@@ -201,6 +201,7 @@ impl SharedFiles {
                 || outage.is_some_and(|(from, until)| written <= until && from < sync.at)
         });
         let Record { failed_syncs, sessions, evicted, .. } = &*self.record.borrow();
+        let Some(evicted) = evicted.get(&sync.file) else { return false };
         let sessions = struck.flat_map(|write| sessions[&write.descriptor].intersection(evicted));
         let so_far =
             failed_syncs.iter().filter(|it| it.descriptor == sync.descriptor && it.at <= sync.at);
@@ -249,21 +250,22 @@ impl SharedFiles {
                     descriptor.call(op).await;
                 }
             }
-            this.find_evicted(&client).await;
+            let failed =
+                BTreeSet::from_iter(this.record.borrow().failed_syncs.iter().map(|it| it.file));
+            join_all(failed.into_iter().map(|file| this.find_evicted(&client, file))).await;
             client.close().await;
             done.set(true);
         });
         cluster.world.run_until(STALL_LIMIT, || is_done.get())
     }
 
-    async fn find_evicted(&self, client: &Client) {
-        if self.record.borrow().failed_syncs.is_empty() {
-            return;
-        }
+    /// A shard may evict a writer by itself, seconds before the managers and the other shards do.
+    async fn find_evicted(&self, client: &Client, file: u64) {
+        let Ok(attr) = client.paths(&Caller::root()).stat(path(file)).await else { return };
         let sessions =
             BTreeSet::from_iter(self.record.borrow().sessions.values().flatten().copied());
         let if_ended = async |session| {
-            let (shard, query) = (FileId::ROOT.shard(), Query::AwaitEnd(session));
+            let (shard, query) = (attr.file.shard(), Query::AwaitEnd(session));
             let ended = client.session().query(shard, Caller::root(), Vec::new(), query);
             timeout(Duration::from_millis(RECONNECTION), ended)
                 .await
@@ -273,7 +275,7 @@ impl SharedFiles {
                 .and(Some(session))
         };
         let evicted = join_all(sessions.into_iter().map(if_ended)).await;
-        self.record.borrow_mut().evicted.extend(evicted.into_iter().flatten());
+        self.record.borrow_mut().evicted.insert(file, evicted.into_iter().flatten().collect());
     }
 
     fn habit(&self, file: u64) -> Habit {

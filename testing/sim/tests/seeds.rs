@@ -178,7 +178,7 @@ fn a_seed_replays_to_the_byte() {
 /// Changes of the protocol have dealt them afresh, so each one's bug has a story as well.
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for seed in [103_185, 140_991, 2_030_034, 2_601_417, 4_531_027] {
+    for seed in [103_185, 140_991, 2_030_034, 2_601_417, 4_041_106, 4_531_027] {
         pass(seed..seed + 1);
     }
 }
