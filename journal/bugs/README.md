@@ -24,12 +24,13 @@ Loses confirmed data, or is a serious security hole.
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | **not reached**; fixed for `fcntl` locks | yes |
+| [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | **not reached** | yes |
+| [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | **not reached**; needs a mount of 0.4 | yes |
+| [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | **given up** | yes |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
-| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
@@ -42,6 +43,7 @@ Loses confirmed data, or is a serious security hole.
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
 | [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
+| [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | fixed |  |
 | [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
 | [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
 | [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
@@ -90,6 +92,7 @@ Loses confirmed data, or is a serious security hole.
 | [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |  |
 | [switch-clock](switch-clock.md) | new | fixed |  |
 | [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
+| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
 | [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
 | [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
 | [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
@@ -199,16 +202,15 @@ A crash, a hang, or a stall beyond a promise.
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
-| [dead-writers-waits-add-up](../limits.md) | list | **not reached** | none |
+| [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | **not reached** | yes |
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
-| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | none |
+| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | yes |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |  |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | yes |
-| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | none |
+| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | yes |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
@@ -239,6 +241,7 @@ A crash, a hang, or a stall beyond a promise.
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
 | [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |  |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
+| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |  |
 | [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
 | [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
 | [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | new | fixed; its page names two waits that are left |  |
@@ -270,26 +273,23 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
-| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |  |
-| [backlog-enomem](backlog-enomem.md) | list | no bug |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
-| [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
+| [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
 | [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | new | **not reached** | yes |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
 | [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
+| [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
 | [innocent-stores-fail](innocent-stores-fail.md) | list | **given up** | yes |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](kept-files-pass-quota.md) | list | **given up** | yes |
 | [late-quota](late-quota.md) | list | **not reached**; a part is fixed | yes |
 | [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached**; no run shows it | none |
-| [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
 | [link-count-falls-to-zero](link-count-falls-to-zero.md) | list | **not reached** | yes |
 | [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
@@ -300,16 +300,14 @@ A wrong error, or another broken promise.
 | [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
 | [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
-| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | **not reached** | yes |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
+| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | **not reached** | yes |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
-| [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
-| [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
-| [readers-fail-after-refused-commit](failed-write-reads-old.md) | list | **not reached** | none |
+| [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | list | **not reached** | yes |
 | [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **given up**; a part is fixed | yes |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | [simulator-fault-tests-failed](simulator-fault-tests-failed.md) | list | **not reached**; its build and seeds are unknown | none |
@@ -324,31 +322,37 @@ A wrong error, or another broken promise.
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
+| [backlog-enomem](backlog-enomem.md) | list | no bug |  |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
 | [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |
 | [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |  |
+| [drain-waits-for-a-gone-server](drain-waits-for-a-gone-server.md) | new | fixed |  |
 | [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
 | [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
 | [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
 | [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
-| [drain-waits-for-a-gone-server](drain-waits-for-a-gone-server.md) | new | fixed |  |
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
+| [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |  |
+| [judge-favours-holes](judge-favours-holes.md) | new | fixed |  |
 | [killed-purge](killed-purge.md) | new | fixed |  |
+| [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |  |
-| [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
 | [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
+| [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
+| [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
+| [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
 | [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
 | [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |  |
 | [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
@@ -379,6 +383,7 @@ A wrong error, or another broken promise.
 | [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |  |
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
+| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |  |
 
 ### Weak tests
 

@@ -8,4 +8,4 @@ Rank 3. Breaks P80. Open. Found by an independent tester of the clients' fixes (
 
 **Fix.** None. The cure stays, since a wait is better than a wrong path. Logging who watches would end the wait.
 
-**Test.** None.
+**Test.** `a_move_that_nobody_watches_goes_on_within_2_s_of_a_servers_silent_death` is an expected failure. The move takes 5.0 s on the simulator's clock.

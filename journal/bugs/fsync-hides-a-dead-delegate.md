@@ -1,15 +1,15 @@
 # A lock holder's `fsync` hid the lost writes of a dead delegate
 
-Rank 1. Breaks P13. A part is fixed. Found by a developer (a model) by reading, and then shown in the simulator.
+Rank 1. Breaks P13, P96. Fixed. Found by a developer (a model) by reading, and then shown in the simulator.
 
 **How it showed.** A node had a file's delegation of `flock`s and no lock. It wrote, and died. Another node that had the file open took a lock, and its `fsync` succeeded without those bytes.
 
-**Cause.** [A sync passes over a dead writer](fsync-hides-an-evicted-writer.md) whose lock the caller has taken over. The shard does not know a delegate's locks, and took it to have held all of both families.
+**Cause.** [A sync passes over a dead writer](fsync-hides-an-evicted-writer.md) whose lock the caller has taken over. The shard does not know a delegate's locks, and took it to have held them all.
 
-**Fix.** Only the delegation's own family counts, so a holder of an `fcntl` lock is told.
+**Fix.** A delegation counts as no lock. A first cure counted only the delegation's own family, which left the bug for a `flock`.
 
-**Test.** `a_range_lock_hides_no_evicted_writer_that_had_a_delegation_of_flocks` failed without the fix. No tester has attacked it.
+**Test.** `a_range_lock_hides_no_evicted_writer_that_had_a_delegation_of_flocks`, `a_flock_hides_no_evicted_writer_that_had_just_ended_its_own` and `a_flock_that_only_its_dead_holder_knew_of_fails_the_next_holders_first_sync` each failed without its fix.
+Against false alarms, `a_job_that_restarts_behind_a_dead_holder_of_its_flock_saves_without_an_error`.
+In `a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over` the dead holder was a delegate. Now the shard knows of its lock, and the test tries an `fcntl` lock too.
 
-**Left.** A holder of a `flock` is not told, which an expected failure shows. A create or a truncation grants such a delegation too. To forgive no delegate would fail the sync of each dead holder's successor. Neither that nor the end of delegations was tried.
-
-**Cost.** None.
+**Cost.** A node dies with a `flock` that no other node had asked for, while it writes that file. The next holder's first `fsync` gives `EIO`, if its descriptor was open before the death. Its own writes are saved.

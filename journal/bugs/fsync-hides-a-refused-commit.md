@@ -10,7 +10,7 @@ Rank 1. Breaks P96. Fixed from level 5 on.
 
 A count alone would miss `sync FILE`, whose own open asks for the commit, and so comes after the loss. So the record also marks the loss as untold, and a descriptor that is opened then reports it too. The first sync or close to report it, on any node, takes the mark away.
 
-**What is left.** A mount of release 0.4 reports no loss to the shard. Stores into another node's mapping that were refused on their way out of its kernel are not counted.
+**What is left.** A mount of release 0.4 [reports no loss](fsync-hides-an-old-mounts-loss.md) to the shard. Stores into another node's mapping that were refused on their way out of its kernel are not counted.
 
 **Test.** `a_sync_fails_if_the_commit_that_it_asks_of_another_node_is_refused`, which was the expected failure, and the stories in `testing/sim/src/syncs/refused.rs`.
 

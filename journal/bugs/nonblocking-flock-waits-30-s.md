@@ -11,6 +11,6 @@ Rank 3. Breaks P43. Fixed for signals; the wait stays. Found by an independent t
 **Left.** Without a signal the call still waits, until the paused mapper wakes or is evicted. Neither other answer is right. To grant the lock would lose the stores that it guarded (P42).
 `EAGAIN` after a bound would refuse a lock whose file is closed (P43), which `a_lock_whose_end_waits_for_a_paused_mapper_is_not_refused_to_the_next` forbids.
 
-**Test.** `a_signal_ends_a_non_blocking_calls_wait_for_a_lock_that_is_ending`.
+**Test.** `a_signal_ends_a_non_blocking_calls_wait_for_a_lock_that_is_ending`. The test that forbids `EAGAIN` also shows the wait, as an expected failure.
 
 **Cost.** `F_GETLK` and a non-blocking lock can give `EINTR`, while a rival lock is ending.

@@ -8,7 +8,7 @@ Rank 1. Breaks P96. Fixed. No release had it.
 
 **Fix.** A shard's replicas remember the last 16,384 locks that ended with their sessions. A client that takes a lock and finds one unreported lost writer asks whether that one held a lock in the way. Only then does it forgive the loss. After two losses, or a restart of the leader, the sync reports it.
 
-**What is left.** The shard cannot know which locks a dead client held under a delegation, so such a client counts as a holder. It has one only if it has locked the file since any other client last did.
+**What was left.** A dead client that had a delegation [counted as a holder](fsync-hides-a-dead-delegate.md).
 
 **Test.** `a_lock_hides_no_evicted_writer_that_held_none`, `a_lock_that_was_refused_hides_an_evicted_writer_only_if_that_one_held_those_bytes`.
 In `a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over` the dead writer held no lock, which was the bug. It now holds one.

@@ -194,6 +194,52 @@ fn a_refused_commit_fails_the_reads_of_every_handle_that_was_open() {
 }
 
 #[test]
+fn a_refused_commit_spares_a_reader_of_saved_bytes_that_it_has_not_touched() {
+    tell(|cluster, owner, _| {
+        let [_writer, reader] = owner.run(cluster, async |client| {
+            let files = [open_own(client, WRITE).await, open_own(client, OpenFlags::READ).await];
+            files[0].write(0, b"saved").await.and(files[0].sync().await).unwrap();
+            files[0].write(5, &[7; 5000]).await.unwrap();
+            limit(client, 1000).await;
+            files
+        });
+        cluster.world.run_for(35_000);
+        let read = owner.run(cluster, async move |_| reader.read(0, 5).await);
+        known_bug::always("readers-fail-after-refused-commit", || match read {
+            Err(Errno::Io) => Err("the read gives EIO".into()),
+            read => {
+                assert_eq!(read, Ok("saved".into()));
+                Ok(())
+            }
+        });
+    });
+}
+
+/// As Ganesha does for NFSv3, whose clients open nothing.
+#[test]
+fn a_gateway_tells_both_clients_whose_writes_it_has_lost_through_one_descriptor() {
+    tell(|cluster, gateway, _| {
+        let shared = gateway.run(cluster, async |client| {
+            let shared = open(client, "/file").await;
+            shared.write(0, b"one").await.and(shared.write(3, b"two").await).unwrap();
+            shared
+        });
+        evict(cluster, gateway);
+        let [first, second] = gateway.run(cluster, async move |client| {
+            let mut next = client.open(&Caller::root(), shared.id(), WRITE).await.unwrap();
+            next.serve_gateway();
+            drop(shared);
+            assert_eq!(committed_size(client, next.id()).await, 0);
+            [next.sync().await, next.sync().await]
+        });
+        assert_eq!(first, Err(Errno::Io));
+        known_bug::always("gateway-tells-one-client-of-a-descriptor", || {
+            second.err().map(drop).ok_or("the second client's commit succeeds".into())
+        });
+    });
+}
+
+#[test]
 fn a_refused_commit_spares_truncations_and_later_handles() {
     tell(|cluster, owner, _| {
         let [writer, _] = lose_a_write(cluster, owner);

@@ -6,11 +6,13 @@ use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::timeouts::{LEASE, WRITER_DEADLINE};
 use shoal_proto::{Caller, ShardId};
+use shoal_testkit::known_bug;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::eviction::open;
 use crate::opener::Opener;
-use crate::user::{tell_of, users};
+use crate::user::{User, tell_of, users};
 
 const OLD: &str = "old";
 const NEW: &str = "new and longer";
@@ -107,5 +109,33 @@ fn a_silent_writer_costs_a_reader_one_deadline_and_hides_no_commit() {
         let took = Duration::from_millis(cluster.world.now() - began);
         assert!(took < WRITER_DEADLINE + LEASE / 2, "{took:?}");
         cluster.world.set_paused(writer.user.host, false);
+    });
+}
+
+#[test]
+fn writers_that_have_died_together_cost_a_reader_of_all_their_files_one_deadline() {
+    tell_of(0..1, |cluster| {
+        cluster.world.run_for(15_000);
+        let [reader] = users(cluster);
+        let paths = ["/a", "/b", "/c", "/d"];
+        let writers = paths.map(|path| {
+            let writer = User::on_new_host(cluster, path);
+            let unflushed = writer.run(cluster, async move |client| {
+                let file = open(client, path).await;
+                file.write(0, b"unflushed").await.and(Ok(file)).unwrap()
+            });
+            (writer, unflushed)
+        });
+        writers.iter().for_each(|(writer, _)| cluster.world.set_paused(writer.host, true));
+        let began = cluster.world.now();
+        reader.run(cluster, async move |client| {
+            for path in paths {
+                client.paths(&Caller::root()).open(path, OpenFlags::READ).await.unwrap();
+            }
+        });
+        let took = Duration::from_millis(cluster.world.now() - began);
+        known_bug::always("dead-writers-waits-add-up", || {
+            (took < 2 * WRITER_DEADLINE).then_some(()).ok_or(format!("four opens take {took:?}"))
+        });
     });
 }

@@ -184,10 +184,6 @@ fn sync_under_a_lock_after_a_delegates_death(
     sync_twice(cluster, other, ours)[0]
 }
 
-fn must_fail(synced: Result<(), Errno>) -> Result<(), String> {
-    synced.err().map(drop).ok_or("the sync succeeds without the dead writer's byte".into())
-}
-
 #[test]
 fn a_range_lock_hides_no_evicted_writer_that_had_a_delegation_of_flocks() {
     tell(|cluster, writer, other| {
@@ -200,7 +196,35 @@ fn a_range_lock_hides_no_evicted_writer_that_had_a_delegation_of_flocks() {
 fn a_flock_hides_no_evicted_writer_that_had_just_ended_its_own() {
     tell(|cluster, writer, other| {
         let synced = sync_under_a_lock_after_a_delegates_death(cluster, (writer, other), FLOCK);
-        known_bug::always("fsync-hides-a-dead-delegate", || must_fail(synced));
+        assert_eq!(synced, Err(Errno::Io));
+    });
+}
+
+/// The shard cannot tell this writer from one that had ended its `flock`.
+#[test]
+fn a_flock_that_only_its_dead_holder_knew_of_fails_the_next_holders_first_sync() {
+    tell(|cluster, writer, other| {
+        let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, Some(FLOCK));
+        let ours =
+            other.run(cluster, async move |_| ours.try_lock(FLOCK).await.and(Ok(ours)).unwrap());
+        assert_eq!(write_and_sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
+    });
+}
+
+#[test]
+fn a_job_that_restarts_behind_a_dead_holder_of_its_flock_saves_without_an_error() {
+    tell(|cluster, writer, other| {
+        let theirs = write(cluster, writer);
+        let _theirs = writer
+            .run(cluster, async move |_| theirs.try_lock(FLOCK).await.and(Ok(theirs)).unwrap());
+        cluster.world.set_paused(writer.host, true);
+        let mut saved = other.begin(async |client| {
+            let ours = open(client, "/file").await;
+            ours.lock(FLOCK, std::future::pending()).await?;
+            ours.write(0, b"new").await.and(ours.sync().await)
+        });
+        cluster.world.run_for(45_000);
+        assert_eq!(saved.try_recv(), Ok(Ok(())));
     });
 }
 
@@ -230,17 +254,32 @@ fn a_lock_that_was_refused_hides_an_evicted_writer_only_if_that_one_held_those_b
     }
 }
 
+/// The writer takes `lock`, and the other is refused it. So the shard knows of that lock.
+fn hold_against(
+    cluster: &mut Cluster,
+    (writer, other): (&User, &User),
+    lock: FileLock,
+) -> Rc<File> {
+    let take = async move |client: &Client| {
+        let file = open(client, "/file").await;
+        file.try_lock(lock).await.and(Ok(file))
+    };
+    let held = writer.run(cluster, take).unwrap();
+    assert_eq!(other.run(cluster, take).err(), Some(Errno::WouldBlock));
+    held
+}
+
 #[test]
 fn a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over() {
-    for empties in [false, true] {
+    for lock in [None, Some(FLOCK), Some(HEADER)] {
         tell(|cluster, writer, other| {
-            let [ours, _theirs] =
-                open_before_an_eviction(cluster, writer, other, (!empties).then_some(FLOCK));
+            let _held = lock.map(|lock| hold_against(cluster, (writer, other), lock));
+            let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, None);
             other.run(cluster, async move |_| {
                 let empty = SetAttr { size: Some(0), ..SetAttr::default() };
-                match empties {
-                    true => drop(ours.set_attr(empty).await.unwrap()),
-                    false => ours.try_lock(FLOCK).await.unwrap(),
+                match lock {
+                    None => drop(ours.set_attr(empty).await.unwrap()),
+                    Some(lock) => ours.try_lock(lock).await.unwrap(),
                 }
                 ours.write(0, b"new").await.and(ours.sync().await).unwrap();
             });
@@ -319,6 +358,25 @@ fn a_write_only_open_tells_a_live_writer_from_a_dead_one_and_has_neither_commit(
             file
         });
         assert_eq!(sync_after_a_death(cluster, (writer, other), ours, 0), [Err(Errno::Io), Ok(())]);
+    });
+}
+
+#[test]
+fn a_sync_tells_of_a_writer_that_was_cut_off_before_its_open_and_wrote_after_it() {
+    tell(|cluster, writer, other| {
+        let theirs = write(cluster, writer);
+        cluster.world.network.set_dark(writer.host, true);
+        let ours = other.run(cluster, open_to_write);
+        let _theirs = writer.run(cluster, async move |_| {
+            let write = theirs.write_as(shoal_client::Manner::Plain, Some(0), b"z").await;
+            write.and(Ok(theirs)).unwrap()
+        });
+        let [synced, _] = write_and_sync_twice(cluster, other, ours);
+        let read = other.run(cluster, async |client| open_to_read(client).await.read(0, 1).await);
+        assert_eq!(read, Ok("\0".into()));
+        known_bug::always("fsync-hides-a-cut-off-writer", || {
+            synced.err().map(drop).ok_or("the sync succeeds without the writer's byte".into())
+        });
     });
 }
 

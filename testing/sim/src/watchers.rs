@@ -9,7 +9,8 @@ use shoal_client::Client;
 use shoal_proto::map::Role;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Caller, FileId};
-use tokio::time::sleep;
+use shoal_testkit::known_bug;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::user::{tell_of, users};
@@ -103,4 +104,29 @@ fn a_move_waits_for_a_slow_watcher_across_a_change_of_leader() {
 #[test]
 fn a_move_waits_for_a_watcher_whose_relay_has_died_in_silence() {
     strike_each_server(0, |cluster, server| cluster.world.set_paused(server, true));
+}
+
+#[test]
+fn a_move_that_nobody_watches_goes_on_within_2_s_of_a_servers_silent_death() {
+    tell_of(0..1, |cluster| {
+        cluster.world.run_for(15_000);
+        let [mover] = users(cluster);
+        let dirs = mover.run(cluster, make_dirs);
+        let victim = cluster.hosts_of(Some(Role::Meta))[0];
+        cluster.world.set_paused(victim, true);
+        let longest = mover.run(cluster, async move |client| {
+            let rename = async |dir: Dir| {
+                let (root, began) = (Caller::root(), Instant::now());
+                client.paths(&root).rename(&dir.old, &dir.new, RenameMode::Replace).await.unwrap();
+                client.await_watchers(dir.id).await;
+                began.elapsed()
+            };
+            let first = dirs.into_iter().filter(|dir| dir.delay == 0);
+            join_all(first.map(rename)).await.into_iter().max().unwrap()
+        });
+        known_bug::always("failover-holds-a-directory-for-5-s", || {
+            let is_prompt = longest <= Duration::from_secs(2);
+            is_prompt.then_some(()).ok_or(format!("a move takes {longest:?}"))
+        });
+    });
 }

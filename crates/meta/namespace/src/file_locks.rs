@@ -256,9 +256,6 @@ impl FileLocks {
             } else if let Some((_, file)) =
                 self.delegations.first_from(session).filter(|(it, _)| *it == session)
             {
-                if let Some(delegation) = self.delegations.get(file, session) {
-                    self.forfeits.add_delegate(Delegate { file, session, delegation });
-                }
                 self.delegations.remove(store, file, session);
             }
             if self.next_holder(session) != Some(session) {

@@ -1,14 +1,12 @@
 //! The file locks that sessions had when they ended, so that a lock's next holder can tell that it has taken over.
 //!
 //! No row has them, so a replica that has restarted knows of fewer. That only makes a sync report a loss of which
-//! it could have kept silent.
+//! it could have kept silent. The same goes for locks under a delegation: a delegate may have written under none.
 
 use std::collections::VecDeque;
 
 use shoal_proto::lock::{FileLock, HeldLock, LockMode};
 use shoal_proto::{FileId, SessionId};
-
-use crate::delegations::Delegate;
 
 const MOST_KEPT: usize = 1 << 14;
 
@@ -22,13 +20,6 @@ impl Forfeits {
             self.0.pop_front();
         }
         self.0.push_back((file, held));
-    }
-
-    /// A delegate may have held any lock that its delegation allows.
-    pub(crate) fn add_delegate(&mut self, Delegate { file, session, delegation }: Delegate) {
-        let (family, mode) = (delegation.family, delegation.mode());
-        let lock = FileLock { family, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
-        self.add(file, HeldLock { session, lock });
     }
 
     /// Whether `session` has ended with a lock that stood in the way of `lock`.

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use memmap2::MmapMut;
-use shoal_testkit::{TestCluster, cluster, open};
+use shoal_testkit::{TestCluster, cluster, known_bug, open};
 
 use super::mappings::map;
 use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
@@ -65,13 +65,20 @@ fn a_lock_whose_end_waits_for_a_paused_mapper_is_not_refused_to_the_next() {
         cluster.pause("mount2");
         drop(keeper);
         thread::sleep(Duration::from_secs(4));
-        thread::scope(|threads| {
+        let has_returned = AtomicBool::new(false);
+        let is_prompt = thread::scope(|threads| {
             threads.spawn(|| {
                 next.try_lock().unwrap();
+                has_returned.store(true, Relaxed);
                 assert_eq!(loaded[0], 1);
             });
             thread::sleep(Duration::from_secs(2));
+            let is_prompt = has_returned.load(Relaxed);
             cluster.resume("mount2");
+            is_prompt
+        });
+        known_bug::always("nonblocking-flock-waits-30-s", || {
+            is_prompt.then_some(()).ok_or("it waits for as long as the mapper is paused".into())
         });
     });
 }
