@@ -38,7 +38,6 @@ Independent readers (models) compared the changed tests with the old ones. These
 | test | what it no longer shows |
 |---|---|
 | Those that call `evict` in `posix/eviction.rs` | What a mount does just after it wakes. It now learns of its eviction first. |
-| The new one in `posix/splices.rs` | That [`sendfile` gives no `EINTR`](bugs/sendfile-stalls-a-rotated-log.md). It repeats the call. |
 
 Four tests stay as the cures left them, and others now show what they gave up:
 

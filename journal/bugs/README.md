@@ -128,7 +128,7 @@ A wrong answer.
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
-| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **not reached** | none |
+| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | yes |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
@@ -175,6 +175,7 @@ A wrong answer.
 | [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
+| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | fixed |  |
 | [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
@@ -201,7 +202,7 @@ A crash, a hang, or a stall beyond a promise.
 |---|---|---|---|
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
-| [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | none |
+| [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | yes |
 | [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | **not reached** | yes |
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
@@ -213,12 +214,12 @@ A crash, a hang, or a stall beyond a promise.
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | yes |
 | [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
-| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | none |
+| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | yes |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | yes |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **not reached** | none |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **given up**; fixed for writes within the file | yes |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
@@ -303,7 +304,7 @@ A wrong error, or another broken promise.
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | **not reached** | yes |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
-| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | none |
+| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
@@ -396,6 +397,7 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | 813c1adf: no test of `getcwd` across a change of leader | fixed, and so is [its bug](getcwd-old-path.md) |
 | 9034213f: a test accepted `ESTALE` from a create | fixed; it is [an expected failure](create-meets-symlink.md) |
 | 2480f821: a test waits up to 60 s for `getcwd` | fixed; it [requires the answer at once](getcwd-late-after-an-exchange.md) |
+| 690e1386: `evict` in `posix/eviction.rs` has the mount learn of its eviction, so no story shows what a mount does just after it wakes | **given up**. Without that step, 42 tests ran 20 times under load, with 1 failure in 840. In `a_close_that_nobody_hears_of_hides_no_loss_from_a_sync` a write just after the wake succeeded. P35 allows that if a later call reports the loss |
 | 0a6ecef9: 13 s in place of 5 s after a power cut | **not reached** |
 | 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
 | 3a4621ed: only the quicker of two walks is timed | **not reached** |

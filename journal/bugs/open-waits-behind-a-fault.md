@@ -19,3 +19,5 @@ Those calls were two writes and an `fstat`, which must wait for the eviction (P2
 So a reader's page fault holds its page until the eviction, and the drop waits for that page. Beside a paused writer, three such opens took 30.0 s while a reader ran through a mapping. A fourth, beside an idle reader, took under 0.1 s.
 
 **A cure, not tried.** `invalidate_inode_pages2_range` waits for a locked page. The daemon could drop only the pages that it has served, but a fault on one of those can still come first. The reader would wait in any case.
+
+**Test.** `an_open_to_write_passes_a_paused_writer_over_beside_a_readers_page_fault` is an expected failure. Such an open now [waits beside an idle reader too](open-waits-beside-a-readers-mapping.md), so the test cannot tell the two causes apart.

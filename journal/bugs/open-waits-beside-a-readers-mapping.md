@@ -4,10 +4,10 @@ Rank 4. Breaks P48. Open, and new in release 0.5.
 
 **How it showed.** An independent tester of the new fixes (a model) paused a file's writer for 10 s. On a node that had mapped the file to read, an `O_RDWR` open waited out the pause, in 3 of 3 runs.
 
-**Cause.** It came with [the cure that has such an open commit other writers](writable-open-copies-nothing.md).
+**Cause,** by reading. If the file's twin has pages, the open makes its node a mapping holder, which waits for every earlier writer. Elsewhere the first fetch does that.
 
-**Fix.** None was tried yet.
+**Fix.** None was tried. The kernel fetches no page past the twin's size. So without the wait, a load of what the silent writer has appended would give `SIGBUS`, though that write has returned.
 
-**Test.** None yet.
+**Test.** `an_open_to_write_passes_a_paused_writer_over_beside_an_idle_readers_mapping` is an expected failure.
 
 **Cost.** None.

@@ -1,11 +1,16 @@
 # `sendfile` of a log that another node cuts stalls its appends
 
-Rank 3. Breaks P7. Open. Found by an independent tester of the fixes of bytes and locks (a model).
+Rank 3. Breaks P7. Fixed for writes within the file; the rest is given up. Found by an independent tester of the fixes of bytes and locks (a model).
 
 **How it showed.** With no fault, appends on the sender's node stalled for 1 to 3.5 s, and `sendfile` gave `EINTR` without a signal.
 
-**Cause,** by reading. `read_to_kernels_end`, [the cure of spliced zeros](splice-gives-zeros.md), waits while the append needs its pages. That cure's test repeats a call after `EINTR`, which hides this.
+**Cause.** A short fetch [waits until the kernel has the smaller size](splice-gives-zeros.md). A write kept every probe of the size out while it dropped its pages, and that drop waited for the fetch. After a second the fetch failed.
 
-**Fix.** None yet. The cure stays, as its wrong bytes were worse.
+**Fix.** A write waits only for the probes that began before it, and keeps no later one out. A later probe's size includes the write. Beside steady overwrites, 19 of 286 calls through a read-only descriptor took a second before, and none of 2,329 since.
 
-**Test.** None.
+**Left.** An append [gives the kernel its old size back](sendfile-gives-zeros-beside-appends.md). By reading, the fetch then needs a second probe, while the first still waits for the fetch's page. Beside steady appends, 34 of 374 calls took a second before, and 104 of 1,052 since.
+And a kernel takes no smaller size during its own truncation or `fallocate`. If that call lasts two seconds, `sendfile` gives `EINTR`. The only other answer would be zeros.
+
+**Test.** `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` fails without the fix. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` is an expected failure. No test shows the stall beside appends, which takes a race.
+
+**Cost.** None.

@@ -75,7 +75,7 @@ impl OpenFile {
             if deadline <= Instant::now() {
                 return Err(Errno::Interrupted);
             }
-            Box::pin(self.inode.await_latest_size(deadline)).await?;
+            Box::pin(self.inode.await_latest_size(offset, deadline)).await?;
         }
     }
 

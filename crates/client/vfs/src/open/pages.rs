@@ -107,7 +107,7 @@ impl OpenInode {
             return Ok(());
         }
         // A kernel that is still taking an earlier size would zero these bytes in their page.
-        let _still = self.resizer.hold_still().await;
+        self.resizer.await_earlier_probes().await;
         self.kernel.invalidate_pages(self.ino(), changed).await
     }
 
@@ -131,16 +131,28 @@ impl OpenInode {
                 && self.observe_size().await == Some(size)
     }
 
+    /// This always looks. An append's reply gives the kernel a size of its own, whatever was seen before it landed.
     pub(super) async fn kernel_exceeds(&self, end: u64) -> bool {
-        self.cached.with(|it| *it.sizes().end()) > Some(end)
-            && self.observe_size().await > Some(end)
+        self.observe_size().await > Some(end)
     }
 
-    /// For a fetch. Brings the file's data up to the latest size, and the kernel too if it takes that in time.
-    pub(super) async fn await_latest_size(self: &Arc<Self>, by: Instant) -> Result<(), Errno> {
+    /// For a fetch at `offset`. Brings the file's data up to the latest size, and the kernel too if it takes that
+    /// in time.
+    pub(super) async fn await_latest_size(
+        self: &Arc<Self>,
+        offset: u64,
+        by: Instant,
+    ) -> Result<(), Errno> {
         let attr = self.committed().await?;
         self.client.own_since(&attr).await;
-        let _is_looked_at_again = timeout_at(by, self.await_size(attr.size)).await;
+        let resize = async {
+            // The kernel zeroes the rest of its new last page, which the fetch's call may have put into a pipe.
+            if attr.size < offset {
+                self.kernel.invalidate_pages(self.ino(), attr.size..attr.size + 1).await.ok()?;
+            }
+            self.await_size(attr.size).await
+        };
+        let _is_looked_at_again = timeout_at(by, resize).await;
         sleep(LOOK_PAUSE).await;
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_proto::Errno;
-use tokio::sync::{Mutex, MutexGuard, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
 
 use crate::cached::CachedCell;
@@ -91,9 +91,10 @@ impl Resizer {
         self.writes.read().await
     }
 
-    /// The kernel is taking no size from a probe while the result lives.
-    pub async fn hold_still(&self) -> MutexGuard<'_, ()> {
-        self.resizing.lock().await
+    /// Returns once the kernel is done with every probe that has begun by now. The caller keeps no later one out,
+    /// since it may go on to wait for a fetch that needs one.
+    pub async fn await_earlier_probes(&self) {
+        drop(self.resizing.lock().await);
     }
 
     /// Waits for other mounts within a truncation or an allocation, of which the kernel makes one at a time.

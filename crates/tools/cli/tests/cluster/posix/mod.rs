@@ -30,6 +30,7 @@ mod undelete;
 pub mod users;
 pub mod uses;
 pub mod whole_writes;
+mod writable_opens;
 
 use std::ffi::OsStr;
 use std::io;

@@ -1,11 +1,12 @@
 //! All mappings of a file on one node share their pages, and neither a load nor a store asks the daemon.
 
 use std::fs;
-use std::io::Read;
+use std::io::{IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use memmap2::Advice;
 use shoal_testkit::{cluster, known_bug, open};
@@ -226,4 +227,45 @@ fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_gone() 
         // A write-back that comes between the store and the write leaves a new copy.
         known_bug::always("stores-refused", || (0..4).try_for_each(store));
     });
+}
+
+/// Each write keeps its lock while it waits for its source's page. A store's fault holds that page until it is written
+/// back, which takes the other write's lock. A page of a paused mount holds both writes up until all is in place.
+#[test]
+fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other() {
+    if !can_map_shared() {
+        return;
+    }
+    let (cluster, start) = (cluster!(mounts: 3), vec![3; 4 << 20]);
+    let round = |round: u32| {
+        let path = |mount, file| cluster.mount(mount).join(format!("{round}.{file}"));
+        (0..3).for_each(|file| fs::write(path(0, file), [1; PAGE]).unwrap());
+        let gate = map(&open(path(2, 2)));
+        let copiers = [0, 1].map(|it| {
+            let [mut dirty, source] = [(); 2].map(|()| map(&open(path(it, 1 - it))));
+            dirty[0] = 2;
+            (open(path(it, it)), dirty, source)
+        });
+        let let_them_block = || thread::sleep(round * Duration::from_millis(250));
+        cluster.pause("mount2");
+        thread::scope(|threads| {
+            // Stores that meet another mount's write may be refused, so no outcome counts.
+            let writes = copiers.each_ref().map(|(target, _, source)| {
+                let pieces = [&start[..], &gate[..], &source[..]].map(IoSlice::new);
+                threads.spawn(move || (&*target).write_vectored(&pieces))
+            });
+            let_them_block();
+            copiers.iter().for_each(|(_, dirty, _)| drop(threads.spawn(|| dirty.flush())));
+            let_them_block();
+            for (_, dirty, _) in &copiers {
+                threads.spawn(|| dirty.advise(Advice::PopulateWrite));
+            }
+            let_them_block();
+            cluster.resume("mount2");
+            thread::sleep(Duration::from_secs(3));
+            writes.iter().all(|it| it.is_finished()).then_some(()).ok_or("they stall".to_owned())
+        })
+    };
+    let rounds = || (1..=8).try_for_each(round);
+    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", rounds));
 }

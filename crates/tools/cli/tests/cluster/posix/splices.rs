@@ -1,47 +1,72 @@
 //! `sendfile` gives the file's bytes and no others, also while the kernel takes no size from a reply.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::OnceLock;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, fallocate, sendfile};
-use rustix::io::retry_on_intr;
-use shoal_testkit::{cluster, eventually, open};
+use rustix::io::Errno;
+use shoal_proto::timeouts::LEASE;
+use shoal_testkit::{TestCluster, cluster, eventually, open};
 
 use super::mappings::map;
 use super::page_cache::beside;
-use super::readers::sent;
+use super::readers::{sent, unless_splice_is_direct};
 use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
 
-/// A write that ends during a fetch has the kernel disregard that the fetch was short.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A write that ends during a fetch has the kernel disregard that the fetch was short. Returns how long the call took.
+fn send_after_a_cut_beside_writes(
+    cluster: &TestCluster,
+    round: u32,
+    is_writable: bool,
+) -> Duration {
+    let ([here, there], copy) = (on_both(cluster, &round.to_string()), cluster.scratch("copy"));
+    fs::write(&there, [7; 70_000]).unwrap();
+    let source = File::options().read(true).write(is_writable).open(&here).unwrap();
+    let writer = File::options().write(true).open(&here).unwrap();
+    open(&there).set_len(20_000).unwrap();
+    let (has_written, mut time) = (OnceLock::new(), Duration::ZERO);
+    let write = || _ = has_written.set(writer.write_at(&[7], 0).unwrap());
+    beside(write, || {
+        // From then on the daemon knows of the cut, and the kernel does not.
+        has_written.wait();
+        let (sink, began) = (File::create(&copy).unwrap(), Instant::now());
+        assert_eq!(sendfile(&sink, &source, None, 1 << 20), Ok(20_000), "round {round}");
+        time = began.elapsed();
+        assert!(fs::read(&copy).unwrap() == [7; 20_000]);
+    });
+    time
+}
+
 fn sendfile_stops_at_a_cut_beside_writes(is_writable: bool) {
     if !can_map_shared() {
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let copy = cluster.scratch("copy");
     with_own_descriptors(|| {
         for round in 0..15 {
-            let [here, there] = on_both(&cluster, &round.to_string());
-            fs::write(&there, [7; 70_000]).unwrap();
-            let source = File::options().read(true).write(is_writable).open(&here).unwrap();
-            let writer = File::options().write(true).open(&here).unwrap();
-            open(&there).set_len(20_000).unwrap();
-            let has_written = OnceLock::new();
-            let write = || _ = has_written.set(writer.write_at(&[7], 0).unwrap());
-            beside(write, || {
-                // From then on the daemon knows of the cut, and the kernel does not.
-                has_written.wait();
-                let sink = File::create(&copy).unwrap();
-                // A daemon that gets no core for seconds refuses with `EINTR`.
-                let count = retry_on_intr(|| sendfile(&sink, &source, None, 1 << 20));
-                assert_eq!(count, Ok(20_000), "round {round}");
-                assert!(fs::read(&copy).unwrap() == [7; 20_000]);
-            });
+            send_after_a_cut_beside_writes(&cluster, round, is_writable);
         }
     });
+}
+
+/// A fetch that waits for a write which waits for its pages gives up only after a lease.
+#[test]
+fn a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other() {
+    if !can_map_shared() {
+        return;
+    }
+    let (cluster, mut rounds) = (cluster!(mounts: 2), 0..);
+    let is_prompt = |round| send_after_a_cut_beside_writes(&cluster, round, false) < LEASE;
+    // A busy machine can make any round slow.
+    let are_prompt = || rounds.by_ref().take(15).all(is_prompt);
+    with_own_descriptors(|| eventually("neither waits", 2 * PATIENCE, are_prompt));
 }
 
 #[test]
@@ -54,9 +79,105 @@ fn a_writers_first_sendfile_beside_its_own_mounts_writes_gives_nothing_past_anot
     sendfile_stops_at_a_cut_beside_writes(true);
 }
 
+/// The append drops only the last page. So the earlier ones are in the call's pipe when a fetch finds the cut.
+#[test]
+fn sendfile_gives_no_zeros_after_an_append_and_another_mounts_cut() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    with_own_descriptors(|| {
+        for round in 0..10 {
+            let [here, there] = on_both(&cluster, &round.to_string());
+            fs::write(&there, [7; 30_000]).unwrap();
+            let source = File::open(&here).unwrap();
+            let mut appender = File::options().append(true).open(&here).unwrap();
+            assert!(sent(&cluster, &source) == [7; 30_000]);
+            appender.write_all(&[7; 5000]).unwrap();
+            open(&there).set_len(11_666).unwrap();
+            // Until its next `stat`, a reader may be given old pages.
+            let copy = sent(&cluster, &source);
+            assert!(copy.len() >= 11_666 && !copy.contains(&0), "round {round}");
+        }
+    });
+}
+
+/// Runs `during` while `call` waits for a paused mapper, once it has given `path` this `size`.
+fn while_held_up<T>(
+    cluster: &TestCluster,
+    call: impl FnOnce() + Send,
+    (path, size): (&Path, u64),
+    during: impl FnOnce() -> T,
+) -> T {
+    cluster.pause("mount2");
+    thread::scope(|threads| {
+        threads.spawn(call);
+        eventually("it has its size", PATIENCE, || fs::metadata(path).unwrap().len() == size);
+        let outcome = during();
+        cluster.resume("mount2");
+        outcome
+    })
+}
+
+/// The kernel sends the append at its old size, and takes that for right when the append returns.
+#[test]
+fn sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 3);
+    let round = |round: u32| {
+        let name = round.to_string();
+        let [here, there] = on_both(&cluster, &name);
+        fs::write(&there, [7; 30_000]).unwrap();
+        let mapping = map(&open(cluster.mount(2).join(name)));
+        assert_eq!(mapping[0], 7);
+        let source = File::open(&here).unwrap();
+        let mut appender = File::options().append(true).open(&here).unwrap();
+        open(&there).set_len(20_000).unwrap();
+        let append = || appender.write_all(&[7; 100]).unwrap();
+        let first = while_held_up(&cluster, append, (&there, 20_100), || sent(&cluster, &source));
+        let wrong = [first, sent(&cluster, &source)].into_iter().find(|it| *it != [7; 20_100]);
+        wrong.map_or(Ok(()), |it| Err(format!("it gives {} bytes of 20100", it.len())))
+    };
+    // An append that is slow to drop its pages may take the zeros with them.
+    let rounds = || (0..5).try_for_each(round);
+    with_own_descriptors(|| {
+        unless_splice_is_direct("sendfile-gives-zeros-beside-appends", &cluster, rounds);
+    });
+}
+
+/// The kernel takes no smaller size during the allocation.
+#[test]
+fn sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 3);
+    with_own_descriptors(|| {
+        let [here, there] = on_both(&cluster, "file");
+        fs::write(&there, [7; 30_000]).unwrap();
+        let mapping = map(&open(cluster.mount(2).join("file")));
+        assert_eq!(mapping[0], 7);
+        let (source, sink) = (File::open(&here).unwrap(), File::create(cluster.scratch("sink")));
+        let (ours, theirs) = (File::options().write(true).open(&here).unwrap(), open(&there));
+        let allocate = || fallocate(&ours, FallocateFlags::empty(), 0, 40_000).unwrap();
+        let count = thread::scope(|threads| {
+            while_held_up(&cluster, allocate, (&there, 40_000), || {
+                threads.spawn(|| theirs.set_len(100).unwrap());
+                eventually("it is cut", PATIENCE, || source.read_at(&mut [0], 100).unwrap() == 0);
+                sendfile(sink.unwrap(), &source, None, 1 << 20)
+            })
+        });
+        assert!(matches!(count, Ok(100) | Err(Errno::INTR)), "{count:?}");
+        unless_splice_is_direct("sendfile-stalls-a-rotated-log", &cluster, || {
+            count.map(drop).map_err(|error| format!("it gives {error}"))
+        });
+    });
+}
+
 /// A paused third mapper keeps `resize` from returning, while another mount writes beyond the new end.
 fn sendfile_follows_a_write_during(resize: impl Fn(&File, u64) + Sync) {
-    const PATIENCE: Duration = Duration::from_secs(60);
     if !can_map_shared() {
         return;
     }
