@@ -35,6 +35,7 @@ Loses confirmed data, or is a serious security hole.
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
+| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed |  |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
@@ -127,6 +128,7 @@ A wrong answer.
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
+| [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |  |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | yes |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -228,6 +230,7 @@ A crash, a hang, or a stall beyond a promise.
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | yes |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
+| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed; a wait of 1 s is left |  |
 | [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
@@ -274,9 +277,12 @@ A wrong error, or another broken promise.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
+| [aio-append-gives-eagain](aio-append-gives-eagain.md) | new | **not reached**; a part is fixed | yes |
+| [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
+| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed but on a starved node; the slowness stays as a cost |  |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |

@@ -10,4 +10,4 @@ Rank 1. Breaks P5, P13 and P33. Fixed. Found by an independent tester of the cli
 
 **Test.** `no_part_of_a_long_overwrite_is_taken_for_an_append_of_the_same_batch` failed without the fix.
 
-**Cost.** Each look at a batch reads `/proc` once more for each of its descriptors. That was not timed.
+**Cost.** As first built, the fix [slowed batches over many files](aio-batch-over-many-files.md), and [refused some appends](aio-append-gives-eagain.md).

@@ -6,11 +6,8 @@ Rank 2. Breaks P29 and P95. Fixed. Found by an independent tester of the clients
 
 **Cause.** The daemon joined a call's requests by their thread, and the kernel gives all outsiders the number 0. So each request was an append of its own.
 
-**Fix.** An append has its inode locked alone, so its file can name it. It ends as other unseen writes do, by a short request or a barrier. Another write, an `fsync` or a `fallocate` ends it too.
-Other calls that wait with the inode locked keep the barrier out, so the append also ends after 3 s without a request.
+**Fix.** An append has its inode locked alone, so its file can name it. It ends as other unseen writes do, by a short request or a barrier. [Other calls that have the inode's lock](outsider-calls-after-append.md) end it too, and so do 10 s without a request.
 
 **Test.** `large_appends_from_outside_the_daemons_container_are_not_torn` found 22 of 48 records whole without the fix.
 
-**Left.** An outsider that stalls for 3 s in mid-call is still torn. So is any unseen write under `O_SYNC`, or of pieces under a page: see [large-write-in-part](large-write-in-part.md).
-
-**Cost.** By reading, a call such as `ftruncate` or `lseek(SEEK_DATA)` can wait 3 s after an outsider's large append.
+**Left.** An unseen write under `O_SYNC`, or of pieces under a page, is still torn: see [large-write-in-part](large-write-in-part.md).

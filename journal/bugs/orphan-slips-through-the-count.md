@@ -13,7 +13,7 @@ Rank 2. Breaks P45. Fixed. Found by an independent tester of the clients' fixes 
 | **Ask each descriptor for its handle** | Chosen. |
 
 **Fix.** The daemon copies each of the process's descriptors of the file by `pidfd_getfd`, and sends itself an `ioctl` through the copy. The request names the handle. The count and the memory of strangers are gone.
-The daemon passes over the flush that its own close of a copy sends, so it takes none of the program's errors. A process whose descriptors cannot be asked within 10 s gets `EIO`.
+The daemon passes over the flush that its own close of a copy sends, so it takes none of the program's errors. A process whose descriptors cannot be asked [within 10 s of its turn](bystander-with-many-files.md) gets `EIO`.
 
 A first draft kept the copies in the daemon's table of descriptors. By reading, a daemon that was killed then could wait for its own flush. So each look has a thread with a table of its own.
 

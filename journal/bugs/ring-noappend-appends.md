@@ -16,6 +16,6 @@ Rank 2. Breaks P33. Refused where the daemon can read the ring or the batch, and
 
 **Tests.** `a_write_through_io_uring_that_declines_to_append_is_not_appended` and `a_write_that_declines_to_append_is_not_appended_beside_another_of_its_batch` failed without the fix.
 
-**Left.** The write is still appended for a caller outside the daemon's container, which has an expected failure. By reading, so it is for a ring that the daemon cannot read or whose entry is reused, and at an offset that equals the kernel's outdated size.
+**Left.** The write is still appended for a caller outside the daemon's container, which has an expected failure. By reading, so it is for a ring that the daemon cannot read or whose entry is reused, and [at the kernel's outdated size](noappend-at-an-old-size.md) if the ring also holds an append.
 
 **Cost.** An unseen append to a file that others change takes a look at its program's rings.

@@ -4,15 +4,18 @@ mod ahead;
 mod question;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 pub use question::{Question, StripeAttrs};
 use shoal_proto::board::Proof;
+use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::meta::{Answer, Found, Intent, Node, Query, Refusal};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
 };
+use tokio::time::timeout;
 
 use crate::Client;
 use crate::request::unpack;
@@ -119,6 +122,14 @@ impl Client {
         if let Some(inode) = self.current().files.get(file).filter(|it| it.data.is_dirty()) {
             Box::pin(inode.save()).await;
         }
+    }
+
+    /// Whether this client's long writes to `file`, for which a commit would wait, end within `limit`.
+    pub async fn long_writes_end_within(&self, file: FileId, limit: Duration) -> bool {
+        let Some(inode) = self.current().files.get(file).filter(|it| it.has_long_writes()) else {
+            return true;
+        };
+        timeout(limit, Box::pin(inode.lull(&WHOLE_FILE))).await.is_ok()
     }
 
     /// A directory's stripes, its home first. The `size` of each is its number of names.

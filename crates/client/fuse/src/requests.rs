@@ -121,6 +121,7 @@ impl Requests {
         reply: ReplyEmpty,
     ) {
         let (ino, name) = (Ino(inode.0), Bytes::copy_from_slice(name.as_bytes()));
+        self.names.vfs().writes.note_inode_lock(ino);
         serve!(self.names, request, reply, |vfs, thread| {
             vfs.xattrs.set(thread, ino, name, value, convert::xattr_mode(flags)?).await
         });
@@ -238,6 +239,7 @@ impl Filesystem for Requests {
         let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
         let through =
             handle.map(|it| Through { handle: Handle(it.0), is_unprivileged: kill_setuid });
+        self.names.vfs().writes.note_inode_lock(Ino(inode.0));
         serve!(self.names, request, reply, |vfs, thread| {
             vfs.attributes.set(thread, Ino(inode.0), through, set).await
         });
@@ -547,6 +549,9 @@ impl Filesystem for Requests {
                 reply.send(Ok(Bytes::copy_from_slice(&handle.0.to_ne_bytes())));
             }
             _ if shoal_vfs::Flags::IOCTLS.contains(&command) => {
+                if command == libc::FS_IOC_SETFLAGS as u32 {
+                    self.names.vfs().writes.note_inode_lock(Ino(inode.0));
+                }
                 let argument = Bytes::copy_from_slice(argument);
                 serve!(self.names, request, reply, |vfs, thread| {
                     vfs.flags.ioctl(thread, Ino(inode.0), command, argument).await

@@ -30,8 +30,32 @@ pub(crate) fn mapped_files(thread: u32) -> Vec<(Device, u64)> {
 
 /// What any process has open or maps.
 pub(crate) fn all_used_files() -> impl Iterator<Item = (Device, u64)> {
-    let processes = numbered("/proc").filter_map(|it| it.file_name()?.to_str()?.parse().ok());
-    processes.flat_map(|process| [open_files(process), mapped_files(process)].concat())
+    in_every_table(|thread| [open_files(thread), mapped_files(thread)].concat())
+}
+
+/// Makes a `look` into each table of descriptors, through a thread that has it. A process's first thread is not
+/// enough: it shows nothing once it has ended, and another may have a table of its own.
+fn in_every_table<T>(look: impl Fn(u32) -> Vec<T> + Copy) -> impl Iterator<Item = T> {
+    let threads = |it: PathBuf| numbered(it.join("task"));
+    numbered("/proc").map(threads).flat_map(move |threads| {
+        let (mut found, mut last) = (Vec::new(), None);
+        for thread in threads.filter_map(|it| it.file_name()?.to_str()?.parse().ok()) {
+            // A thread that has ended during its look shares nothing by now.
+            if last.is_none_or(|last| !share_descriptors(last, thread)) {
+                found.extend(look(thread));
+                last = Some(thread);
+            }
+        }
+        found
+    })
+}
+
+/// Whether two threads surely have the same table of descriptors.
+pub(crate) fn share_descriptors(one: u32, other: u32) -> bool {
+    const KCMP_FILES: libc::c_long = 2;
+    let [one, other] = [one, other].map(libc::c_long::from);
+    // SAFETY: it only compares.
+    unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILES, 0, 0) == 0 }
 }
 
 fn files_of(process: &Path) -> impl Iterator<Item = (Device, u64)> + use<> {
@@ -55,7 +79,7 @@ pub fn borrow_each(thread: u32, waits: bool) -> impl Iterator<Item = OwnedFd> {
 pub fn borrow_all(device: Device) -> impl Iterator<Item = OwnedFd> {
     let tasks = numbered("/proc").flat_map(|process| numbered(process.join("task")));
     let dirs = tasks.flat_map(|task| ["cwd", "root"].map(|link| task.join(link)));
-    let files = numbered("/proc").flat_map(|process| numbered(process.join("fd")));
+    let files = in_every_table(|thread| numbered(format!("/proc/{thread}/fd")).collect());
     let is_on_device = move |link: &PathBuf| inode_behind(link).is_some_and(|it| it.0 == device);
     dirs.chain(files).filter(is_on_device).filter_map(by_path)
 }

@@ -12,6 +12,7 @@ use shoal_vfs::Handle;
 use shoal_vfs::ports::OwnCall;
 
 use crate::credentials::lineage;
+use crate::descriptors::share_descriptors;
 use crate::fields::{Device, inode_behind, numbered};
 use crate::workers::Workers;
 
@@ -69,14 +70,11 @@ fn find(
 
 /// A pidfd that leads to the descriptors of `thread`. Before Linux 6.9 only a process's first thread has one.
 fn table_of(thread: u32) -> Option<OwnedFd> {
-    const KCMP_FILES: libc::c_long = 2;
     let open = |id, flags| pidfd_open(Pid::from_raw(id as i32)?, flags).ok();
     open(thread, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)).or_else(|| {
         let process = *lineage(thread).get(1)?;
-        let [one, other] = [thread, process].map(libc::c_long::from);
-        // SAFETY: it only compares.
-        let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILES, 0, 0) };
-        open(process, PidfdFlags::empty()).filter(|_| thread == process || order == 0)
+        open(process, PidfdFlags::empty())
+            .filter(|_| thread == process || share_descriptors(thread, process))
     })
 }
 

@@ -8,6 +8,7 @@ use procfs::process::{LimitValue, Process};
 use shoal_proto::{FileId, HashMap};
 use shoal_vfs::ports::SeenWrite;
 
+use crate::batches::{BatchWrite, Sent, apply};
 use crate::fields::Fields;
 use crate::syscall::{Registers, memory};
 
@@ -52,11 +53,10 @@ pub fn write(
         libc::SYS_write | libc::SYS_pwrite64 => (count, flags),
         libc::SYS_writev | libc::SYS_pwritev => (vector_bytes(thread, address, count)?, flags),
         libc::SYS_pwritev2 => (vector_bytes(thread, address, count)?, apply(own_flags, flags)),
-        libc::SYS_io_submit => write_at(
-            submitted_writes(MOST_SUBMITTED, thread, file, arguments)?,
-            first.start,
-            flags,
-        )?,
+        libc::SYS_io_submit => {
+            let batch = submitted_writes(MOST_SUBMITTED, thread, arguments)?;
+            Sent { bytes: first.clone(), flags }.write_among(&batch, may_be_of(thread, file))?
+        }
         // These write what their pipe holds at a time, and have no flag to append.
         libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range => (0, flags),
         _ => return None,
@@ -105,50 +105,28 @@ fn submitted_bytes(thread: u32, arguments: [u64; 6], request: &Range<u64>) -> Op
     reads.next().filter(|first| reads.all(|it| it == *first))
 }
 
-/// A descriptor's `flags` under those that a call such as `pwritev2` has of its own.
-fn apply(own_flags: u64, flags: i32) -> i32 {
-    match own_flags as i32 {
-        own if own & libc::RWF_APPEND != 0 => flags | libc::O_APPEND,
-        own if own & libc::RWF_NOAPPEND != 0 => flags & !libc::O_APPEND,
-        _ => flags,
-    }
-}
-
-/// The length and flags of the write that begins at `start`, if all of a batch that may have a request there agree.
-fn write_at(batch: Vec<(Range<u64>, u64)>, start: u64, flags: i32) -> Option<(u64, i32)> {
+/// The writes of such a batch, if it has at `most` so many requests.
+pub fn submitted_writes(most: u64, thread: u32, arguments: [u64; 6]) -> Option<Vec<BatchWrite>> {
     let mut writes = Vec::new();
-    for (bytes, own_flags) in batch {
-        let flags = apply(own_flags, flags);
-        if bytes.start == start || flags & libc::O_APPEND != 0 {
-            writes.push((bytes.end - bytes.start, flags));
-        } else if bytes.contains(&start) {
-            return None;
-        }
-    }
-    writes.pop().filter(|last| writes.iter().all(|it| it == last))
-}
-
-/// The bytes and own flags of each write of such a batch, but for those that are seen not to go to `file`.
-pub fn submitted_writes(
-    most: u64,
-    thread: u32,
-    file: FileId,
-    arguments: [u64; 6],
-) -> Option<Vec<(Range<u64>, u64)>> {
-    let (mut writes, mut inode_of) = (Vec::new(), inodes(thread));
     for Submitted { kind, arguments } in submitted(most, thread, arguments)? {
         let [descriptor, buffer, count, offset, _, own_flags] = arguments;
-        let len = match kind {
-            _ if inode_of(descriptor as u32).is_some_and(|it| it != file) => continue,
-            AIO_WRITE => count,
-            AIO_WRITE_VECTOR => vector_bytes(thread, buffer, count)?,
+        let (len, buffers) = match kind {
+            AIO_WRITE => (count, 1),
+            AIO_WRITE_VECTOR => (vector_bytes(thread, buffer, count)?, count),
             _ => continue,
         };
         // An append may name any offset, such as -1.
         let offset = offset.min(i64::MAX as u64);
-        writes.push((offset..offset + len.min(MOST_CALL_BYTES), own_flags));
+        let bytes = offset..offset + len.min(MOST_CALL_BYTES);
+        writes.push(BatchWrite { descriptor: descriptor as u32, bytes, buffers, own_flags });
     }
     Some(writes)
+}
+
+/// Tells of each of `thread`'s descriptors whether it may be of `file`.
+pub fn may_be_of(thread: u32, file: FileId) -> impl FnMut(u32) -> bool {
+    let mut inode_of = inodes(thread);
+    move |descriptor| inode_of(descriptor).is_none_or(|it| it == file)
 }
 
 /// Tells the inode number behind each of `thread`'s descriptors, by one look.

@@ -1,10 +1,11 @@
 //! What `/proc` tells a mount's daemon. No other crate of the client reads about another process there.
 //!
 //! [`Procfs`] is the port [`Processes`] for this machine. `credentials` and `selinux` tell who a thread is. `stack`, `syscall`,
-//! `io_calls` and `rings` give hints about the call that it is in. `descriptors`, `handles`, `mount_table` and
+//! `io_calls`, `batches` and `rings` give hints about the call that it is in. `descriptors`, `handles`, `mount_table` and
 //! `working_directories` tell what it holds, and `lock_records` what it held under an earlier daemon.
 //! `orphans` finds what a killed daemon still waits for, and `thread_files` makes the frequent looks cheap.
 
+mod batches;
 mod credentials;
 pub mod descriptors;
 mod fields;
@@ -45,8 +46,8 @@ pub use crate::credentials::{Status, has_ended};
 pub use crate::fields::Device;
 pub use crate::lock_records::LockRecords;
 use crate::mount_table::Confinement;
+use crate::workers::SHORT_LOOK;
 pub use crate::workers::Workers;
-use crate::workers::{LONG_LOOK, SHORT_LOOK};
 use crate::working_directories::WorkingDirectories;
 
 /// The core on which `thread` last ran. This waits while `thread` is in the midst of `execve`.
@@ -82,7 +83,7 @@ impl Procfs {
         look: impl FnOnce() -> Option<Vec<T>> + Send + 'static,
     ) -> Option<Vec<T>> {
         match credentials::user_of(thread) {
-            Some(uid) => self.workers.within(LONG_LOOK, uid, look).await,
+            Some(uid) => self.workers.long_look(uid, look).await,
             None => has_ended(thread).then(Vec::new),
         }
     }
@@ -195,7 +196,7 @@ impl Processes for Procfs {
                     let look = move || {
                         io_calls::long_read(thread.id, syscall::awaited(thread.id)?, &request)
                     };
-                    self.workers.within(LONG_LOOK, thread.uid, look).await
+                    self.workers.long_look(thread.uid, look).await
                 }
             }
         })
@@ -213,7 +214,7 @@ impl Processes for Procfs {
         flags: i32,
     ) -> BoxFuture<'_, Option<(SeenWrite, Arc<dyn Writer>)>> {
         let workers = self.workers.clone();
-        Box::pin(self.workers.within(LONG_LOOK, thread.uid, move || {
+        Box::pin(self.workers.long_look(thread.uid, move || {
             let registers = syscall::awaited(thread.id)?;
             let call = io_calls::write(thread.id, registers, file, first, flags)?;
             Some((call, writers::by_registers(workers, thread, registers)))
@@ -222,9 +223,7 @@ impl Processes for Procfs {
 
     fn find_writer(&self, thread: Thread) -> BoxFuture<'_, Option<Arc<dyn Writer>>> {
         let workers = self.workers.clone();
-        Box::pin(
-            self.workers.within(LONG_LOOK, thread.uid, move || writers::by_stack(workers, thread)),
-        )
+        Box::pin(self.workers.long_look(thread.uid, move || writers::by_stack(workers, thread)))
     }
 
     fn is_placed(
@@ -236,12 +235,12 @@ impl Processes for Procfs {
     ) -> BoxFuture<'_, bool> {
         let look = move || match how {
             Placement::Positioned => Some(rings::is_positioned(thread.id, file, &request)),
-            Placement::NotAppended => rings::may_decline_to_append(thread.id, file, &request),
+            Placement::NotAppended { is_at_size } => {
+                rings::may_decline_to_append(thread.id, file, &request, is_at_size)
+            }
             Placement::Appended => Some(rings::is_ring_append(thread.id, file, &request)),
         };
-        Box::pin(
-            async move { self.workers.within(LONG_LOOK, thread.uid, look).await == Some(true) },
-        )
+        Box::pin(async move { self.workers.long_look(thread.uid, look).await == Some(true) })
     }
 
     fn working_directories(&self, search: Search) -> BoxFuture<'_, Option<Vec<Ino>>> {

@@ -25,7 +25,7 @@ use crate::credentials::user_of;
 use crate::descriptors::{all_used_files, mapped_files, open_files, path_of};
 use crate::fields::Device;
 use crate::machine::runtime_directory;
-use crate::workers::{LONG_LOOK, Workers};
+use crate::workers::Workers;
 
 /// How often it is checked whether anybody still has such a descriptor.
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
@@ -189,7 +189,7 @@ impl LockRecords {
         };
         let look =
             move || Some(open_files(thread).iter().any(|it| lost.contains(it)) || maps_one());
-        workers.within(LONG_LOOK, uid, look).await.unwrap_or(true)
+        workers.long_look(uid, look).await.unwrap_or(true)
     }
 
     async fn sweep(self: Arc<Self>) {

@@ -10,7 +10,8 @@ use procfs::process::{MMapPath, Process};
 use shoal_proto::FileId;
 use shoal_vfs::RequestLimits;
 
-use crate::io_calls::{inodes, submitted_writes};
+use crate::batches::Sent;
+use crate::io_calls::{inodes, may_be_of, submitted_writes};
 use crate::syscall;
 
 /// `write`, `writev`, `pwrite64` and `pwritev` of a 32-bit program. In a 64-bit one, none of these numbers writes.
@@ -37,8 +38,8 @@ pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> bool {
             writes.iter().any(|it| it.explains(request)) && !writes.iter().any(|it| it.is_append)
         }),
         Some((libc::SYS_io_submit, arguments)) => {
-            submitted_writes(MOST_ENTRIES, thread, file, arguments)
-                .is_some_and(|batch| batch.iter().all(|(_, flags)| !is_append(*flags as i32)))
+            let sent = Sent { bytes: request.clone(), flags: 0 };
+            may_have_other_flags(thread, file, arguments, &sent) == Some(false)
         }
         call => call.is_some_and(|(number, _)| NARROW_WRITES.contains(&number)),
     }
@@ -52,15 +53,28 @@ pub fn is_ring_append(thread: u32, file: FileId, request: &Range<u64>) -> bool {
 }
 
 /// Whether `request` could be part of a write with `RWF_NOAPPEND`, in `thread`'s batch or its process's rings.
-pub fn may_decline_to_append(thread: u32, file: FileId, request: &Range<u64>) -> Option<bool> {
-    Some(match syscall::awaited(thread) {
-        Some((libc::SYS_io_submit, arguments)) => {
-            submitted_writes(MOST_ENTRIES, thread, file, arguments)?
-                .iter()
-                .any(|(bytes, flags)| declines(*flags as i32) && bytes.start == request.start)
-        }
-        _ => ring_writes(thread, file)?.iter().any(|it| it.declines && it.explains(request)),
-    })
+/// A ring's entry may be an old one. So for a request that `may_be_append`, it counts only if no other
+/// entry could be that append.
+pub fn may_decline_to_append(
+    thread: u32,
+    file: FileId,
+    request: &Range<u64>,
+    may_be_append: bool,
+) -> Option<bool> {
+    if let Some((libc::SYS_io_submit, arguments)) = syscall::awaited(thread) {
+        let sent = Sent { bytes: request.clone(), flags: libc::O_APPEND };
+        return may_have_other_flags(thread, file, arguments, &sent);
+    }
+    let writes = ring_writes(thread, file)?;
+    let is_long_enough = |it: &RingWrite| it.len.is_none_or(|it| it >= request.end - request.start);
+    let may_be_old = may_be_append && writes.iter().any(|it| !it.declines && is_long_enough(it));
+    Some(!may_be_old && writes.iter().any(|it| it.declines && it.explains(request)))
+}
+
+/// For a request of the `io_submit` with these arguments.
+fn may_have_other_flags(thread: u32, file: FileId, call: [u64; 6], sent: &Sent) -> Option<bool> {
+    let batch = submitted_writes(MOST_ENTRIES, thread, call)?;
+    Some(sent.may_have_other_flags(&batch, may_be_of(thread, file)))
 }
 
 /// A write in a submission queue. It stays there until the program needs its entry again.
@@ -87,8 +101,8 @@ impl RingWrite {
             descriptor: word(4).filter(|_| entry[1] & REGISTERED_FILE == 0),
             offset: u64::from_ne_bytes(*entry[8..].first_chunk()?),
             len,
-            is_append: is_append(word(28)? as i32),
-            declines: declines(word(28)? as i32),
+            is_append: word(28)? as i32 & libc::RWF_APPEND != 0,
+            declines: word(28)? as i32 & libc::RWF_NOAPPEND != 0,
         })
     }
 
@@ -107,14 +121,6 @@ impl RingWrite {
             }
         }
     }
-}
-
-fn is_append(flags: i32) -> bool {
-    flags & libc::RWF_APPEND != 0
-}
-
-fn declines(flags: i32) -> bool {
-    flags & libc::RWF_NOAPPEND != 0
 }
 
 /// The writes in the rings of `thread`'s process, but for those through a descriptor that is not of `file`.

@@ -26,6 +26,12 @@ impl RequestLimits {
         len >= self.most_pages()
     }
 
+    /// The same in a call with so many `buffers`, each of which may use two pages in part.
+    pub fn may_cut_buffers(self, buffers: usize, len: usize) -> bool {
+        self.may_cut_vector(len)
+            && buffers.saturating_mul(2).saturating_add(len / self.page_bytes) >= self.most_pages()
+    }
+
     /// The same if no piece of the vector is shorter than a page. At worst such a piece touches three.
     pub fn may_cut_vector_of_pages(self, len: usize) -> bool {
         len >= self.most_pages() / 3 * self.page_bytes
@@ -55,6 +61,9 @@ mod tests {
                 let first = |piece_bytes| first_request(page_bytes, skew, piece_bytes);
                 assert!(limits.may_cut_buffer(first(2 * IO_BYTES as usize)));
                 assert!(limits.may_cut_vector(first(1)) && !limits.may_cut_vector(first(1) - 1));
+                for piece in [1, 2, page_bytes + 2, 2 * IO_BYTES as usize] {
+                    assert!(limits.may_cut_buffers(first(piece).div_ceil(piece), first(piece)));
+                }
                 let mut lengths = page_bytes..3 * page_bytes;
                 assert!(lengths.all(|it| limits.may_cut_vector_of_pages(first(it))));
             }

@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_file_data::Sought;
 use shoal_proto::Errno;
@@ -23,6 +24,9 @@ use super::state::Activity;
 pub struct LongWrite(Arc<OpenInode>, u64);
 
 impl LongWrite {
+    /// After a wait of this length with no piece, the long writes that stand in the way count as ended.
+    pub const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+
     /// Before each piece of an open-ended write. It waits only for writes further on in the file, so no two
     /// wait for each other.
     pub async fn extend_to(&self, end: u64) {

@@ -10,6 +10,7 @@
 mod hot;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_proto::meta::{SetAttr, SetTime};
@@ -27,6 +28,10 @@ use crate::superblock::Superblock;
 use crate::types::{Handle, Ino, InodeReply, Stat, Thread, unless_gone};
 use crate::watches::Watches;
 use crate::{link_counts, owners, replies, tombstones};
+
+/// How long what may be a check waits for a long write. The check of a `setxattr` has the inode locked, which keeps
+/// out the barrier that would show that write's end. A `stat` in the midst of a write needs no settled times.
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Attributes {
     sb: Arc<Superblock>,
@@ -80,7 +85,7 @@ impl Attributes {
             | Purpose::Step
             | Purpose::Access
             | Purpose::Chdir) => self.check(request, ino, purpose).await?,
-            _ => Box::pin(self.stat(&request, ino)).await?,
+            _ => Box::pin(self.stat(&request, ino, false)).await?,
         };
         replies::attributes(sb, thread.id, ino, reply.stat.size).await;
         Ok(reply)
@@ -199,7 +204,7 @@ impl Attributes {
         let handed = || sb.handoffs.stat(request.thread.id, &request.caller, sb.file(ino));
         let reply = match handed() {
             Some(stat) => InodeReply::uncached(stat),
-            None if purpose == Purpose::Unknown => Box::pin(self.stat(&request, ino)).await?,
+            None if purpose == Purpose::Unknown => Box::pin(self.stat(&request, ino, true)).await?,
             None => InodeReply::uncached(self.owner(&request.caller, ino).await?),
         };
         // An `fstat` must show no links. But if the kernel kept that, it would refuse a `link` by itself.
@@ -231,10 +236,17 @@ impl Attributes {
         Ok(Stat { links: stat.links.max(1), ..stat })
     }
 
-    async fn stat(&self, request: &Request<'_>, ino: Ino) -> Result<InodeReply, Errno> {
+    async fn stat(
+        &self,
+        request: &Request<'_>,
+        ino: Ino,
+        may_be_check: bool,
+    ) -> Result<InodeReply, Errno> {
         let (sb, file) = (&*self.sb, self.sb.file(ino));
         let stat = async {
-            sb.client.settle_times(file).await;
+            if !may_be_check || sb.client.long_writes_end_within(file, CHECK_PATIENCE).await {
+                sb.client.settle_times(file).await;
+            }
             sb.catch_up(request.thread.id, sb.client.stat(&request.caller, file).await?).await
         };
         let attr = match unless_gone(stat.await)? {

@@ -180,7 +180,7 @@ impl Files {
     /// As `fsync`. It also brings other clients' writes.
     pub async fn sync(&self, thread: u32, handle: Handle) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
-        self.writes.note_inode_lock(open.file().id());
+        self.writes.note_inode_lock(open.file().id().into());
         open.inode().write_back().await?;
         open.sync(thread).await
     }

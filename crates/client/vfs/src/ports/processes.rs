@@ -265,8 +265,8 @@ pub enum Placement {
     Positioned,
     /// By `RWF_APPEND`.
     Appended,
-    /// By `RWF_NOAPPEND`.
-    NotAppended,
+    /// By `RWF_NOAPPEND`. It takes more to show that if the write `is_at_size`, where the kernel puts an append.
+    NotAppended { is_at_size: bool },
 }
 
 /// A system call that takes a path. Its program may say anything here.

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use shoal_file_data::Link;
 use shoal_proto::Errno;
@@ -16,10 +15,9 @@ use super::link::Closing;
 use super::{ALONE, OpenInode, ShardLink, UnderWay};
 use crate::connection::unpack;
 use crate::file::held::HandleId;
+use crate::file::long_write::LongWrite;
 
-/// After a wait of this length with no piece, the long writes that stand in the way count as ended.
-const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
-/// So they do after this many such waits, however their pieces trickle in.
+/// After so many waits of [`LongWrite::PIECE_TIMEOUT`], long writes count as ended, however their pieces trickle in.
 const MOST_PIECE_WAITS: usize = 5;
 
 /// Commits. Every open handle learns of a failure, so a caller that has nobody to tell may drop it.
@@ -175,7 +173,7 @@ impl OpenInode {
         for _ in 0..MOST_PIECE_WAITS {
             let pieces = self.state.lock().long_writes.pieces;
             let ended = self.until(|it| !it.long_writes.overlaps(bytes));
-            if timeout(PIECE_TIMEOUT, ended).await.is_ok() {
+            if timeout(LongWrite::PIECE_TIMEOUT, ended).await.is_ok() {
                 return lull;
             }
             // A piece may be waiting for the object servers.

@@ -68,13 +68,14 @@ impl UnseenWrite<'_> {
         inode.replace_size(offset, end).await.and(Err(Errno::WouldBlock))
     }
 
-    /// For a first request under `O_APPEND`. Gives `EOPNOTSUPP`, as Linux did before it had `RWF_NOAPPEND`, if the
-    /// offset is not that of an append and a hint shows that flag.
+    /// For a first request under `O_APPEND`. Gives `EOPNOTSUPP`, as Linux did before it had `RWF_NOAPPEND`, if a
+    /// hint shows that flag.
     pub async fn check_not_declined(self) -> Result<(), Errno> {
         let offset = self.range.start;
         let is_declined = self.open.file().own_end() != Some(offset)
-            && self.is(Placement::NotAppended).await
-            && !self.open.inode().kernel_has_size(offset).await;
+            && self.is(Placement::NotAppended { is_at_size: false }).await
+            && (self.is(Placement::NotAppended { is_at_size: true }).await
+                || !self.open.inode().kernel_has_size(offset).await);
         if is_declined { Err(Errno::Unsupported) } else { Ok(()) }
     }
 

@@ -21,8 +21,6 @@ use crate::types::Handle;
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
 /// The same once somebody waits for an unseen write. It doubles with each look.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
-/// How long an [`OutsideAppender`] may take from one request to the next.
-const MOST_OUTSIDE_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Calls(Mutex<HashMap<Maker, Call>>);
@@ -36,8 +34,8 @@ pub enum Maker {
     Outsider(FileId),
 }
 
-/// A thread that cannot be looked at. A barrier finds its append's end, unless the one who waits has the inode
-/// locked. Only then does the time decide.
+/// A thread that cannot be looked at. A barrier or another call with the inode's lock shows its append's end.
+/// Failing both, it has left once it has paused for longer than any long write may.
 #[derive(Default)]
 pub struct OutsideAppender(Mutex<Option<(u64, Instant)>>);
 
@@ -46,7 +44,7 @@ impl Writer for OutsideAppender {
         let mut progress = self.0.lock();
         progress.take_if(|it| it.0 != offset);
         let (_, since) = progress.get_or_insert((offset, Instant::now()));
-        Box::pin(std::future::ready(since.elapsed() > MOST_OUTSIDE_PAUSE))
+        Box::pin(std::future::ready(since.elapsed() > LongWrite::PIECE_TIMEOUT))
     }
 }
 
@@ -164,5 +162,22 @@ impl Calls {
         if calls.get(&maker).is_some_and(|call| call.next == next) {
             calls.remove(&maker);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outsiders_append_may_pause_for_ten_seconds_after_each_request() {
+        let appender = OutsideAppender::default();
+        for offset in [1, 2] {
+            assert!(!appender.has_left(offset).await);
+            tokio::time::advance(Duration::from_secs(10)).await;
+            assert!(!appender.has_left(offset).await);
+        }
+        tokio::time::advance(WATCH_PERIOD).await;
+        assert!(appender.has_left(2).await);
     }
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_client::WriteCall;
-use shoal_proto::{Caller, Errno, FileId};
+use shoal_proto::{Caller, Errno};
 use tokio::time::{Instant, timeout};
 
 use self::author::author;
@@ -74,7 +74,7 @@ impl Writes {
         let earlier = self.sb.files.get(handle).ok().and_then(|open| {
             let (file, sequel) = (open.file().id(), Sequel { handle, offset, flags });
             let earlier = self.calls.resume(Maker::new(thread.id, file), sequel);
-            self.note_inode_lock(file);
+            self.note_inode_lock(file.into());
             earlier
         });
         PendingWrite { request, earlier }
@@ -116,7 +116,7 @@ impl Writes {
         mode: i32,
     ) -> Result<(), Errno> {
         let open = self.sb.files.get(handle)?;
-        self.note_inode_lock(open.file().id());
+        self.note_inode_lock(open.file().id().into());
         self.sb.inodes().note_privileges(open.file().id().into(), PrivilegeChecks::on_allocation);
         // This request does not say whether its caller may keep the setuid and setgid bits.
         let is_privileged =
@@ -132,8 +132,9 @@ impl Writes {
     }
 
     /// A call has got the inode's lock, which shows the end of an append that nothing else may show.
-    pub fn note_inode_lock(&self, file: FileId) {
-        self.calls.end_outsiders(file);
+    /// An alias has a lock of its own.
+    pub fn note_inode_lock(&self, ino: Ino) {
+        ino.own_file().into_iter().for_each(|file| self.calls.end_outsiders(file));
     }
 
     /// The kernel has the inode locked alone. A call has it locked from its first request to its last, so no write

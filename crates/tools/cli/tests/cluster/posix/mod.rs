@@ -113,6 +113,9 @@ fn remount_from_a_container(cluster: &TestCluster) -> Daemon {
         let daemon = remount_by(cluster, "rw", |mount| {
             isolate_mounts(None);
             unshare(CloneFlags::CLONE_NEWPID).unwrap();
+            mount.stderr(
+                std::fs::File::options().append(true).open(&cluster.node("mount0").log).unwrap(),
+            );
             let own_procfs =
                 || Ok(rustix::mount::mount(c"proc", c"/proc", c"proc", MountFlags::empty(), None)?);
             // SAFETY: the closure makes one system call.

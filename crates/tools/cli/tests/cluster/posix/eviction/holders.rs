@@ -158,6 +158,32 @@ fn a_daemons_restart_fences_no_mapper_who_cannot_have_had_the_lock() {
 }
 
 #[test]
+fn a_holder_whose_first_thread_has_ended_stays_fenced_after_its_daemons_restart() {
+    /// By then the next daemon has looked for the users of its predecessor's locks.
+    const SWEPT: Duration = Duration::from_secs(15);
+    const SCRIPT: &str = "
+import ctypes, errno, fcntl, os, sys, threading
+def change():
+    try: os.utime(sys.argv[1]); print('changed', flush=True)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)
+def work():
+    input(); input('ready\\n')
+    change(); ctypes.CDLL(None).close(lock); change(); os._exit(0)
+lock = os.open(sys.argv[1] + '/lock', os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(0)";
+    let cluster = cluster!(mounts: 1);
+    let mut python = Command::new("python3");
+    let mut holder = Program::start(python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)), "");
+    cluster.kill("mount0");
+    cluster.up();
+    std::thread::sleep(SWEPT);
+    holder.send("");
+    assert_eq!(holder.finish(), "EIO\nchanged\n");
+}
+
+#[test]
 fn a_daemons_restart_fences_nobody_who_only_had_a_locked_file_open() {
     let cluster = cluster!(mounts: 1);
     let dir = cluster.mount(0);

@@ -1,26 +1,30 @@
 //! Writes by `io_submit`, where the daemon must tell which of a batch a request belongs to.
 
 use std::fs::{self, File};
-use std::io::IoSlice;
+use std::io::{IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 
-use shoal_testkit::{cluster, open};
+use shoal_testkit::{TestCluster, cluster, known_bug, open};
 
 use super::MIB;
 use crate::posix::on_both;
 
-/// Makes a `pwritev2` at offset 0 of each file, vector and flags, in one batch. An error is its negated number.
 fn submit<const N: usize>(writes: [(&File, &[IoSlice], i32); N]) -> [i64; N] {
+    submit_at(writes.map(|(file, vector, flags)| (file, vector, 0, flags)))
+}
+
+/// Makes a `pwritev2` of each file, vector, offset and flags, in one batch. An error is its negated number.
+fn submit_at<const N: usize>(writes: [(&File, &[IoSlice], i64, i32); N]) -> [i64; N] {
     const IOCB_CMD_PWRITEV: u16 = 8;
     let (mut context, mut events, count) = (0u64, [[0i64; 4]; N], N as i64);
     // SAFETY: all zeros are a valid request, and an event has four words. Both last until their context has ended.
     unsafe {
-        let requests = writes.map(|(file, vector, flags)| {
+        let requests = writes.map(|(file, vector, offset, flags)| {
             let mut write = std::mem::zeroed::<libc::iocb>();
             (write.aio_lio_opcode, write.aio_fildes) = (IOCB_CMD_PWRITEV, file.as_raw_fd() as u32);
             (write.aio_buf, write.aio_nbytes) = (vector.as_ptr() as u64, vector.len() as u64);
-            write.aio_rw_flags = flags;
+            (write.aio_offset, write.aio_rw_flags) = (offset, flags);
             write
         });
         let (batch, for_ever) = (requests.each_ref(), std::ptr::null::<u8>());
@@ -71,4 +75,53 @@ fn a_write_that_declines_to_append_is_not_appended_beside_another_of_its_batch()
     let written = submit([(&log, &header, libc::RWF_NOAPPEND), (&log, &record, 0)]);
     assert_eq!(fs::read_to_string(path).unwrap(), "abcd");
     assert_eq!(written, [(-libc::EOPNOTSUPP).into(), 1]);
+}
+
+/// Makes two `writes` of bytes, offset and flags to a log of "abc", to which another mount has appended "de" since
+/// it was opened. Returns their results and the log.
+fn beside_another_appender(
+    cluster: &TestCluster,
+    flags: i32,
+    writes: [(&str, i64, i32); 2],
+) -> ([i64; 2], String) {
+    let [here, there] = on_both(cluster, "log");
+    fs::write(&here, "abc").unwrap();
+    let log = File::options().write(true).custom_flags(flags).open(&here).unwrap();
+    File::options().append(true).open(&there).unwrap().write_all(b"de").unwrap();
+    let vectors = writes.map(|it| [IoSlice::new(it.0.as_bytes())]);
+    let written = submit_at([0, 1].map(|it| (&log, &vectors[it][..], writes[it].1, writes[it].2)));
+    drop(log);
+    (written, fs::read_to_string(there).unwrap())
+}
+
+#[test]
+fn a_write_that_declines_to_append_at_an_outdated_size_is_not_appended() {
+    let (cluster, refused) = (cluster!(mounts: 2), i64::from(-libc::EOPNOTSUPP));
+    let beside = |patch, record| {
+        let writes = [(patch, 3, libc::RWF_NOAPPEND), (record, 0, 0)];
+        beside_another_appender(&cluster, libc::O_APPEND, writes)
+    };
+    assert_eq!(beside("XY", "f"), ([2, 1], "abcXYf".into()));
+    assert_eq!(beside("X", "fg"), ([refused, 2], "abcdefg".into()));
+}
+
+#[test]
+fn an_append_by_flag_is_not_refused_beside_an_overwrite_across_the_old_end_or_a_longer_append() {
+    let (cluster, append) = (cluster!(mounts: 2), ("f", 0, libc::RWF_APPEND));
+    let beside = |other| beside_another_appender(&cluster, 0, [append, other]);
+    assert_eq!(beside(("WXYZ", 0, 0)), ([1, 4], "WXYZef".into()));
+    assert_eq!(beside(("gh", 0, libc::RWF_APPEND)), ([1, 2], "abcdefgh".into()));
+}
+
+#[test]
+fn an_append_by_flag_is_not_refused_beside_an_overwrite_that_begins_at_the_old_end() {
+    let writes = [("f", 0, libc::RWF_APPEND), ("X", 3, 0)];
+    let (written, log) = beside_another_appender(&cluster!(mounts: 2), 0, writes);
+    known_bug::always("aio-append-gives-eagain", || match (written, &*log) {
+        ([1, 1], "abcXef") => Ok(()),
+        ([first, _], "abcXe" | "abcde") if first == -i64::from(libc::EAGAIN) => {
+            Err("the append gives EAGAIN".into())
+        }
+        _ => panic!("{written:?} have left {log:?}"),
+    });
 }

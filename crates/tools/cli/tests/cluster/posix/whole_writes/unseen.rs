@@ -1,14 +1,19 @@
 //! Writes through io_uring, whose length and flags the daemon cannot see.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, fchown};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::UNIX_EPOCH;
 
 use memmap2::MmapOptions;
-use rustix::fs::{FallocateFlags, fallocate, fgetxattr};
+use rustix::fs::{
+    FallocateFlags, IFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr,
+    ioctl_setflags,
+};
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open, run};
 
 use super::{LARGE, MIB, PATIENCE, Ring, await_word_of_eviction, first_committed, on_both, race};
@@ -249,6 +254,20 @@ fn a_write_through_io_uring_that_declines_to_append_is_not_appended() {
 }
 
 #[test]
+fn a_write_through_io_uring_that_declines_to_append_at_an_outdated_size_is_not_appended() {
+    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    let log = File::options().create(true).append(true).open(here).unwrap();
+    fs::write(&there, "abc").unwrap();
+    // At the descriptor's position, so that its entry might explain any later request.
+    assert_eq!(ring.write(libc::RWF_NOAPPEND, &log, b"x", u64::MAX), -libc::EOPNOTSUPP);
+    write(&ring, &log, b"d", 0);
+    log.sync_all().unwrap();
+    assert_eq!(fs::read_to_string(there).unwrap(), "abcd");
+}
+
+#[test]
 fn a_write_from_outside_the_daemons_container_that_declines_to_append_is_not_appended() {
     let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
     let cluster = cluster!(mounts: 1);
@@ -281,6 +300,29 @@ fn large_appends_from_outside_the_daemons_container_are_not_torn() {
     let log = fs::read(&paths[1]).unwrap();
     let count = |letter| log.chunks(BYTES).filter(|it| *it == vec![letter; BYTES]).count();
     assert_eq!(b"ab".map(count), [RECORDS; 2]);
+}
+
+#[test]
+fn no_change_waits_for_a_large_append_from_outside_the_daemons_container_that_has_ended() {
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount_from_a_container(&cluster);
+    let record = memmap2::MmapMut::map_anon(MIB).unwrap();
+    let changes: [&dyn Fn(&File); 7] = [
+        &|log| log.set_len(1).unwrap(),
+        &|log| log.set_permissions(PermissionsExt::from_mode(0o600)).unwrap(),
+        &|log| fchown(log, Some(5), None).unwrap(),
+        &|log| log.set_modified(UNIX_EPOCH).unwrap(),
+        &|log| fsetxattr(log, "user.a", b"b", XattrFlags::empty()).unwrap(),
+        &|log| fremovexattr(log, "user.a").unwrap(),
+        &|log| ioctl_setflags(log, IFlags::IMMUTABLE).unwrap(),
+    ];
+    let path = cluster.mount(0).join("log");
+    let mut log = File::options().create(true).append(true).open(path).unwrap();
+    for (number, change) in changes.iter().enumerate() {
+        log.write_all(&record).unwrap();
+        change(&log);
+        assert!(!has_stalled(&cluster), "change {number}");
+    }
 }
 
 #[test]
