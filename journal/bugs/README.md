@@ -36,6 +36,7 @@ Loses confirmed data, or is a serious security hole.
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
 | [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed |  |
+| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed; its page names a case that is left |  |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |

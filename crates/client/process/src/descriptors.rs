@@ -35,7 +35,7 @@ pub(crate) fn all_used_files() -> impl Iterator<Item = (Device, u64)> {
 
 /// Makes a `look` into each table of descriptors, through a thread that has it. A process's first thread is not
 /// enough: it shows nothing once it has ended, and another may have a table of its own.
-fn in_every_table<T>(look: impl Fn(u32) -> Vec<T> + Copy) -> impl Iterator<Item = T> {
+pub(crate) fn in_every_table<T>(look: impl Fn(u32) -> Vec<T> + Copy) -> impl Iterator<Item = T> {
     let threads = |it: PathBuf| numbered(it.join("task"));
     numbered("/proc").map(threads).flat_map(move |threads| {
         let (mut found, mut last) = (Vec::new(), None);

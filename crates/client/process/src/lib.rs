@@ -286,6 +286,17 @@ impl Processes for Procfs {
         self.lock_records.update(handle, locked);
     }
 
+    fn earlier_daemons(&self) -> usize {
+        self.lock_records.earlier_daemons()
+    }
+
+    fn orphaned_holders(&self) -> BoxFuture<'_, Vec<u32>> {
+        let records = self.lock_records.clone();
+        Box::pin(async {
+            spawn_blocking(move || records.former_holders()).await.unwrap_or_default()
+        })
+    }
+
     fn has_orphaned_lock(&self, thread: u32) -> BoxFuture<'_, bool> {
         Box::pin(self.lock_records.has_lost_lock(&self.workers, thread))
     }

@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::credentials::user_of;
-use crate::descriptors::{all_used_files, mapped_files, open_files, path_of};
+use crate::descriptors::{all_used_files, in_every_table, mapped_files, open_files, path_of};
 use crate::fields::Device;
 use crate::machine::runtime_directory;
 use crate::workers::Workers;
@@ -174,6 +174,22 @@ impl LockRecords {
         };
         if let Err(error) = updated {
             tracing::warn!(%error, "cannot keep the record of a lock for the next daemon");
+        }
+    }
+
+    pub(crate) fn earlier_daemons(&self) -> usize {
+        let mut others = self.others.lock();
+        others.take_over_from_the_dead();
+        others.daemons.len()
+    }
+
+    /// The threads that have a descriptor which may have kept a lock of an earlier daemon's. This may block.
+    pub(crate) fn former_holders(&self) -> Vec<u32> {
+        let lost = BTreeSet::from_iter(self.others.lock().lost().iter().map(|it| it.file));
+        let holds = |thread: &u32| open_files(*thread).iter().any(|it| lost.contains(it));
+        match lost.is_empty() {
+            true => Vec::new(),
+            false => in_every_table(|thread| Vec::from_iter(Some(thread).filter(holds))).collect(),
         }
     }
 

@@ -9,19 +9,27 @@
 //! A store through a mapping comes in nobody's name, and perhaps long after. So while a descriptor is
 //! open through which a fenced process may have stored, no page of its file is written back.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_proto::{Errno, SessionId};
+use tokio::time::sleep;
 
 use crate::open::{OpenFile, OpenInode};
 use crate::superblock::Superblock;
 use crate::types::Handle;
 
+/// How often it is checked whether the mount's earlier daemons still run.
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
+
 pub(crate) struct Fence {
     sb: Arc<Superblock>,
     lost: Mutex<LostLocks>,
+    /// How many of the mount's earlier daemons still ran when all handles were last judged.
+    earlier_daemons: AtomicUsize,
 }
 
 /// The open files whose locks were found lost. Only an eviction adds to them.
@@ -34,8 +42,13 @@ struct LostLocks {
 }
 
 impl Fence {
-    pub fn new(sb: Arc<Superblock>) -> Self {
-        Self { sb, lost: Mutex::default() }
+    pub fn new(sb: Arc<Superblock>) -> Arc<Self> {
+        let earlier = sb.processes.earlier_daemons();
+        let fence = Arc::new(Self { sb, lost: Mutex::default(), earlier_daemons: earlier.into() });
+        if earlier > 0 {
+            tokio::spawn(Self::watch_earlier_daemons(Arc::downgrade(&fence)));
+        }
+        fence
     }
 
     /// Makes a change on behalf of `thread`, unless the mount is read-only or its process is fenced.
@@ -72,29 +85,67 @@ impl Fence {
     /// Whether a fenced process may have stored into the inode's pages. This must also be asked as a page is
     /// fetched, since by the time of its write-back that process may have let go of the lock.
     pub async fn taints(&self, inode: &OpenInode) -> bool {
-        let session = self.sb.client.session();
-        let now = SessionId(session.id().0 + u64::from(session.is_ended()));
-        let mut is_tainted = false;
-        for open in inode.mappable_for_writing() {
-            if open.was_judged_before(now) {
-                let is_fenced =
-                    self.is_fenced(open.opener()).await || self.is_open_to_a_holder(&open).await;
-                open.judge(now, is_fenced);
-            }
-            is_tainted |= open.is_fenced();
+        let (opens, now) = (inode.mappable_for_writing(), self.session_now());
+        if self.sb.processes.earlier_daemons() < self.earlier_daemons.load(SeqCst) {
+            Box::pin(self.judge_after_a_death(&opens)).await;
         }
-        is_tainted
+        for open in opens.iter().filter(|it| it.was_judged_before(now)) {
+            self.judge(open, &[]).await;
+        }
+        opens.iter().any(|it| it.is_fenced())
+    }
+
+    /// For handles that can store, and were opened before an earlier daemon's death took its locks along.
+    pub async fn judge_after_a_death(&self, opens: &[Arc<OpenFile>]) {
+        let holders = self.sb.processes.orphaned_holders().await;
+        for open in opens {
+            self.judge(open, &holders).await;
+        }
+    }
+
+    /// A former holder can store and close its file on the dead mount, all without a request. So it must be found
+    /// before that.
+    async fn watch_earlier_daemons(fence: Weak<Self>) {
+        loop {
+            sleep(WATCH_PERIOD).await;
+            let Some(fence) = fence.upgrade() else { return };
+            let left = fence.sb.processes.earlier_daemons();
+            if left < fence.earlier_daemons.load(SeqCst) {
+                let all = fence.sb.files.all();
+                let inodes = BTreeMap::from_iter(all.iter().map(|it| (it.file().id(), it.inode())));
+                let opens = inodes.values().flat_map(|it| it.mappable_for_writing());
+                fence.judge_after_a_death(&Vec::from_iter(opens)).await;
+                fence.earlier_daemons.store(left, SeqCst);
+            }
+            if left == 0 {
+                return;
+            }
+        }
+    }
+
+    /// `others` may have lost a lock that was not this daemon's.
+    async fn judge(&self, open: &OpenFile, others: &[u32]) {
+        let now = self.session_now();
+        let is_fenced =
+            self.is_fenced(open.opener()).await || self.is_open_to_a_holder(open, others).await;
+        open.judge(now, is_fenced);
+    }
+
+    /// The first whose locks are not lost.
+    fn session_now(&self) -> SessionId {
+        let session = self.sb.client.session();
+        SessionId(session.id().0 + u64::from(session.is_ended()))
     }
 
     /// Whether one who has lost a lock has the file open too, whoever has opened it, or may have inherited its mapping.
-    async fn is_open_to_a_holder(&self, open: &OpenFile) -> bool {
+    async fn is_open_to_a_holder(&self, open: &OpenFile, others: &[u32]) -> bool {
         let (processes, file) = (&self.sb.processes, open.file().id());
         let may_map = |holder| {
             let is_opener = |it: &u32| processes.is_thread_of(*it, open.opener());
             open.is_only_mapped() && processes.lineage(holder).iter().any(is_opener)
         };
         let holders = BTreeSet::from_iter(self.lost.lock().handles.iter().map(|it| it.0));
-        for holder in holders {
+        for &holder in holders.iter().chain(others) {
             if !processes.has_ended(holder)
                 && (may_map(holder)
                     || processes.open_files(holder).await.is_none_or(|it| it.contains(&file)))

@@ -110,7 +110,7 @@ impl Vfs {
         options: Options,
     ) -> Self {
         let sb = Arc::new(Superblock::new(client, kernel, processes, options));
-        let (fence, moves) = (Arc::new(Fence::new(sb.clone())), Arc::new(Moves::new(sb.clone())));
+        let (fence, moves) = (Fence::new(sb.clone()), Arc::new(Moves::new(sb.clone())));
         let watches = Arc::new(Watches::new(sb.clone(), moves.clone()));
         let writes = Arc::new(Writes::new(sb.clone(), fence.clone()));
         let files =

@@ -304,11 +304,15 @@ impl Files {
         if is_mappable && inode.twin().is_some_and(|it| it.has_pages()) {
             Box::pin(inode.hold_mapping(&file)).await?;
         }
+        let earlier_daemons = if is_mappable { sb.processes.earlier_daemons() } else { 0 };
         let is_fenced = is_mappable && self.fence.is_fenced(thread).await;
         let twin = inode.twin().map(|it| it.id());
         let turn = inode.await_turn_at_twin(thread).await;
         let opening = Opening { file, thread, flags, is_fenced, charge, run, turn };
         let handle = sb.files.insert(|handle| OpenFile::new(handle, inode, opening));
+        if earlier_daemons > 0 && sb.processes.earlier_daemons() < earlier_daemons {
+            Box::pin(self.fence.judge_after_a_death(&[sb.files.get(handle)?])).await;
+        }
         self.watches.note_use();
         Ok(OpenReply { handle, is_direct: flags & libc::O_DIRECT != 0 || !sb.is_cached(), twin })
     }

@@ -163,6 +163,16 @@ pub trait Processes: Send + Sync {
     /// Notes for the node's next daemon whether a handle has locks, and on which file.
     fn record_locks(&self, _: Handle, _: Option<Locked>) {}
 
+    /// How many of this mount's earlier daemons still run. It never grows.
+    fn earlier_daemons(&self) -> usize {
+        0
+    }
+
+    /// A thread of each process that has a descriptor which may have kept a lock of a dead one's.
+    fn orphaned_holders(&self) -> BoxFuture<'_, Vec<u32>> {
+        Box::pin(ready(Vec::new()))
+    }
+
     /// Whether `thread` has a descriptor or a mapping that may have kept a lock of an earlier daemon's.
     fn has_orphaned_lock(&self, _thread: u32) -> BoxFuture<'_, bool> {
         Box::pin(ready(false))

@@ -46,6 +46,13 @@ fn mount_again(cluster: &TestCluster) -> Daemon {
     next
 }
 
+fn kill_replaced_daemon(cluster: &TestCluster, old: u32) {
+    kill(Pid::from_raw(old as i32), Signal::SIGKILL).unwrap();
+    let threads = || fs::read_dir(format!("/proc/{old}/task")).map_or(0, Iterator::count);
+    let is_dead = || cluster.local().pid(cluster.node("mount0")).is_none() && threads() <= 1;
+    eventually("the old daemon is dead", Duration::from_secs(60), is_dead);
+}
+
 #[test]
 fn a_holder_is_fenced_whose_replaced_daemon_is_evicted_and_not_killed() {
     let cluster = cluster!(mounts: 2);
@@ -76,13 +83,53 @@ fn a_holder_is_fenced_whose_daemon_dies_only_after_the_next_mount() {
         cluster.scratch("ok")
     ));
     eventually("its lock still holds", Duration::from_secs(60), || cluster.scratch("ok").exists());
-    kill(Pid::from_raw(old as i32), Signal::SIGKILL).unwrap();
-    let threads = || fs::read_dir(format!("/proc/{old}/task")).map_or(0, Iterator::count);
-    let is_dead = || cluster.local().pid(cluster.node("mount0")).is_none() && threads() <= 1;
-    eventually("the old daemon is dead", Duration::from_secs(60), is_dead);
+    kill_replaced_daemon(&cluster, old);
 
     holder.send(&format!("{0}; echo closing; exec 3>&-; {0}", change(&dir)));
     assert_eq!(holder.finish(), "closing\nchanged\n");
+}
+
+#[test]
+fn a_holder_cannot_store_into_what_it_had_mapped_on_the_next_mount_when_its_daemon_died() {
+    const SCRIPT: &str = "
+import errno, fcntl, mmap, os, sys
+from concurrent.futures import ThreadPoolExecutor
+if input(): fcntl.flock(os.open(sys.argv[1] + '/lock', os.O_CREAT), fcntl.LOCK_EX)
+path = input('ready\\n')
+def map(name): return mmap.mmap(os.open(path + name, os.O_RDWR), 1)
+with ThreadPoolExecutor() as thread: pages = [map('-own'), thread.submit(map, '-ended').result()]
+assert [page[0] for page in pages] == [ord('0')] * 2
+open(sys.argv[2], 'x').close()
+input()
+for page in pages:
+    try: page[0] += 1; page.flush(); print('stored')
+    except OSError as error: print(errno.errorcode[error.errno])";
+    if !crate::posix::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let mut programs = [("holder", "lock"), ("bystander", "")].map(|(name, locking)| {
+        let mut python = Command::new("python3");
+        python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)).arg(cluster.scratch(name));
+        (name, Program::start(&mut python, locking))
+    });
+    let files = ["holder-own", "holder-ended", "bystander-own", "bystander-ended"];
+    let files = files.map(|name| cluster.mount(1).join(name));
+    files.iter().for_each(|it| fs::write(it, "0").unwrap());
+    let old = cluster.local().pid(cluster.node("mount0")).unwrap();
+    let _next = mount_again(&cluster);
+    for (name, program) in &mut programs {
+        program.send(cluster.mount(0).join(&name).to_str().unwrap());
+        eventually("it has mapped", Duration::from_secs(60), || cluster.scratch(name).exists());
+    }
+    kill_replaced_daemon(&cluster, old);
+
+    let outputs = programs.map(|(_, mut program)| {
+        program.send("");
+        program.finish()
+    });
+    assert_eq!(outputs, ["EIO\nEIO\n", "stored\nstored\n"]);
+    assert_eq!(files.map(|it| fs::read_to_string(it).unwrap()), ["0", "0", "1", "1"]);
 }
 
 /// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change, and another
