@@ -11,5 +11,5 @@ Rank 4. Breaks P29. Fixed in part. Found by an independent tester of the newest 
 **Tests.** `an_append_by_flag_is_not_refused_beside_an_overwrite_across_the_old_end_or_a_longer_append` failed without the fix.
 `an_append_by_flag_is_not_refused_beside_an_overwrite_that_begins_at_the_old_end` is an expected failure.
 
-**Left.** The append still gives one `EAGAIN` if an overwrite of its batch begins exactly at the former end, or reaches it after about 1 MiB or 128 buffers. So it does if the batch has two appends of different lengths that both may take several requests.
+**Left.** The append still gives one `EAGAIN` if an overwrite of its batch begins exactly at the former end, or reaches it after about 1 MiB or 128 buffers. So it can if the batch has another append that may take several requests. An overwrite at the former end can get that error too.
 The first two requests can look just like the append's, and a wrong guess would overwrite the other node's bytes.
