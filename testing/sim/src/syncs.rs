@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_client::{Client, File, OpenFlags};
-use shoal_kernel_model::ModelMount;
+use shoal_kernel_model::{Hints, ModelMount};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
@@ -467,6 +467,38 @@ fn a_loss_that_no_call_has_reported_fails_the_next_syncfs_and_the_next_fsync() {
             assert_eq!([mount.syncfs().await, mount.syncfs().await], [Err(Errno::Io), Ok(())]);
             let later = open(client, "/file").await;
             assert_eq!([later.sync().await, later.sync().await], [Err(Errno::Io), Ok(())]);
+        });
+    });
+}
+
+/// A writer that has lost a byte stays open. Returns what the syncs of three later descriptors give.
+fn later_syncs(cluster: &mut Cluster, victim: &User, hints: Hints) -> Vec<Result<(), Errno>> {
+    let _idle = write(cluster, victim);
+    pause(cluster, victim, 40_000);
+    cluster.world.run_for(5000);
+    victim.run(cluster, async move |client| {
+        drop(open(client, "/awake").await);
+        let mount =
+            ModelMount::exact(client.clone(), Caller::root(), hints, Box::new(Duration::default));
+        let mut synced = Vec::new();
+        for _ in 0..3 {
+            let file = mount.open("file", libc::O_WRONLY, 0).await.unwrap();
+            mount.write(&file, 0, b"new").await.unwrap();
+            synced.push(mount.fsync(&file).await);
+            mount.close(file).await.unwrap();
+        }
+        synced
+    })
+}
+
+#[test]
+fn a_loss_fails_the_sync_of_only_one_later_descriptor_also_outside_the_daemons_container() {
+    let once = [Err(Errno::Io), Ok(()), Ok(())];
+    tell(|cluster, victim, _| assert_eq!(later_syncs(cluster, victim, Hints::Known), once));
+    tell(|cluster, victim, _| {
+        let synced = later_syncs(cluster, victim, Hints::Unknown);
+        known_bug::always("contained-daemon-fails-later-syncs", || {
+            (synced == once).then_some(()).ok_or(format!("they give {synced:?}"))
         });
     });
 }

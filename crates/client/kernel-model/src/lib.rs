@@ -344,6 +344,10 @@ impl ModelMount {
         self.node.vfs.locks.set(kernel.thread.id, file.handle, lock, false, pending()).await
     }
 
+    pub async fn fsync(&self, file: &Descriptor) -> Result<(), Errno> {
+        self.node.vfs.files.sync(self.thread().thread.id, file.handle).await
+    }
+
     pub async fn syncfs(&self) -> Result<(), Errno> {
         self.node.vfs.files.sync_all(self.thread().thread.id).await
     }

@@ -36,9 +36,10 @@ impl File {
     }
 
     /// The first step of a sync. A gateway may never close the handle through which it syncs. If that has not
-    /// written, it has lost nothing, and goes on as one that is opened now.
+    /// written, it has lost nothing, and goes on as one that is opened now. That cannot be told of a mapped file, as
+    /// the kernel writes all stores back through any one handle.
     pub(in crate::file) async fn renew_for_gateway(&self) {
-        if self.is_gateways {
+        if self.is_gateways && !self.client.has_mapping_hold(self.id()) {
             Box::pin(self.latest_inode().write_off()).await;
             let state = &mut *self.state.lock();
             if state.author.is_none() {

@@ -12,7 +12,8 @@ use libc::EIO;
 use shoal_testkit::{cluster, open};
 
 use crate::posix::eviction::with_eviction;
-use crate::posix::{errno, on_both};
+use crate::posix::mappings::map;
+use crate::posix::{PAGE, can_map_shared, errno, on_both};
 
 /// As an NFS gateway opens a file for each request.
 fn open_by_handle(path: &Path) -> File {
@@ -95,6 +96,33 @@ fn a_gateway_that_has_closed_its_clients_descriptors_fails_one_sync_for_each() {
         drop(clients);
         assert_eq!([(); 3].map(|()| kept.sync_all().is_err()), [true, true, false]);
     });
+}
+
+/// The kernel writes all their pages back through one of the descriptors.
+#[test]
+fn mappers_that_are_taken_for_a_gateway_are_each_told_of_their_lost_stores() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [0; 4 * PAGE]).unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let ranks = [0, 1, 2, 3].map(|rank| {
+            let file = open_by_handle(&here);
+            let mut mapping = map(&file);
+            mapping[rank * PAGE] = 1;
+            (file, mapping)
+        });
+        // A `read` has the daemon take the stores, and commits nothing.
+        ranks[0].0.read_exact_at(&mut [0; 4 * PAGE], 0).unwrap();
+        await_eviction();
+        for _ in 0..2 {
+            assert_eq!(ranks.each_ref().map(|it| it.1.flush().is_err()), [true; 4]);
+            assert_eq!(ranks.each_ref().map(|it| it.0.sync_all().is_err()), [true; 4]);
+        }
+    });
+    assert_eq!(fs::read(there).unwrap(), b"newer");
 }
 
 #[test]
