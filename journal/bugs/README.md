@@ -35,15 +35,15 @@ Loses confirmed data, or is a serious security hole.
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
-| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed |  |
-| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed; its page names a case that is left |  |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
+| [contained-msync-confirms-lost-stores](contained-msync-confirms-lost-stores.md) | new | fixed |  |
 | [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
 | [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
 | [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
+| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed |  |
 | [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
 | [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | fixed |  |
 | [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
@@ -83,6 +83,7 @@ Loses confirmed data, or is a serious security hole.
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
+| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed; its page names a case that is left |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
@@ -279,11 +280,10 @@ A wrong error, or another broken promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | new | **not reached**; a part is fixed | yes |
-| [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
-| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed but on a starved node; the slowness stays as a cost |  |
+| [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | **given up** | yes |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
@@ -330,7 +330,9 @@ A wrong error, or another broken promise.
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
+| [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
 | [backlog-enomem](backlog-enomem.md) | list | no bug |  |
+| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed but on a starved node; the slowness stays as a cost |  |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
