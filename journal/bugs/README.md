@@ -230,9 +230,8 @@ A crash, a hang, or a stall beyond a promise.
 | [small-third-domain](small-third-domain.md) | list | **given up** | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | yes |
-| [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | none |
+| [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | yes |
 | [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
-| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed; a wait of 1 s is left |  |
 | [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
@@ -255,6 +254,7 @@ A crash, a hang, or a stall beyond a promise.
 | [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |  |
 | [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
+| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed; a wait of 1 s is left |  |
 | [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |

@@ -8,4 +8,4 @@ Rank 3. Bears on P78. Open.
 
 **Fix.** None is in this release. A client could stop being a writer when a run asks, if it has nothing to commit and no open descriptor has written.
 
-**Test.** None.
+**Test.** `a_program_runs_once_its_writer_has_closed_it_though_that_node_keeps_an_idle_descriptor` is expected to fail.
