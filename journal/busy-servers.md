@@ -31,3 +31,6 @@ A server whose serving threads hang no longer makes probes late. Its reports to 
 
 We did not reproduce the false verdict on one machine, so which of the four struck at full scale is a guess. The build before stood nobody down in 70 s of `shoal-check recovery-storm --flood` on four busy cores, nor with
 one server's core shared with the load generator or with 40 spinning processes. The likeliest trigger, followers' work falling due all at once, has been removed too. Unit tests hold the rules, and the simulator's slow link, disk and CPU are still found.
+
+The simulator does not show a false verdict either, so the bug has no expected failure. A directory of one stripe put a checkpoint on three of eight servers, whose disks or links would just pass the load tests. With 64 and 264 clients the last close took 4 and 20 s, and nobody was stood down.
+`a_checkpoint_that_is_too_much_for_one_shard_moves_nothing` keeps the smaller case. Computing takes no time in the simulator, so this says nothing of busy cores.

@@ -41,7 +41,11 @@ struct Times {
 
 impl Site {
     fn open() -> Self {
-        let mut cluster = Cluster::boot(SEED);
+        Self::with(None)
+    }
+
+    fn with(metas: Option<usize>) -> Self {
+        let mut cluster = Cluster::boot_with(SEED, &[], metas);
         cluster.servers.values().for_each(|server| server.drive.use_shipped_limits());
         cluster.inline_bytes = CONTENTS.len();
         cluster.world.run_for(10_000);
@@ -187,6 +191,34 @@ fn a_checkpoint_that_is_too_much_for_all_servers_alike_moves_nothing() {
             let after = site.status();
             // Standing anybody down would have made a new map.
             assert_eq!((after.epoch, after.shards), (before.epoch, before.shards));
+        };
+        assert_eq!(panics::catch(story), Ok(()), "{resource:?}");
+    }
+}
+
+/// A directory of one stripe puts a whole checkpoint on three of eight servers. All would just pass the load tests.
+#[test]
+fn a_checkpoint_that_is_too_much_for_one_shard_moves_nothing() {
+    for resource in [Resource::Disk, Resource::Link] {
+        let story = || {
+            let mut site = Site::with(Some(8));
+            for host in site.metas() {
+                let Cluster { world, servers, .. } = &mut site.cluster;
+                match resource {
+                    Resource::Disk => servers[&host].drive.set_write_rate(Some(17 << 20)),
+                    _ => world.network.set_bandwidth(host, Some(290_000_000 / 8)),
+                }
+            }
+            let before = site.status();
+            let times = site.checkpoint(|site| {
+                site.users[0].run(&mut site.cluster, async |client| {
+                    let dir = client.paths(&Caller::root()).directory("/1").await.unwrap();
+                    client.split(&Caller::root(), dir, 1).await.unwrap();
+                });
+            });
+            assert!(times.close > Duration::from_secs(3), "{times:?}");
+            site.cluster.world.run_for(10_000);
+            assert_eq!(site.status().epoch, before.epoch);
         };
         assert_eq!(panics::catch(story), Ok(()), "{resource:?}");
     }
