@@ -92,6 +92,7 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 | A time in the shard's header | [switch-clock](bugs/switch-clock.md) |
 | `CommitMode::Rewrite`, `Query::Rewritable` and `Answer::Files` | [sixth-server-spoils-the-backup](bugs/sixth-server-spoils-the-backup.md) |
 | `Query::RoomInPool`, and the pool in `Message::WriteRefused` | [refused-pool-drops-anothers-files](bugs/refused-pool-drops-anothers-files.md) |
+| That collection is off, in `Duties` | [restore-drops-all-kept-files](bugs/restore-drops-all-kept-files.md) |
 | The held positions in `ObjectReport`, and a flag in the managers' state | [managers-vouch-renumbers-groups](bugs/managers-vouch-renumbers-groups.md) |
 
 ## Method

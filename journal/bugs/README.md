@@ -35,6 +35,7 @@ Loses confirmed data, or is a serious security hole.
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
+| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | **not reached**; its orphans are kept | yes |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [contained-msync-confirms-lost-stores](contained-msync-confirms-lost-stores.md) | new | fixed |  |
@@ -87,6 +88,7 @@ Loses confirmed data, or is a serious security hole.
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
+| [restore-drops-all-kept-files](restore-drops-all-kept-files.md) | new | fixed; from level 5 on |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
 | [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |

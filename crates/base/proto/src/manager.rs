@@ -429,9 +429,12 @@ pub struct Duties {
     /// From level 5 on. Names and inodes may disagree, so the shards must remove no inode.
     #[serde(skip)]
     pub needs_repair: bool,
+    /// From level 5 on. The object servers free nothing since a restore, so no kept file need give way to objects.
+    #[serde(skip)]
+    pub is_collection_off: bool,
 }
 
-crate::optional_fields!(Duties { needs_repair });
+crate::optional_fields!(Duties { needs_repair, is_collection_off });
 
 /// The cluster as the servers reported it *after* the request came.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -279,6 +279,8 @@ impl Cluster {
             born: self.born() as u16,
             vouched: self.vouched.iter().copied().collect(),
             needs_repair: self.needs_repair(),
+            is_collection_off: self.map.has_level(Level::FIVE)
+                && self.restore.is_some_and(|restore| !restore.is_collecting),
         }
     }
 

@@ -145,6 +145,16 @@ impl View<'_> {
         }
     }
 
+    /// Whether a repair has written off one of the file's first objects. To read them all could stall the shard.
+    pub fn is_damaged(self, file: FileId) -> bool {
+        let (mut is_damaged, mut left) = (false, 16 * PAGE_ITEMS);
+        OBJECTS.scan(self.0, &file, &(), |_, (_, usage)| {
+            (is_damaged, left) = (usage.is_written_off, left - 1);
+            until(is_damaged || left == 0)
+        });
+        is_damaged
+    }
+
     /// Whether the file has bytes, and all of them are in objects that a repair has written off.
     pub(crate) fn is_wholly_lost(self, file: FileId) -> bool {
         let mut lost = 0;

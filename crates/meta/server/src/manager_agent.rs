@@ -43,6 +43,7 @@ pub struct ManagerAgent<'a, H> {
     shards: u16,
     vouched: Vec<NodeId>,
     needs_repair: bool,
+    is_collection_off: bool,
     /// By its disk, its maps and its duties, whether they are born or not.
     known_shards: u32,
     /// By the last map.
@@ -80,6 +81,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             shards: 0,
             vouched: Vec::new(),
             needs_repair: true,
+            is_collection_off: false,
             known_shards: 0,
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
@@ -257,7 +259,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.host.relay.set_map(map);
     }
 
-    fn place(&mut self, Duties { members, born, vouched, needs_repair }: Duties) {
+    fn place(&mut self, duties: Duties) {
+        let Duties { members, born, vouched, needs_repair, is_collection_off } = duties;
         self.heed(members.len());
         // The first shards are born together, and no client comes before that.
         if born == 0 {
@@ -270,6 +273,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.replicas.place(group_of(ShardId(shard)), placement);
         }
         (self.vouched, self.needs_repair) = (vouched, needs_repair);
+        self.is_collection_off = is_collection_off;
     }
 
     fn pass_on_vouchers(&self) {
@@ -325,7 +329,9 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         let level = self.level();
         let epoch = self.kept.as_ref().map_or(0, |kept| kept.map.epoch);
         let unavailable = self.stopped_shards();
-        let full_disks = self.kept.as_ref().map(|kept| FullDisks::of(&kept.map));
+        // Kept files would give way in vain while no object is freed.
+        let kept = self.kept.as_ref().filter(|_| !self.is_collection_off);
+        let full_disks = kept.map(|kept| FullDisks::of(&kept.map));
         let full_disks = Arc::new(full_disks.unwrap_or_default());
         let may_have_old_clients = self.host.relay.may_have_old_clients();
         for status in self.replicas.statuses() {

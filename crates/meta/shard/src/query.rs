@@ -11,7 +11,9 @@ use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{
     Answer, CutId, Intent, PAGE_ITEMS, Query, Refusal, Reply, Rider, Share, Table,
 };
-use shoal_proto::{Caller, Errno, FileId, Kind, RequestSeq, Rights, SessionId, Time, mark};
+use shoal_proto::{
+    Caller, Errno, FileId, HashMap, Kind, RequestSeq, Rights, SessionId, Time, mark,
+};
 use shoal_state_machine::LEADER_TURN;
 use smallvec::SmallVec;
 
@@ -450,8 +452,17 @@ impl Turn<'_, '_> {
         {
             return Err(Errno::Invalid.into());
         }
-        let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
-        let worst = if self.config.trusts_links { Verdict::Dead } else { Verdict::Pending };
-        Ok(Answer::Verdicts(verdicts.map(|verdict| verdict.min(worst)).collect()))
+        // A vouch may have undone the move of a damaged file's bytes. Its orphans are then their last copy.
+        let (view, mut spared) = (self.view(), HashMap::default());
+        let may_need_orphans = |file| !self.config.trusts_links || view.is_damaged(file);
+        let judge = |id: &ObjectId| match view.judge(self.namespace.fences(), *id) {
+            Verdict::Dead
+                if *spared.entry(id.file).or_insert_with(|| may_need_orphans(id.file)) =>
+            {
+                Verdict::Pending
+            }
+            verdict => verdict,
+        };
+        Ok(Answer::Verdicts(objects.iter().map(judge).collect()))
     }
 }

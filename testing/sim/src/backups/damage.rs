@@ -1,6 +1,7 @@
 //! Trees whose shards are of different times, used and then repaired.
 
 mod busy;
+mod last_copies;
 mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
