@@ -2,6 +2,9 @@
 //!
 //! A group's file is a row of pages, each after its length in four bytes, little-endian. The manifest is
 //! JSON with each file's BLAKE3 hash, and then a line with its own.
+//!
+//! An empty file marks the backup as unconfirmed, from before the manifest until all shards have taken it for
+//! their last.
 
 use std::cell::RefCell;
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -19,6 +22,7 @@ use shoal_raft::disk::Row;
 use crate::{Error, at};
 
 const MANIFEST: &str = "manifest";
+const UNCONFIRMED: &str = "unconfirmed";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -81,9 +85,29 @@ impl Backup {
         self.manifest.shards.iter().chain([&self.manifest.managers])
     }
 
-    /// Reads every file, and compares it with its checksum.
     pub fn verify(&self) -> Result<(), Error> {
+        self.check_intact().and_then(|()| self.check_confirmed())
+    }
+
+    /// Reads every file, and compares it with its checksum.
+    pub fn check_intact(&self) -> Result<(), Error> {
         self.groups().try_for_each(|group| self.read_pages(group, |_| Some(())))
+    }
+
+    /// One that fails this may be all that is left, so it can still be restored.
+    pub fn check_confirmed(&self) -> Result<(), Error> {
+        let path = self.dir.join(UNCONFIRMED);
+        match path.try_exists().map_err(at(&path))? {
+            true => Err(Error::Unconfirmed(self.dir.clone())),
+            false => Ok(()),
+        }
+    }
+
+    /// For when all shards have taken it for their last.
+    pub(crate) fn confirm(&self) -> Result<(), Error> {
+        let path = self.dir.join(UNCONFIRMED);
+        fs::remove_file(&path).map_err(at(&path))?;
+        sync_dir(&self.dir)
     }
 
     /// Only at the end is it known whether the rows were intact.
@@ -129,6 +153,10 @@ impl Backup {
     }
 }
 
+fn sync_dir(dir: &Path) -> Result<(), Error> {
+    File::open(dir).and_then(|dir| dir.sync_all()).map_err(at(dir))
+}
+
 fn checksum_line(json: &[u8]) -> String {
     format!("\n{}\n", blake3::hash(json))
 }
@@ -165,15 +193,14 @@ impl Draft {
         Ok(GroupFile { name: name.into(), path, file, hasher: blake3::Hasher::new() })
     }
 
-    /// Returns once the whole backup is durable.
+    /// Returns once the whole backup is durable. It is not confirmed yet.
     pub fn seal(self, manifest: Manifest) -> Result<Backup, Error> {
+        self.file(UNCONFIRMED).and_then(|_| sync_dir(&self.dir))?;
         let json = serde_json::to_string_pretty(&manifest).expect("a manifest is plain data");
         let GroupFile { mut file, path, .. } = self.file(MANIFEST)?;
         let written = write!(file, "{json}{}", checksum_line(json.as_bytes()));
         written.and_then(|()| file.sync_all()).map_err(at(&path))?;
-        for dir in [&self.dir, &self.dir.join("..")] {
-            File::open(dir).and_then(|dir| dir.sync_all()).map_err(at(dir))?;
-        }
+        sync_dir(&self.dir).and_then(|()| sync_dir(&self.dir.join("..")))?;
         self.unsealed.take();
         Ok(Backup { dir: self.dir.clone(), manifest })
     }

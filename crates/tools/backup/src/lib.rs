@@ -39,6 +39,11 @@ pub enum Error {
     Busy,
     #[error("the backup is written, but the shards may retain no objects for it: {0}")]
     Unprotected(Box<Error>),
+    #[error(
+        "{0} is intact, but the shards did not confirm it, so they may retain objects for it or for the \
+         backup before; take a new backup, or else see which of the two restores more files"
+    )]
+    Unconfirmed(PathBuf),
     #[error(transparent)]
     Managers(#[from] ManagerError),
     #[error("{0} has no manifest, so it is no backup or an unfinished one")]
@@ -101,5 +106,6 @@ pub async fn take(
     let (manifest, snapshot) = Snapshot::with(operator, limit, copy).await?;
     let backup = draft.seal(manifest)?;
     snapshot.end(true).await.map_err(|cause| Error::Unprotected(cause.into()))?;
+    backup.confirm()?;
     Ok(backup)
 }

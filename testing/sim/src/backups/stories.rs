@@ -123,6 +123,27 @@ fn an_emptied_pack_stays_until_the_next_backup_is_saved() {
 }
 
 #[test]
+fn a_backup_that_is_killed_after_its_manifest_does_not_verify_but_can_be_restored() {
+    tell_of(pack_seeds(), |cluster| {
+        let dir = tempfile::tempdir().unwrap();
+        cluster.world.run_for(15_000);
+        write(cluster, 0..1, 0);
+        back_up(cluster, &dir.path().join("first"), LIMIT).verify().unwrap();
+        let (path, second) = (dir.path().join("second"), dir.path().join("second"));
+        let host = cluster.start_operator(async move |_, operator| {
+            _ = shoal_backup::take(operator, &path, LIMIT, &drop).await;
+        });
+        cluster.world.run_until(AUDIT_LIMIT, || second.join("manifest").exists());
+        cluster.world.kill(host);
+
+        let backup = Backup::open(&second).unwrap();
+        assert!(backup.verify().is_err_and(|it| it.to_string().contains("intact")));
+        restore(cluster, |_| &backup);
+        assert!(read(cluster, "/0".into()) == [0; FILE_BYTES]);
+    });
+}
+
+#[test]
 fn at_its_bound_a_backup_stays_whole_and_sparse_packs_wait_for_the_next() {
     tell_of(pack_seeds(), |cluster| {
         let dir = tempfile::tempdir().unwrap();

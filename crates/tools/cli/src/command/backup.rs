@@ -26,7 +26,7 @@ pub struct Args {
     /// [default: 5% of the object servers' disks].
     #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
     retain: Option<u64>,
-    /// Only compare the backup in DIR with its checksums. That needs no cluster.
+    /// Only check that the backup in DIR was finished and matches its checksums. That needs no cluster.
     #[arg(long, conflicts_with = "retain")]
     verify: bool,
     #[command(flatten)]

@@ -130,7 +130,8 @@ fn restore(cluster: &Cluster, dir: &Path) -> anyhow::Result<()> {
     for config in cluster.server_configs()? {
         backup.check_fits(&config)?;
     }
-    backup.verify()?;
+    backup.check_intact()?;
+    super::restore::warn_unless_confirmed(&backup);
     Ok(cluster.restore(dir)?)
 }
 

@@ -28,5 +28,12 @@ Examples:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, backup) = (NodeConfig::load(&args.config)?, Backup::open(&args.dir)?);
     let (replicas, began) = (backup.restore(&config)?, utc(backup.began()));
+    warn_unless_confirmed(&backup);
     args.output.confirm(format_args!("{} has {replicas} replicas as of {began}.", config.name))
+}
+
+pub fn warn_unless_confirmed(backup: &Backup) {
+    if let Err(doubt) = backup.check_confirmed() {
+        eprintln!("shoal: warning: {doubt}");
+    }
 }

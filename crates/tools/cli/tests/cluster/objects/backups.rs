@@ -166,6 +166,23 @@ fn a_damaged_or_foreign_backup_is_refused_with_the_cause_and_no_disk_is_written(
     check_files(&cluster, 0..2);
 }
 
+#[test]
+fn a_backup_that_the_shards_have_not_confirmed_is_restored_with_a_warning() {
+    let cluster = cluster!(mounts: 1);
+    let backup = cluster.scratch("backup");
+    write_files(&cluster, 0..2);
+    run(cluster.shoal("backup").arg(&backup));
+    run(cluster.tool("backup --verify").arg(&backup));
+    fs::write(backup.join("unconfirmed"), "").unwrap();
+    assert_refused(cluster.tool("backup --verify").arg(&backup), "did not confirm");
+
+    destroy_metadata(&cluster);
+    let restored = restore(&cluster, &backup).output().unwrap();
+    let said = String::from_utf8_lossy(&restored.stderr);
+    assert!(restored.status.success() && said.contains("did not confirm"), "{said}");
+    check_files(&cluster, 0..2);
+}
+
 /// Returns once no object that is stored so far can be read.
 fn lose_all_objects(cluster: &TestCluster) {
     cluster.names(Role::Object).iter().for_each(|server| _ = rot(cluster, server));
