@@ -409,17 +409,21 @@ fn migrations_beside_a_writer_show_no_old_or_foreign_byte_while_nodes_fail() {
     });
 }
 
+fn add_flash_until_heard(cluster: &mut Cluster, watcher: &User) {
+    (0..3).for_each(|_| cluster.add_server_to(Role::Object, flash()));
+    watcher.run(cluster, async |client| {
+        while !client.pools().contains(&flash()) {
+            client.session().refresh_map(client.map().epoch + 1).await;
+        }
+    });
+}
+
 #[test]
 fn clients_that_have_not_heard_of_a_new_pool_yet_accept_it_and_write_to_it() {
     crate::user::tell_of(0..3, |cluster| {
         cluster.world.run_for(15_000);
         let [writer, checker, watcher] = users(cluster);
-        (0..3).for_each(|_| cluster.add_server_to(Role::Object, flash()));
-        watcher.run(cluster, async |client| {
-            while !client.pools().contains(&flash()) {
-                client.session().refresh_map(client.map().epoch + 1).await;
-            }
-        });
+        add_flash_until_heard(cluster, &watcher);
         // Every metadata server has the map by then, and most clients have had no heartbeat.
         cluster.world.run_for(1000);
         let checked = checker.run(cluster, async |client| client.check_pool(flash()).await);
@@ -428,6 +432,16 @@ fn clients_that_have_not_heard_of_a_new_pool_yet_accept_it_and_write_to_it() {
             assert_eq!(pools_of(client, 0).await, [(flash(), FILE_BYTES as u64)].into());
         });
         assert_eq!(checked, Ok(()));
+    });
+}
+
+#[test]
+fn a_client_that_has_not_heard_of_the_first_pool_yet_lists_it() {
+    crate::user::tell_of(0..3, |cluster| {
+        cluster.world.run_for(15_000);
+        let [lister, watcher] = users(cluster);
+        add_flash_until_heard(cluster, &watcher);
+        assert!(lister.run(cluster, async |client| client.latest_pools().await).contains(&flash()));
     });
 }
 

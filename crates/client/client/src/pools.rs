@@ -38,6 +38,12 @@ impl Client {
         Pools::of(&self.map()).iter().map(|pool| pool.name).collect()
     }
 
+    /// As the managers have them now. The session's map may be a heartbeat old.
+    pub async fn latest_pools(&self) -> Vec<PoolName> {
+        Box::pin(self.session().latest_map()).await;
+        self.pools()
+    }
+
     /// Gives `EINVAL` unless a pool of this name takes data.
     pub async fn check_pool(&self, pool: PoolName) -> Result<(), Errno> {
         let epoch = self.map().epoch;

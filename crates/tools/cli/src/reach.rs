@@ -125,7 +125,7 @@ pub fn make_if_absent(path: &Path, make: impl FnOnce() -> io::Result<()>) -> any
 /// Fails unless the file system of a mounted path has this pool.
 pub fn check_pool(path: &Path, pool: PoolName) -> anyhow::Result<()> {
     let mut pools: Vec<PoolName> = ask_mount(path, shoal_vfs::POOLS_XATTR)?;
-    // The mount hears of a new pool only with its next heartbeat.
+    // A mount that the managers do not answer hears of a new pool only with a later heartbeat.
     for _ in 0..12 {
         if !pools.contains(&pool) {
             std::thread::sleep(shoal_proto::timeouts::HEARTBEAT_PERIOD / 10);
