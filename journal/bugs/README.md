@@ -58,6 +58,7 @@ Loses confirmed data, or is a serious security hole.
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
 | [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed; its page names a case that is left |  |
+| [killed-backup-verifies](killed-backup-verifies.md) | new | fixed |  |
 | [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; its page names a case that is left |  |
 | [killed-rm](killed-rm.md) | new | fixed |  |
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
@@ -169,6 +170,7 @@ A wrong answer.
 | [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
 | [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left | yes |
 | [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
+| [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |  |
 | [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
 | [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
 | [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
@@ -387,6 +389,7 @@ A wrong error, or another broken promise.
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
 | [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
 | [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |  |
+| [setstripe-drops-the-first-pool](setstripe-drops-the-first-pool.md) | new | fixed; its page names a case that is left |  |
 | [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
 | [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |  |
 | [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |

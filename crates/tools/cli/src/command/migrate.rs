@@ -13,7 +13,7 @@ use shoal_proto::{Kind, codec};
 use super::find::criteria::{self, Criteria};
 use crate::output::{Output, progress_to};
 use crate::reach;
-use crate::tree::{self, Held, Item, Options, path_of, unless_gone};
+use crate::tree::{self, Held, Item, Missed, Options, path_of, unless_gone};
 
 /// The mount holds up to a segment in memory for each.
 const FILES_AT_ONCE: usize = 8;
@@ -66,25 +66,32 @@ pub fn run(Args { pool, path, criteria, output }: Args) -> anyhow::Result<()> {
             |item: &Arc<Item>| future::ready(item.entry.kind == Kind::File && criteria.admit(item));
         let begin = |item: Arc<Item>| {
             let tree = tree.clone();
-            tokio::task::spawn_blocking(move || (unless_gone(migrate(&tree, &item, pool)), item))
+            tokio::task::spawn_blocking(move || (migrate(&tree, &item, pool), item))
         };
         let files = stream::iter([tree.top.clone()]).chain(below).filter(is_chosen);
-        let mut outcomes = files.map(begin).buffer_unordered(FILES_AT_ONCE);
-        while let Some(outcome) = outcomes.next().await {
-            shown.inc(1);
-            match outcome? {
-                (Ok(None | Some(0)), _) => {}
-                (Ok(Some(bytes)), _) => {
-                    (report.files, report.bytes) = (report.files + 1, report.bytes + bytes)
-                }
-                (Err(error), item) => {
-                    report.errors += 1;
-                    tree::complain(&item, &error);
-                    ensure!(error.kind() != io::ErrorKind::StorageFull, "pool {pool} is full");
+        let (mut files, mut missed) = (files.boxed_local(), Missed::default());
+        loop {
+            let mut outcomes = files.map(begin).buffer_unordered(FILES_AT_ONCE);
+            while let Some(ended) = outcomes.next().await {
+                let (outcome, item) = ended?;
+                shown.inc(u64::from(!missed.note(&item, &outcome)));
+                match unless_gone(outcome) {
+                    Ok(None | Some(0)) => {}
+                    Ok(Some(bytes)) => {
+                        (report.files, report.bytes) = (report.files + 1, report.bytes + bytes)
+                    }
+                    Err(error) => {
+                        report.errors += 1;
+                        tree::complain(&item, &error);
+                        ensure!(error.kind() != io::ErrorKind::StorageFull, "pool {pool} is full");
+                    }
                 }
             }
+            match missed.find(&tree, u32::MAX).await? {
+                found if found.is_empty() => return Ok(()),
+                found => files = stream::iter(found).boxed_local(),
+            }
         }
-        Ok(())
     });
     drop(shown);
     report.errors += unread;

@@ -9,7 +9,7 @@ use shoal_vfs::{PROJECT_XATTR, RETENTION_XATTR};
 
 use crate::output::{Output, printed};
 use crate::reach;
-use crate::tree::{self, Held, Item};
+use crate::tree::{self, Held, Item, Missed};
 
 /// Show the project of a file or directory, or as root set it. New files take their directory's.
 #[derive(clap::Args)]
@@ -49,9 +49,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut failed = 0;
     for top in &args.paths {
         let tree = Held::open(top).with_context(|| top.display().to_string())?.canonical();
-        let mut meet = |item: &Item| {
-            let shown = || item.path().display().to_string();
-            let Some(open) = tree.reach(item).with_context(shown)? else { return Ok(()) };
+        let mut meet = |item: &Item, missed: &mut Missed| {
+            let (open, shown) = (tree.reach(item), || item.path().display().to_string());
+            if missed.note(item, &open) {
+                return Ok(());
+            }
+            let Some(open) = open.with_context(shown)? else { return Ok(()) };
             let id = tree::unless_gone(visit(&tree::path_of(&open), args.project));
             let id = id.inspect_err(|error| tree::complain(item, error));
             failed += u64::from(id.is_err());
@@ -64,13 +67,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             anyhow::Ok(())
         };
         // Each directory is met before it is read, so that what is made meanwhile inherits the project.
-        meet(&tree.top)?;
         reach::block_on(async {
             let levels = if args.recursive { u32::MAX } else { 0 };
-            let mut listings = pin!(tree.crawl(tree::Options { levels, with_facts: false }));
-            while let Some(tree::Listing { dir, children, .. }) = listings.next().await {
-                let children = children.with_context(|| dir.path().display().to_string())?;
-                children.iter().try_for_each(|item| meet(item))?;
+            let (mut items, mut missed) = (vec![tree.top.clone()], Missed::default());
+            while !items.is_empty() {
+                items.iter().try_for_each(|item| meet(item, &mut missed))?;
+                let options = tree::Options { levels, with_facts: false };
+                let mut listings = pin!(tree.crawl(&items, options));
+                while let Some(tree::Listing { dir, children, .. }) = listings.next().await {
+                    if !missed.note(&dir, &children) {
+                        let children =
+                            children.with_context(|| dir.path().display().to_string())?;
+                        children.iter().try_for_each(|item| meet(item, &mut missed))?;
+                    }
+                }
+                items = missed.find(&tree, levels).await?;
             }
             Ok(())
         })?;

@@ -6,21 +6,50 @@ use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::sync::Arc;
 
 use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt};
-use shoal_proto::{Entry, FileId, Kind, Timestamp};
+use shoal_proto::{Entry, FileId, HashSet, Kind, Timestamp};
 
-use super::{Facts, Held, Item, Listing, Options, path_of, unless_gone};
+use super::missed::ROUNDS;
+use super::{Facts, Held, Item, Listing, Missed, Options, path_of, unless_gone};
 
 const DIRECTORIES_AT_ONCE: usize = 64;
 
 impl Held {
-    /// A directory is read only after the listing that has it was taken from the stream.
-    pub fn crawl(&self, options: Options) -> impl Stream<Item = Listing> + use<> {
+    /// All that is below the top, also in directories that are renamed meanwhile.
+    pub(super) fn crawl_all(&self, options: Options) -> impl Stream<Item = Listing> + use<> {
+        let listings = self.crawl(std::slice::from_ref(&self.top), options).fuse().boxed_local();
+        let start = (self.clone(), listings, Missed::default());
+        stream::unfold(start, move |(tree, mut listings, mut missed)| async move {
+            let listing = loop {
+                match listings.next().await {
+                    Some(listing) if missed.note(&listing.dir, &listing.children) => {}
+                    Some(listing) => break listing,
+                    None => match missed.find(&tree, options.levels).await {
+                        Ok(found) if found.is_empty() => return None,
+                        Ok(found) => listings = tree.crawl(&found, options).fuse().boxed_local(),
+                        failure => {
+                            break Listing { dir: tree.top.clone(), depth: 0, children: failure };
+                        }
+                    },
+                }
+            };
+            Some((listing, (tree, listings, missed)))
+        })
+    }
+
+    /// What is below these items. A directory is read only after the listing that has it was taken from the
+    /// stream. If it is no longer where it was by then, its listing has an error for [`Missed`].
+    pub fn crawl(
+        &self,
+        items: &[Arc<Item>],
+        options: Options,
+    ) -> impl Stream<Item = Listing> + use<> {
         let below = move |items: &[Arc<Item>], depth: u32| -> Vec<(Arc<Item>, u32)> {
             let dirs = items.iter().filter(|item| item.is_directory() && depth < options.levels);
             dirs.map(|dir| (dir.clone(), depth)).collect()
         };
-        let start =
-            (self.clone(), below(std::slice::from_ref(&self.top), 0), FuturesUnordered::new());
+        let depth = |item: &Item| item.lineage().count() as u32 - 1;
+        let waiting = items.iter().flat_map(|it| below(std::slice::from_ref(it), depth(it)));
+        let start = (self.clone(), Vec::from_iter(waiting), FuturesUnordered::new());
         stream::unfold(start, move |(tree, mut waiting, mut reading)| async move {
             while reading.len() < DIRECTORIES_AT_ONCE
                 && let Some((dir, depth)) = waiting.pop()
@@ -48,8 +77,27 @@ impl Held {
             Ok(Arc::new(Item { parent: Some(dir.clone()), name, entry, facts }))
         };
         let Some(open) = self.reach(dir)? else { return Ok(Vec::new()) };
-        let listing = unless_gone(fs::read_dir(path_of(&open)))?.into_iter().flatten();
-        listing.filter_map(|listed| unless_gone(listed.and_then(item)).transpose()).collect()
+        let (mut items, mut wanted) = (Vec::<Arc<Item>>::new(), HashSet::default());
+        // A name that goes before its facts are read may have been changed for another.
+        for round in 0..=ROUNDS {
+            let mut missed = HashSet::default();
+            for listed in fs::read_dir(path_of(&open))? {
+                let listed = listed?;
+                let inode = listed.ino();
+                if round == 0 || wanted.contains(&inode) {
+                    match unless_gone(item(listed))? {
+                        Some(item) => items.push(item),
+                        None => _ = missed.insert(inode),
+                    }
+                }
+            }
+            if missed.is_empty() {
+                return Ok(items);
+            }
+            items.retain(|it| !missed.contains(&it.entry.file.0));
+            wanted = missed;
+        }
+        Err(io::Error::other("its names keep changing"))
     }
 }
 

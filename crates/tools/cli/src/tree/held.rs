@@ -18,6 +18,7 @@ use shoal_proto::FileId;
 
 use super::Item;
 use super::crawl::{entry, facts};
+use super::missed::is_miss;
 
 /// How many directories stay open. Others are found again, so depth takes no descriptors.
 const MOST_OPEN: usize = 256;
@@ -80,8 +81,8 @@ impl Held {
         Self { top, top_file: Arc::new(file), recent: Arc::default() }
     }
 
-    /// An `O_PATH` descriptor of the very inode that was listed: no number is used twice. `None` if that
-    /// is no longer where it was, or if something is mounted on it. May block.
+    /// An `O_PATH` descriptor of the very inode that was listed: no number is used twice. `None` if
+    /// something is mounted on it, and `NotFound` if it is no longer where it was. May block.
     pub fn reach(&self, item: &Item) -> io::Result<Option<Arc<File>>> {
         let mut way = Vec::new();
         let open = item.lineage().find_map(|item| {
@@ -91,10 +92,12 @@ impl Held {
         });
         let mut at = open.expect("the top is open");
         for item in way.into_iter().rev() {
-            let next = step(&*at, &item.name, ResolveFlags::NO_XDEV);
-            match unless_gone(next.and_then(|next| Ok((next.metadata()?.ino(), next))))? {
-                Some((inode, next)) if inode == item.entry.file.0 => at = Arc::new(next),
-                _ => return Ok(None),
+            at = match step(&*at, &item.name, ResolveFlags::NO_XDEV) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => return Ok(None),
+                next => Arc::new(next?),
+            };
+            if at.metadata()?.ino() != item.entry.file.0 {
+                return Err(Errno::NOENT.into());
             }
             if item.is_directory() {
                 let mut recent = self.recent.lock();
@@ -123,13 +126,8 @@ pub fn path_of(file: &File) -> PathBuf {
 }
 
 pub fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    use ErrorKind::{CrossesDevices, NotFound, StaleNetworkFileHandle};
     match result {
-        Err(error)
-            if matches!(error.kind(), NotFound | StaleNetworkFileHandle | CrossesDevices) =>
-        {
-            Ok(None)
-        }
+        Err(error) if is_miss(&error) || error.kind() == ErrorKind::CrossesDevices => Ok(None),
         result => result.map(Some),
     }
 }

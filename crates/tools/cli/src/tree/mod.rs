@@ -5,6 +5,7 @@
 
 mod crawl;
 mod held;
+mod missed;
 mod removal;
 
 use std::fs::File;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 pub use held::{Held, path_of, unless_gone};
+pub use missed::Missed;
 pub use removal::{Batch, Outcome, Remover};
 use shoal_client::{Budget, ListingMemory};
 use shoal_scan::ioctl::Pages;
@@ -59,10 +61,12 @@ impl Held {
     /// All that is below the top. The mount's daemon scans it, unless it cannot
     /// rule out that other mounts cover a part of the tree.
     pub fn scan(&self, options: Options) -> Listings {
-        let dir = self.top.is_directory().then(|| File::open(path_of(self.top_file())));
-        let Some(Ok(mut pages)) = dir.map(|dir| Pages::begin(dir?, options)) else {
-            return self.crawl(options).boxed_local();
-        };
+        self.scan_by_daemon(options).unwrap_or_else(|| self.crawl_all(options).boxed_local())
+    }
+
+    fn scan_by_daemon(&self, options: Options) -> Option<Listings> {
+        let dir = self.top.is_directory().then(|| File::open(path_of(self.top_file())))?;
+        let mut pages = Pages::begin(dir.ok()?, options).ok()?;
         let (top, (sender, mut listings)) = (self.top.clone(), mpsc::channel(LISTINGS_AHEAD));
         std::thread::spawn(move || {
             let mut tree = Tree::new(&top);
@@ -76,7 +80,7 @@ impl Held {
                 }
             }
         });
-        stream::poll_fn(move |cx| listings.poll_recv(cx)).boxed_local()
+        Some(stream::poll_fn(move |cx| listings.poll_recv(cx)).boxed_local())
     }
 }
 

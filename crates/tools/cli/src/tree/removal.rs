@@ -11,7 +11,7 @@ use shoal_bypass::message::{MOST_REMOVALS, PATH_BYTES, Removal};
 use shoal_proto::meta::Expiry;
 use tokio::sync::{Mutex, Semaphore};
 
-use super::{Held, Item, path_of};
+use super::{Held, Item, path_of, unless_gone};
 
 /// Each takes a thread, and a connection to the daemon. In a tree of small directories a batch is one name.
 const BATCHES_AT_ONCE: usize = 128;
@@ -83,7 +83,7 @@ impl Remover {
         let (_turn, tree) = (self.turns.acquire().await, self.tree.clone());
         let ask = move || {
             let all = |kind: ErrorKind| Vec::from_iter(items.iter().map(|_| Err(kind.into())));
-            let outcomes = match tree.reach(parent(&items[0])) {
+            let outcomes = match unless_gone(tree.reach(parent(&items[0]))).map(Option::flatten) {
                 Ok(Some(dir)) => remove_from(&tree, &dir, &items, how),
                 Ok(None) => all(ErrorKind::NotFound),
                 Err(error) => all(error.kind()),

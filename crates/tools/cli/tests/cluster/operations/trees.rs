@@ -1,4 +1,4 @@
-//! `shoal rm`, `purge`, `project` and `find` reach all of their tree, and nothing else.
+//! `shoal rm`, `purge`, `project`, `migrate` and `find` reach all of their tree, and nothing else.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
@@ -159,6 +159,76 @@ fn the_tools_reach_below_the_longest_path_and_a_purge_spares_what_is_moved_out_m
 
     run(&mut tool("rm -r"));
     assert!(!top.exists());
+}
+
+const RUNS: usize = 150;
+
+/// Runs `tool` on a tree whose runs another node renames once it is in one. Returns what it has printed.
+///
+/// Each run moves from `running/N.tmp` to `{to}/N`, and loses its file `scrap`.
+fn amid_renames(cluster: &TestCluster, tool: &mut Command, to: &str) -> String {
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("top"));
+    fs::create_dir_all(here.join("done")).unwrap();
+    for dir in (0..RUNS).map(|run| here.join(format!("running/{run}.tmp"))) {
+        fs::create_dir_all(&dir).and(File::create(dir.join("scrap"))).unwrap();
+        fs::write(dir.join("out"), [1; 100_000]).unwrap();
+    }
+    let said = cluster.scratch("said");
+    let mut running = tool.arg(here).stdout(File::create(&said).unwrap()).spawn().unwrap();
+    while !is_in_a_run(&running) && running.try_wait().unwrap().is_none() {}
+    let is_running = running.try_wait().unwrap().is_none();
+    is_running.then(|| signal(&running, Signal::SIGSTOP));
+    for run in 0..RUNS {
+        let old = there.join(format!("running/{run}.tmp"));
+        fs::remove_file(old.join("scrap")).unwrap();
+        match fs::rename(&old, there.join(format!("{to}/{run}"))) {
+            // Only one of the two is in the project so far.
+            Err(error) if error.kind() == std::io::ErrorKind::CrossesDevices => {}
+            renamed => renamed.unwrap(),
+        }
+    }
+    is_running.then(|| signal(&running, Signal::SIGCONT));
+    assert!(running.wait().unwrap().success());
+    fs::read_to_string(said).unwrap()
+}
+
+fn is_in_a_run(tool: &Child) -> bool {
+    let open = fs::read_dir(format!("/proc/{}/fd", tool.id())).into_iter().flatten().flatten();
+    let mut paths = open.filter_map(|it| fs::read_link(it.path()).ok());
+    paths.any(|it| it.extension().is_some_and(|it| it == "tmp"))
+}
+
+#[test]
+fn a_project_takes_in_what_is_renamed_or_moved_meanwhile() {
+    let cluster = cluster!(mounts: 2);
+    let top = cluster.mount(0).join("top");
+    for to in ["running", "done"] {
+        amid_renames(&cluster, &mut cluster.tool("project -p 17 -r"), to);
+        let all = run(Command::new("find").arg(&top));
+        assert_eq!(all.lines().filter(|path| project(path.as_ref()) != "17").count(), 0);
+        run(cluster.tool("rm -r").arg(&top));
+    }
+}
+
+#[test]
+fn a_migration_moves_the_files_of_directories_that_are_renamed_meanwhile() {
+    let cluster = cluster!(object: 3, mounts: 2);
+    run(cluster.tool("local up --object 6 --pools flash=3 --dir").arg(cluster.local().dir()));
+    let migrate = || cluster.tool("migrate -p flash --json");
+    eventually("the mount knows the pool", TIMEOUT, || {
+        migrate().arg(cluster.mount(0)).output().unwrap().status.success()
+    });
+    let said = amid_renames(&cluster, &mut migrate(), "running");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&said).unwrap()["files"], RUNS);
+}
+
+#[test]
+fn a_search_that_crawls_reads_directories_that_are_renamed_meanwhile() {
+    let cluster = cluster!(mounts: 2);
+    let mut find = Command::new("setpriv");
+    find.args(["--inh-caps=-all", "--bounding-set=-dac_override"]).arg(cluster.local().program());
+    find.args(["find", "--name", "out", "--size", "+1k"]);
+    assert_eq!(amid_renames(&cluster, &mut find, "running").lines().count(), RUNS);
 }
 
 #[test]
