@@ -81,7 +81,8 @@ Loses confirmed data, or is a serious security hole.
 | [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |  |
 | [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
 | [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
-| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed; its page names a case that is left |  |
+| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed |  |
+| [repair-misses-renamed-file](repair-misses-renamed-file.md) | new | fixed |  |
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |

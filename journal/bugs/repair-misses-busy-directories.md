@@ -15,4 +15,4 @@ Only the change time proves that an inode has no further name. So for a busy ino
 
 **Cost.** A check of such a tree reads it 13 times in place of 4.
 
-**Left.** A job that keeps renaming the damaged directory itself, during the repair, still hides its second name.
+A job that keeps renaming the damaged directory itself [makes the repair fail](repair-misses-renamed-file.md).

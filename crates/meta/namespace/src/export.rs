@@ -1,19 +1,35 @@
-//! Reads a whole snapshot of a shard a page at a time, for a backup or for a recount of the quotas.
+//! Reads a whole snapshot of a shard a page at a time, for a backup or for a repair.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+use shoal_proto::meta::Row;
 use shoal_proto::quota::Amount;
 use shoal_proto::recovery::SnapshotPage;
-use shoal_proto::{ShardId, codec};
+use shoal_proto::{FileId, Name, ShardId, codec};
 
-use crate::tables::{ALLOWANCES, BACKUPS, HEADER, INODES, REMAINS, USAGE};
-use crate::{BackupStep, Charge, View};
+use crate::tables::{ALLOWANCES, BACKUPS, HEADER, INODES, NAMES, REMAINS, USAGE};
+use crate::{BackupStep, Charge, Inode, View};
 
 /// Either takes a shard's thread about a millisecond.
 const PAGE_BYTES: usize = 256 << 10;
 const PAGE_INODES: usize = 2048;
+
+/// What the keys of the inodes begin with in [`View::backup_rows`], and those of the names.
+pub fn tree_prefixes() -> [Bytes; 2] {
+    [INODES.prefix(), NAMES.prefix()]
+}
+
+/// The inode or the name that one of those rows holds.
+pub fn tree_row(key: &[u8], value: &[u8]) -> Option<Row> {
+    let Some(key) = key.strip_prefix(&*NAMES.prefix()) else {
+        return codec::decode::<Inode>(value).ok().map(|inode| Row::Inode(inode.attr));
+    };
+    let (dir, name) = key.split_first_chunk()?;
+    let (dir, name) = (FileId(u64::from_be_bytes(*dir)), Name::new(name).ok()?);
+    Some(Row::Name { dir, name, entry: codec::decode(value).ok()? })
+}
 
 impl View<'_> {
     /// The rows of all tables, from the key `from` on.

@@ -32,6 +32,7 @@ mod writers;
 
 pub use apply::Namespace;
 pub use delegations::{Delegate, Delegations};
+pub use export::{tree_prefixes, tree_row};
 pub use fact::{Fact, Probe, Summary};
 pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
 pub use prefetch::Prefetch;

@@ -288,6 +288,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         store.scan(&from, &until, &mut |_, value| visit(self.decode(value)));
     }
 
+    /// What all of its keys begin with.
+    pub fn prefix(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.encode(&()))
+    }
+
     /// The value of a row of the store's, if that is of this table.
     pub fn decode_if_own(&self, key: &[u8], value: &[u8]) -> Option<V> {
         key.starts_with(&self.encode(&())).then(|| self.decode(value))

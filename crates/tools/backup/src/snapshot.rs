@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use shoal_proto::meta::{Answer, Query, Refusal};
 use shoal_proto::recovery::{Order, SnapshotPage, SnapshotStep};
-use shoal_proto::{Errno, ShardId, Term, Timestamp};
+use shoal_proto::{Errno, ShardId, Term, Timestamp, codec};
 use tokio::time::sleep;
 
 use crate::{Error, Operator};
@@ -97,6 +97,31 @@ impl<'a> Snapshot<'a> {
             let mut page = self.ask_same_leader(shard, step(from)).await?;
             next = page.next.take();
             visit(page)?;
+        }
+        Ok(())
+    }
+
+    /// Visits a shard's rows whose keys begin with `prefix`. `visit` returns `None` for one that makes no sense.
+    pub async fn read_rows(
+        &self,
+        shard: ShardId,
+        prefix: &Bytes,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Option<()>,
+    ) -> Result<(), Error> {
+        let (mut next, confused) =
+            (Some(prefix.clone()), || Error::Refused(shard, Errno::Io.into()));
+        while let Some(from) = next.filter(|from| from.starts_with(prefix)) {
+            let page = self.ask_same_leader(shard, SnapshotStep::Rows(from)).await?;
+            let mut rest = &page.rows[..];
+            while !rest.is_empty() {
+                let ((key, value), after): ((&[u8], &[u8]), _) =
+                    codec::decode_prefix(rest).map_err(|_| confused())?;
+                if key.starts_with(prefix) {
+                    visit(key, value).ok_or_else(confused)?;
+                }
+                rest = after;
+            }
+            next = page.next;
         }
         Ok(())
     }

@@ -108,6 +108,7 @@ pub async fn repair(
     retention::match_times(client).await.map_err(Error::Retention)?;
     tree.restless.first().map_or(Ok(()), |file| Err(Error::Restless(*file)))?;
     if tree.flaws.is_empty() {
+        mender.require_counted_names().await?;
         operator.ask_managers(&manager::Request::Repaired(began.epoch)).await?;
     }
     let is_unchanged = findings.is_sound() && repairs.reinstated_objects == 0;
@@ -128,6 +129,17 @@ impl Mender<'_> {
         let reports = session.reports(SHARD_TIMEOUT).await;
         let silent = map.shard_ids().find(|it| !reports.contains_key(it));
         silent.map_or(Ok(()), |shard| Err(Error::OutOfReach(format!("shard {shard}"))))
+    }
+
+    /// Once the repair has ended, the shards remove an inode with its last counted name.
+    async fn require_counted_names(&self) -> Result<(), Error> {
+        let (name_key, progress) = (self.client.map().name_key, self.options.progress);
+        let find = async |snapshot: &Snapshot<'_>| {
+            tree::find_overnamed(snapshot, name_key, progress).await
+        };
+        let (overnamed, snapshot) = Snapshot::with(self.operator, 0, find).await?;
+        snapshot.end(false).await?;
+        overnamed.map_or(Ok(()), |file| Err(Error::Restless(file)))
     }
 
     fn needs(&self, node: &Node) -> bool {

@@ -1,10 +1,13 @@
 //! Checks the names against the inodes, in memory that does not grow with the number of files.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::try_join_all;
 use serde::Serialize;
+use shoal_backup::Snapshot;
 use shoal_proto::meta::Table;
-use shoal_proto::{FileId, HashSet};
+use shoal_proto::{FileId, HashSet, NameKey};
 use shoal_session::Session;
 use tokio::time::sleep;
 
@@ -55,20 +58,20 @@ struct Look {
     flaws: BTreeSet<Flaw>,
 }
 
+impl Look {
+    fn of(mut balance: Balance, census: Census<'_>) -> Self {
+        let cyclic = balance.take_cycles();
+        Self { doubtful: balance.doubtful(&cyclic).collect(), flaws: census.flaws(&cyclic) }
+    }
+}
+
 /// A tree that is sound and quiet takes one look. Work that is under way upsets other buckets at each
 /// look and damage the same, so the doubtful ones soon fit into a census.
 pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Error> {
     let mut tree = Tree::default();
     let mut doubtful = tree.look(session, &HashSet::default(), progress).await?.doubtful;
     while !doubtful.is_empty() {
-        let (mut focus, mut inodes) = (HashSet::default(), 0);
-        while inodes < CENSUS_INODES
-            && let Some((bucket, count)) = doubtful.pop_first()
-        {
-            focus.insert(bucket);
-            inodes += count.max(LEAST_BUCKET_INODES);
-        }
-        let mut suspects = Suspects::default();
+        let (focus, mut suspects) = (take_focus(&mut doubtful), Suspects::default());
         while suspects.need_a_look() {
             sleep(PAUSE).await;
             let look = tree.look(session, &focus, progress).await?;
@@ -80,6 +83,57 @@ pub async fn check(session: &Session, progress: Progress<'_>) -> Result<Tree, Er
         suspects.unchanged.into_iter().chain(busy).for_each(|flaw| tree.note(flaw));
     }
     Ok(tree)
+}
+
+/// As many of the buckets as fit into one census.
+fn take_focus(doubtful: &mut BTreeMap<Bucket, u64>) -> HashSet<Bucket> {
+    let (mut focus, mut inodes) = (HashSet::default(), 0);
+    while inodes < CENSUS_INODES
+        && let Some((bucket, count)) = doubtful.pop_first()
+    {
+        focus.insert(bucket);
+        inodes += count.max(LEAST_BUCKET_INODES);
+    }
+    focus
+}
+
+/// An inode that has more names than links, if there is one. Renames can hide it from [`check`], but not from this.
+pub(crate) async fn find_overnamed(
+    snapshot: &Snapshot<'_>,
+    name_key: NameKey,
+    progress: Progress<'_>,
+) -> Result<Option<FileId>, shoal_backup::Error> {
+    let look = async |focus| {
+        let counts = RefCell::new((Balance::new(name_key), Census::new(&focus, name_key)));
+        for prefix in shoal_namespace::tree_prefixes() {
+            let read = async |shard| {
+                let count = |key: &[u8], value: &[u8]| {
+                    let row = shoal_namespace::tree_row(key, value)?;
+                    let (balance, census) = &mut *counts.borrow_mut();
+                    balance.count(shard, &row);
+                    census.count(shard, row);
+                    progress(1);
+                    Some(())
+                };
+                snapshot.read_rows(shard, &prefix, count).await
+            };
+            try_join_all(snapshot.shards().map(read)).await?;
+        }
+        let (balance, census) = counts.into_inner();
+        Ok::<_, shoal_backup::Error>(Look::of(balance, census))
+    };
+    let mut doubtful = look(HashSet::default()).await?.doubtful;
+    while !doubtful.is_empty() {
+        let flaws = look(take_focus(&mut doubtful)).await?.flaws;
+        let overnamed = flaws.iter().find_map(|flaw| match flaw {
+            Flaw::SecondName { link, .. } => Some(link.file),
+            _ => flaw.undercounted(),
+        });
+        if overnamed.is_some() {
+            return Ok(overnamed);
+        }
+    }
+    Ok(None)
 }
 
 /// What every look so far has seen.
@@ -134,8 +188,7 @@ impl Tree {
             shards.scan(table, count).await?;
         }
         (self.files, self.directories) = (balance.files, balance.directories);
-        let cyclic = balance.take_cycles();
-        Ok(Look { doubtful: balance.doubtful(&cyclic).collect(), flaws: census.flaws(&cyclic) })
+        Ok(Look::of(balance, census))
     }
 
     fn note(&mut self, flaw: Flaw) {

@@ -94,3 +94,36 @@ fn a_repair_fails_while_a_directory_without_a_name_is_too_busy_to_be_adopted() {
         assert_eq!(repair(cluster).unwrap().1.lost_and_found, nameless);
     });
 }
+
+#[test]
+fn no_repair_succeeds_while_renames_hide_a_second_name() {
+    tell_of(0..2, |cluster| {
+        let dirs = undo_half_of_some_moves(cluster);
+        let work = async move |client: &Client, operator: &Operator| {
+            let (root, busy) = (Caller::root(), with_names(client, &dirs, 2).await[0]);
+            let paths = client.paths(&root);
+            let [old, mut new] = both_paths(dirs.iter().position(|it| *it == busy).unwrap());
+            let job = async {
+                for round in 0.. {
+                    let next = format!("/{}/moved{round}", round % PLACES);
+                    paths.rename(&new, &next, RenameMode::Replace).await.unwrap();
+                    new = next;
+                }
+            };
+            let repairs = &mut Repairs::default();
+            let outcome = tokio::select! {
+                biased;
+                () = job => unreachable!(),
+                outcome = shoal_fsck::repair(client, operator, Options::default(), repairs) => outcome,
+            };
+            match outcome {
+                Ok(_) => assert!(paths.stat(&old).await.is_err()),
+                Err(error) => {
+                    assert!(matches!(error, Error::Restless(it) if it == busy), "{error}")
+                }
+            }
+        };
+        operate(cluster, work).unwrap();
+        repair(cluster).unwrap();
+    });
+}
