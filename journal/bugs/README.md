@@ -211,6 +211,7 @@ A crash, a hang, or a stall beyond a promise.
 |---|---|---|---|
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
+| [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | **given up** | yes |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | yes |
 | [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | **not reached** | yes |
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |

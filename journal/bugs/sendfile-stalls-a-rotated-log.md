@@ -11,6 +11,6 @@ Rank 3. Breaks P7. Fixed for writes within the file; the rest is given up. Found
 **Left.** An append [gives the kernel its old size back](sendfile-gives-zeros-beside-appends.md). By reading, the fetch then needs a second probe, while the first still waits for the fetch's page. Beside steady appends, 34 of 374 calls took a second before, and 104 of 1,052 since.
 And a kernel takes no smaller size during its own truncation or `fallocate`. If that call lasts two seconds, `sendfile` gives `EINTR`. The only other answer would be zeros.
 
-**Test.** `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` fails without the fix. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` is an expected failure. No test shows the stall beside appends, which takes a race.
+**Test.** `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` fails without the fix: it needs 60 prompt calls in a row. With 15 the old code passed in its one run. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` is an expected failure. No test shows the stall beside appends, which takes a race.
 
 **Cost.** None.

@@ -65,7 +65,7 @@ fn a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other()
     let (cluster, mut rounds) = (cluster!(mounts: 2), 0..);
     let is_prompt = |round| send_after_a_cut_beside_writes(&cluster, round, false) < LEASE;
     // A busy machine can make any round slow.
-    let are_prompt = || rounds.by_ref().take(15).all(is_prompt);
+    let are_prompt = || rounds.by_ref().take(60).all(is_prompt);
     with_own_descriptors(|| eventually("neither waits", 2 * PATIENCE, are_prompt));
 }
 

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use nix::errno::Errno;
-use nix::fcntl::FcntlArg::{F_OFD_SETLKW, F_SETLKW};
+use nix::fcntl::FcntlArg::{self, F_OFD_SETLKW, F_SETLKW};
 use nix::fcntl::fcntl;
-use shoal_testkit::{Role, TestCluster, cluster, open};
+use shoal_testkit::{Role, TestCluster, cluster, known_bug, open};
 
 use super::range;
-use crate::posix::with_own_descriptors;
+use crate::posix::{remount_from_a_container, with_own_descriptors};
 
 /// Time for several reports of a wait.
 const LONG_WAIT: Duration = Duration::from_secs(2);
@@ -103,17 +103,40 @@ fn two_that_wait_for_each_other_by_turns_are_in_no_deadlock() {
     assert_eq!(deadlocks_among(&cluster!(mounts: 2), &[0, 1], take_turns), 0);
 }
 
-#[test]
-fn open_files_that_wait_for_each_other_are_in_no_deadlock() {
-    let set = |file: &File, kind| fcntl(file, F_OFD_SETLKW(&range(kind, 0, 1))).map(drop);
-    let cross = |number: usize, files: &[File], all: &Barrier| {
-        set(&files[number], F_WRLCK).unwrap();
+/// Two owners on `mounts` wait for each other's byte, until another thread of each lets go after `time`.
+fn deadlocks_in_a_cross(
+    cluster: &TestCluster,
+    mounts: [usize; 2],
+    command: fn(&libc::flock) -> FcntlArg<'_>,
+    time: Duration,
+) -> usize {
+    deadlocks_among(cluster, &mounts, |number, files, all| {
+        // One open file must both hold and wait, or there is no cycle.
+        let set = |byte, kind| fcntl(&files[0], command(&range(kind, byte as i64, 1))).map(drop);
+        set(number, F_WRLCK).unwrap();
         all.wait();
         thread::scope(|threads| {
-            let waiter = threads.spawn(|| set(&files[1 - number], F_WRLCK));
-            thread::sleep(2 * LONG_WAIT);
-            set(&files[number], F_UNLCK).and(waiter.join().unwrap())
+            let waiter = threads.spawn(|| set(1 - number, F_WRLCK));
+            thread::sleep(time);
+            set(number, F_UNLCK).and(waiter.join().unwrap())
         })
-    };
-    assert_eq!(deadlocks_among(&cluster!(mounts: 2), &[0, 1], cross), 0);
+    })
+}
+
+#[test]
+fn open_files_that_wait_for_each_other_are_in_no_deadlock() {
+    let cluster = cluster!(mounts: 2);
+    assert_eq!(deadlocks_in_a_cross(&cluster, [0, 1], |it| F_OFD_SETLKW(it), 2 * LONG_WAIT), 0);
+}
+
+/// The daemon gets the same request from both kinds of owner.
+#[test]
+fn outside_the_daemons_container_a_process_is_told_of_a_deadlock_and_an_open_file_is_not() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount_from_a_container(&cluster);
+    assert_eq!(deadlocks_in_a_cross(&cluster, [0, 0], |it| F_OFD_SETLKW(it), 2 * LONG_WAIT), 0);
+    known_bug::always("contained-daemon-misses-deadlocks", || {
+        let told = deadlocks_in_a_cross(&cluster, [0, 1], |it| F_SETLKW(it), 4 * LONG_WAIT);
+        (told > 0).then_some(()).ok_or("nobody is told".to_owned())
+    });
 }
