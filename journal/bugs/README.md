@@ -121,7 +121,6 @@ A wrong answer.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed |  |
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
@@ -143,6 +142,7 @@ A wrong answer.
 | [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed |  |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
@@ -185,6 +185,7 @@ A wrong answer.
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
 | [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | fixed |  |
+| [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | new | fixed |  |
 | [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |

@@ -190,9 +190,16 @@ impl OpenInode {
         if self.cached.with(|cached| cached.surely_has_size(size)) != Some(false) {
             return Some(size);
         }
-        let (probe, latest) =
-            (self.probe(thread).await?, || async { Ok(self.committed().await?.size) });
-        Box::pin(self.resizer.correct(&probe, &self.cached, size, latest)).await
+        let (probe, has_pages) = (self.probe(thread).await?, self.has_own_pages());
+        let latest = || async {
+            let attr = self.committed().await?;
+            if has_pages {
+                // From now on a fetch reaches that size.
+                self.client.own_since(&attr).await;
+            }
+            Ok(attr.size)
+        };
+        Box::pin(self.resizer.correct(&probe, &self.cached, size, has_pages, latest)).await
     }
 
     /// Has the kernel call [`Writes::barrier`](crate::Writes::barrier) as soon as no write of this file is under way.
@@ -212,6 +219,10 @@ impl OpenInode {
             Some(twin) => Box::pin(twin.around_cut(&self.client, self, size, truncation)).await?,
             None => truncation.await?,
         };
+        if self.has_own_pages() {
+            // Or the kernel could be given an older and larger size after this call's reply.
+            self.resizer.await_earlier_probes().await;
+        }
         let before = self.caught_up.load(SeqCst);
         let announce = Box::pin(self.client.announce(self.file, attr.version, called));
         let outcome = self.resizer.while_frozen(announce).await;

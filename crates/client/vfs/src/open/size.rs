@@ -1,4 +1,5 @@
 //! Changes the size that the kernel holds of an open inode, by a `stat` of the daemon's own, whose end it sees.
+//! Under pages, a notification makes the inode longer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,19 @@ impl Probe {
         Some(self.inode.cached()?.size)
     }
 
+    /// Has the kernel grow from `held` to `size`, and returns what it then surely holds. The zeros that fill up its
+    /// last page must go first, and a `stat` would put them back.
+    async fn grow(&self, cached: &CachedCell, held: u64, size: u64) -> Option<u64> {
+        self.kernel.invalidate_pages(self.ino, held..WHOLE_FILE.end).await.ok()?;
+        let is_settled = cached.with(|cached| {
+            cached.send_size(size);
+            cached.in_flight.is_none()
+        })?;
+        self.kernel.extend_size(self.ino, size).await;
+        // Only a `stat` waits for a reply that may yet bring an older size.
+        self.observe(cached).filter(|_| is_settled)
+    }
+
     /// The kernel holds the size `held`, and is to ask for another.
     async fn ask(self, held: u64, _resizing: OwnedMutexGuard<()>) -> Option<()> {
         let sent = self.inode.probe_size().await?;
@@ -62,6 +76,7 @@ impl Resizer {
         probe: &Probe,
         cached: &CachedCell,
         size: u64,
+        has_pages: bool,
         latest: impl Fn() -> F,
     ) -> Option<u64> {
         let (mut newest, mut pause) = (size, FIRST_PAUSE);
@@ -74,6 +89,10 @@ impl Resizer {
             }
             if is_right(held, newest) {
                 return Some(held);
+            }
+            if has_pages && held < newest && probe.grow(cached, held, newest).await == Some(newest)
+            {
+                return Some(newest);
             }
             // A write that ends meanwhile has the reply discarded, so writes pause. Not to the end: a kernel that
             // takes the reply drops its last pages, and may wait for a write to do that, or for this call's

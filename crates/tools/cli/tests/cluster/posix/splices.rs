@@ -102,6 +102,28 @@ fn sendfile_gives_no_zeros_after_an_append_and_another_mounts_cut() {
     });
 }
 
+#[test]
+fn sendfile_gives_no_zeros_beside_stats_of_a_file_that_another_mount_makes_longer() {
+    let (cluster, mut names) = (cluster!(mounts: 2), (0..).map(|it: u32| it.to_string()));
+    let is_right = |name: String| {
+        let [here, there] = on_both(&cluster, &name);
+        fs::write(&there, [7; 10]).unwrap();
+        let (source, writer) = (File::open(&here).unwrap(), open(&there));
+        let mut has_zeros = false;
+        let send = || has_zeros |= sent(&cluster, &source).contains(&0);
+        beside(send, || {
+            for end in (10..2000).step_by(10) {
+                writer.write_all_at(&[7; 10], end).unwrap();
+                source.metadata().unwrap();
+            }
+        });
+        !has_zeros
+    };
+    // A call that loses its core with the last page in hand may still give zeros.
+    let are_right = || is_right(names.next().unwrap());
+    with_own_descriptors(|| eventually("no call gives zeros", 2 * PATIENCE, are_right));
+}
+
 /// Runs `during` while `call` waits for a paused mapper, once it has given `path` this `size`.
 fn while_held_up<T>(
     cluster: &TestCluster,
