@@ -31,6 +31,7 @@ Loses confirmed data, or is a serious security hole.
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
+| [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
@@ -55,6 +56,7 @@ Loses confirmed data, or is a serious security hole.
 | [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
 | [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed; its page names a case that is left |  |
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
+| [write-beside-full-disks-keeps-one-parity](write-beside-full-disks-keeps-one-parity.md) | new | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
 | [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed; its page names a case that is left |  |
@@ -354,6 +356,7 @@ A wrong error, or another broken promise.
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |  |
 | [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
+| [full-leaver-stops-its-drain](full-leaver-stops-its-drain.md) | new | fixed |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |  |
@@ -363,6 +366,7 @@ A wrong error, or another broken promise.
 | [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |  |
+| [metadata-drain-waits-for-ever](metadata-drain-waits-for-ever.md) | new | fixed |  |
 | [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
 | [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |

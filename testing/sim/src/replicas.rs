@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 use shoal_proto::{Caller, NodeId};
 
 use crate::FIVE_REPLICA_SEEDS;
 use crate::cluster::Cluster;
 use crate::outages::{await_health, status};
+use crate::past::assert_status_says;
 use crate::slips::restart;
 use crate::user::{tell_of, users};
 use crate::world::Host;
@@ -81,4 +83,18 @@ fn a_lost_servers_seats_pass_over_a_server_that_has_no_room_for_them() {
     let status = status(&mut cluster);
     let lost = status.servers.iter().find(|it| it.id == NodeId(servers[2].0 as u32));
     assert_eq!(lost.unwrap().holds, 0, "{:?}", status.problems);
+}
+
+#[test]
+fn a_drain_names_the_server_that_has_no_room_for_a_shard_and_ends_once_there_is_some() {
+    let mut cluster = Cluster::boot_with(0, &[], Some(4));
+    await_health(&mut cluster, 60_000);
+    let servers = cluster.hosts_of(Some(Role::Meta));
+    cluster.servers[&servers[3]].drive.set_room_for(shoal_raft::memory::Snapshots::None);
+    cluster.operate(servers[0], Verb::Drain);
+    cluster.world.run_for(40_000);
+    assert_status_says(&mut cluster, "meta0 waits for room on meta3");
+
+    cluster.servers[&servers[3]].drive.set_room_for(shoal_raft::memory::Snapshots::Any);
+    await_health(&mut cluster, 60_000);
 }

@@ -181,9 +181,9 @@ pub fn choose(
         seating
     };
 
-    // With servers down, a fragment may be left to repair while the rest survives a further loss.
-    // Of two servers, one has to do.
-    let may_skip = usize::from(parity > 1 || pool.servers == 2).min(parity);
+    // A fragment that is left to repair is a loss less that the object survives, so a writer waits for
+    // servers instead. Only of two servers one has to do, or the pool would stop with either.
+    let may_skip = usize::from(pool.servers == 2).min(parity);
     let (least, mut best) = (fewest + parity, None::<Seating>);
     for tried in 0..groups.len() {
         let seating = seat(tried, &condition);

@@ -1,5 +1,7 @@
 //! Turns the servers' reports into a verdict that names the culprits.
 
+use std::collections::BTreeSet;
+
 use metrics::gauge;
 use shoal_proto::NodeId;
 use shoal_proto::level::{Level, Levels, Switch};
@@ -10,6 +12,7 @@ use shoal_proto::object::PLENTY_FREE;
 use crate::cluster::Cluster;
 use crate::disks::stand_ins;
 use crate::faults::Faults;
+use crate::review::full_replicas_in_moves;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::watch::{Objection, Watch};
@@ -126,6 +129,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
 
     problems.extend(cluster.needs_repair().then(|| crate::damage::PROBLEM.to_owned()));
     problems.extend(domains::problems(cluster, &managers));
+    problems.extend(drains_without_room(cluster, fresh));
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     problems.extend(wait_for_backup(map, fresh));
     // By the log, or a next leader would count it against the next disk that is changed.
@@ -137,6 +141,24 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     let sessions = clients.iter().map(|clients| clients.count).sum();
     let (level, next_level) = (map.level, upgrade::next_level(map, watch));
     Status { epoch: map.epoch, sessions, servers, shards, problems, level, next_level, clients }
+}
+
+/// The drains whose shards move to servers that cannot store them. `shoal server drain --wait` knows these words.
+fn drains_without_room(cluster: &Cluster, fresh: &Survey<'_>) -> BTreeSet<String> {
+    let mut problems = BTreeSet::new();
+    for (shard, full) in full_replicas_in_moves(cluster, fresh) {
+        let is_voter = cluster.map.moves.get(&shard).is_none_or(|it| it.voters.contains(&full));
+        let leaving = cluster.shards[usize::from(shard.0)].moving.iter().flat_map(|it| &it.leaving);
+        let leaving = leaving.filter_map(|id| cluster.map.nodes.get(id));
+        problems.extend(leaving.filter(|node| node.draining && !is_voter).map(|node| {
+            format!(
+                "the drain of {} waits for room on {}; make room there, or add a metadata server",
+                node.name,
+                cluster.names(&[full])
+            )
+        }));
+    }
+    problems
 }
 
 /// The reports do not tell a rewrite from a rebuild, so this may be said during a mere rebuild too.

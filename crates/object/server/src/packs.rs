@@ -202,10 +202,12 @@ impl<'a> Packs<'a> {
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
     /// Says whether there is room for one more. Every server is a keeper, so each goes by its own disk.
+    /// One that leaves writes to the others, so it counts on a hundredth of a disk however full its own is.
     pub fn advance(&self, pack: ObjectId, bytes: u64) -> bool {
-        let free_bytes =
-            |is_freeing| self.server.store.space_for(is_freeing).map_or(0, |it| it.free_bytes);
-        let room = free_bytes(true).saturating_sub(free_bytes(false) / 4 * 3);
+        let space = |is_freeing| self.server.store.space_for(is_freeing).unwrap_or_default();
+        let (freeing, usual) = (space(true), space(false));
+        let least = if self.is_leaving() { usual.total_bytes / 100 } else { 0 };
+        let room = freeing.free_bytes.saturating_sub(usual.free_bytes / 4 * 3).max(least);
         let (mut advances, now) = (self.advances.lock(), Instant::now());
         advances.retain(|id, (_, until)| now < *until && *id != pack);
         let has_room =
@@ -214,6 +216,11 @@ impl<'a> Packs<'a> {
             advances.insert(pack, (bytes, now + READER_GRACE));
         }
         has_room
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        let map = self.server.map();
+        map.is_some_and(|map| map.nodes.get(&self.server.me).is_some_and(|node| node.draining))
     }
 
     /// The server seals its own capabilities. Were it to open the files, it would be at the mercy of

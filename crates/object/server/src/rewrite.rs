@@ -11,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use shoal_proto::FileId;
 use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::level::Level;
+use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::object::{PLENTY_FREE, Part, left_free_by_rewrites};
@@ -137,16 +138,14 @@ impl Rewriter<'_> {
                 .is_ok_and(|it| it.free_bytes > it.total_bytes / PLENTY_FREE)
     }
 
-    /// A full disk would take these puts, in the room that it keeps for emptying packs.
+    /// A full disk would take these puts, in the room that it keeps for emptying packs. The disk of a
+    /// server that leaves tells nothing of the others, whose room the managers have checked.
     fn has_room(&self, map: &ClusterMap) -> bool {
         let pool = map.groups.pool_of_server(self.server.me);
         let mut full = map.groups.servers.iter().filter(|(_, it)| it.is_full && it.pool == pool);
         let stored = self.server.store.index().bytes();
+        let is_roomy = |it: Space| it.free_bytes > left_free_by_rewrites(it.free_bytes, stored);
         !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
-            && self
-                .server
-                .store
-                .space()
-                .is_ok_and(|it| it.free_bytes > left_free_by_rewrites(it.free_bytes, stored))
+            && (self.packs.is_leaving() || self.server.store.space().is_ok_and(is_roomy))
     }
 }

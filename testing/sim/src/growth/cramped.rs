@@ -154,3 +154,32 @@ fn a_drain_narrows_the_files_on_disks_that_other_programs_have_nearly_filled() {
     site.forget_once_empty(&leaving);
     site.assert_survival_once_healthy();
 }
+
+#[test]
+fn a_drain_narrows_the_files_though_the_disk_of_a_server_that_leaves_is_full() {
+    let mut site = Site::new(0, "ABCDEFGH");
+    site.save(24);
+    let full = site.cluster.domains.keys().next().unwrap();
+    site.cluster.servers[full].drive.fill(100);
+    let leaving = site.drain_first(2);
+    site.forget_once_empty(&leaving);
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs() {
+    let mut site = Site::new(0, "ABCDEF");
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+    site.set_room(&servers[..3], 1);
+    site.cluster.operate(servers[3], Verb::Maintain);
+    site.cluster.kill(servers[3]);
+    site.cluster.world.run_for(5000);
+    let (record, writer) = (site.record.clone(), User::on(&mut site.cluster, 1));
+    let mut saved = writer.begin(async move |it| try_save(it, &record, Instant::now()).await);
+    site.cluster.world.run_for(30_000);
+    assert!(saved.try_recv().is_err(), "only two disks can have it");
+
+    site.cluster.start(servers[3]);
+    assert!(site.cluster.world.run_until(30_000, || saved.try_recv() == Ok(Ok(()))));
+    site.assert_survival();
+}

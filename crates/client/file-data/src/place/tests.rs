@@ -335,7 +335,8 @@ fn a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back() {
             };
             choose(&map, pools.resolve(target.pool()), wish, condition).map(drop)
         };
-        assert_eq!(place(1, 3), Ok(()));
+        assert_eq!(place(0, 3), Ok(()));
+        assert_eq!(place(1, 3), Err(Unplaceable::TooFewServers));
         assert_eq!(place(2, 3), Err(Unplaceable::TooFewServers));
         assert_eq!(place(1, 2), Err(Unplaceable::NoSpace));
     }

@@ -64,6 +64,20 @@ async fn with_one_of_two_servers_down_repair_is_told_of_the_missing_copy() {
     let to_mend = servers.disk(1).to_mend.clone();
     assert_eq!(to_mend.iter().map(|part| part.object).collect::<Vec<_>>(), shard.objects());
     assert_eq!(servers.owner(to_mend[0].object, to_mend[0].index), 0);
+    shoal_testkit::known_bug::always("two-servers-confirm-one-copy", || {
+        shard.objects().is_empty().then_some(()).ok_or("one copy was committed".into())
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_survivors_of_six_are_not_trusted_with_what_must_survive_two_losses() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    (2..6).for_each(|server| servers.kill(server));
+    let handle = Handle::open(&servers, &shard);
+    handle.write(0, &noise(1, MIB)).await.unwrap();
+
+    assert_eq!(handle.commit().await, Err(Errno::Io));
+    assert_eq!(shard.attr().size, 0);
 }
 
 #[tokio::test(start_paused = true)]

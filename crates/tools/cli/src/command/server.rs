@@ -95,7 +95,7 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
 async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
     let (config, left) = (reach.load()?, progress("{pos} replicas or placement groups left"));
     let (mut moved_at, mut busy_at) = (Some(Instant::now()), Instant::now());
-    let mut narrowing = Narrowing::default();
+    let (mut narrowing, mut shortage) = (Narrowing::default(), Shortage::default());
     loop {
         let status = reach::status(&config).await?;
         let server = status.servers.iter().find(|server| server.node.name == name);
@@ -108,7 +108,8 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
         }
         anyhow::ensure!(server.node.draining, "the drain has been undone");
         anyhow::ensure!(
-            !narrowing.has_stopped(Instant::now(), &reasons),
+            !narrowing.has_stopped(Instant::now(), &reasons)
+                && !shortage.has_lasted(Instant::now(), name, server.holds, &reasons),
             "the drain of {name} has stopped, and goes on once its cause is gone:{reasons}"
         );
         if server.holds != left.position() {
@@ -141,6 +142,19 @@ impl Narrowing {
     }
 }
 
+/// What a server held when its drain was first said to wait for room, and when that was.
+#[derive(Default)]
+struct Shortage(Option<(u64, Instant)>);
+
+impl Shortage {
+    /// Only progress starts the time anew. A full server tries again now and then, and is not named meanwhile.
+    fn has_lasted(&mut self, now: Instant, name: &str, holds: u64, problems: &str) -> bool {
+        self.0.take_if(|(held, _)| *held != holds);
+        problems.contains(&format!("the drain of {name} waits for room"))
+            && now - self.0.get_or_insert((holds, now)).1 > STANDSTILL
+    }
+}
+
 /// Whether a drain may go on without a new server once this problem is over. A server that is drained
 /// takes nothing when it returns, and if its copies are needed, another problem says so.
 fn may_pass(problem: &str, nodes: &[&Node]) -> bool {
@@ -164,6 +178,17 @@ fn the_wait_for_a_drain_ends_when_its_narrowing_stands_still() {
     let stopped = [(0, 9), (1, 9), (2, 8), (3, 8), (4, 8)].map(|(turn, groups)| {
         let problems = format!("{groups} placement groups are narrowing");
         narrowing.has_stopped(start + NARROWING_STANDSTILL * turn, &problems)
+    });
+    assert_eq!(stopped, [false, false, false, false, true]);
+}
+
+#[test]
+fn the_wait_for_a_drain_ends_when_its_shards_go_on_lacking_room() {
+    let (mut shortage, start) = (Shortage::default(), Instant::now());
+    let [own, other] = ["a", "b"].map(|name| format!("the drain of {name} waits for room on c"));
+    let turns = [(0, 3, &own), (2, 2, &own), (3, 2, &own), (4, 2, &other), (5, 2, &own)];
+    let stopped = turns.map(|(turn, holds, problems)| {
+        shortage.has_lasted(start + STANDSTILL * turn, "a", holds, problems)
     });
     assert_eq!(stopped, [false, false, false, false, true]);
 }

@@ -1,0 +1,13 @@
+# A write that only two servers could take was confirmed
+
+Rank 1. Breaks P13, P61. Fixed, but for [a pool of two servers](two-servers-confirm-one-copy.md). Found by an independent tester who held a record against the promises (a model).
+
+**How it showed.** Of six object servers three were full, and one was down. A job saved files. Then two other disks were lost, and the first server returned intact. The files gave `EIO` for good. No full disk is needed: with four servers in one rack, it was enough that the servers of the two other racks were down.
+
+**Cause.** If no group had servers enough for the narrowest code, the writer left one fragment to repair. Until its server returned, the object survived one loss, where two are promised.
+
+**Fix.** The writer waits for the servers. The error after 120 s is `EIO`, and not `ENOSPC`, since their return would make room.
+
+**Test.** `a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs` and `two_survivors_of_six_are_not_trusted_with_what_must_survive_two_losses`. `a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back` had required the weak write, and now requires the wait.
+
+**Cost.** A write with two parity fragments needs three servers of a group that are up and have room, where two were enough. So writes stop while a failure domain is down that has all but two of a pool's servers.
