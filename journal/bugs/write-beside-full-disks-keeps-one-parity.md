@@ -8,6 +8,8 @@ Rank 1. Breaks P13, P61. Fixed, but for [a pool of two servers](two-servers-conf
 
 **Fix.** The writer waits for the servers. The error after 120 s is `EIO`, and not `ENOSPC`, since their return would make room.
 
-**Test.** `a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs` and `two_survivors_of_six_are_not_trusted_with_what_must_survive_two_losses`. `a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back` had required the weak write, and now requires the wait.
+The wait alone was not enough. A waiting writer tries the servers that the map calls down, and each attempt left a copy on those that were up. After 35 s their disks of 200 MiB were full, and the write gave `ENOSPC`. So such an attempt now sends nothing to the others until the doubtful server has stored its fragment.
+
+**Test.** `a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs` and `two_survivors_of_six_are_not_trusted_with_what_must_survive_two_losses`. `a_pool_is_full_only_if_no_group_would_have_room_with_its_servers_back` had required the weak write, and now requires the wait. `what_was_written_while_servers_were_paused_regains_its_copies` had relied on it too, and now has two servers.
 
 **Cost.** A write with two parity fragments needs three servers of a group that are up and have room, where two were enough. So writes stop while a failure domain is down that has all but two of a pool's servers.

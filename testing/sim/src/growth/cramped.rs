@@ -175,10 +175,21 @@ fn a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs() {
     site.cluster.kill(servers[3]);
     site.cluster.world.run_for(5000);
     let (record, writer) = (site.record.clone(), User::on(&mut site.cluster, 1));
-    let mut saved = writer.begin(async move |it| try_save(it, &record, Instant::now()).await);
-    site.cluster.world.run_for(30_000);
-    assert!(saved.try_recv().is_err(), "only two disks can have it");
+    let begin = |record: Rc<RefCell<Record>>| {
+        writer.begin(async move |it| try_save(it, &record, Instant::now()).await)
+    };
+    let mut refused = begin(record.clone());
+    site.cluster.world.run_for(130_000);
+    assert_eq!(
+        refused.try_recv(),
+        Ok(Err(Errno::Io)),
+        "two disks can have it, and a third has room"
+    );
+    let left_over = |it: &Host| site.cluster.servers[it].drive.fragment_bytes();
+    assert!(servers[4..].iter().all(|it| left_over(it) < 200_000), "its attempts fill the disks");
 
+    let mut saved = begin(record);
+    site.cluster.world.run_for(10_000);
     site.cluster.start(servers[3]);
     assert!(site.cluster.world.run_until(30_000, || saved.try_recv() == Ok(Ok(()))));
     site.assert_survival();

@@ -144,6 +144,7 @@ impl Objects {
                 plan => plan,
             };
             let has_too_few = plan == Err(Unplaceable::TooFewServers);
+            has_waited_for_servers |= has_too_few;
             match plan.or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) if !wish.accepts(plan) => return Err(Errno::Invalid),
                 Ok(plan) => match self.attempt(&map, wish, plan, &contents).await {
@@ -178,7 +179,7 @@ impl Objects {
                     tokio::time::sleep(TRASH_PERIOD).await;
                     continue;
                 }
-                Err(Unplaceable::TooFewServers) => has_waited_for_servers = true,
+                Err(Unplaceable::TooFewServers) => {}
             }
             drop((credit, first_credit.take()));
             // A crowd may have failed with us, and must not all come back at once.
@@ -295,7 +296,7 @@ impl Objects {
         };
         let is_skipped = |part: &Part| plan.skipped >> part.position() & 1 == 1;
 
-        let (mut silent, mut puts) = (Vec::new(), FuturesUnordered::new());
+        let mut unsent = Vec::new();
         for (part, fragment) in
             Part::all(object).zip(shoal_erasure::encode(&object, &bytes, members))
         {
@@ -304,15 +305,24 @@ impl Objects {
                 let len = fragment.bytes.len() as u64;
                 let put =
                     move || self.servers.at(map, server).write(capability, part, fragment.clone());
-                puts.push(async move { (server, self.call(server, len, put).await) });
-                silent.push(server);
+                unsent.push((server, async move { (server, self.call(server, len, put).await) }));
             }
         }
-        let (witness, asked, all) = (silent[0], Instant::now(), silent.len());
+        let (witness, mut asked, all) = (unsent[0].0, Instant::now(), unsent.len());
+        let (mut silent, mut puts) = (Vec::new(), FuturesUnordered::new());
         // After a failure the other fragments are still on their way. Were their credit given back
         // at once, the relay would take that for a fast network, and let ever more be sent.
         let (mut trouble, mut crowded) = (None, 0);
-        while !silent.is_empty() {
+        while !silent.is_empty() || trouble.is_none() && !unsent.is_empty() {
+            if silent.is_empty() {
+                // A server that the map calls down goes first, or the attempts of a long wait would fill the others.
+                let has_down = unsent.iter().any(|(server, _)| !map.is_up(*server));
+                for (server, put) in unsent.extract_if(.., |it| !has_down || !map.is_up(it.0)) {
+                    silent.push(server);
+                    puts.push(put);
+                }
+                asked = Instant::now();
+            }
             match timeout(GLANCE, puts.next()).await {
                 Ok(Some((server, stored))) => {
                     silent.retain(|&other| other != server);

@@ -52,10 +52,10 @@ fn a_server_with_an_old_disk_catches_up_before_it_counts_as_healthy() {
 
 #[test]
 fn what_was_written_while_servers_were_paused_regains_its_copies() {
-    // Only with so few servers left does a writer leave a copy out, rather than narrow its code.
-    let cluster = cluster!(object: 6);
+    // Only with two servers does a writer leave a copy out, rather than narrow its code or wait.
+    let cluster = cluster!(object: 2);
     let servers = cluster.names(Role::Object);
-    let (left, paused) = servers.split_at(2);
+    let (left, paused) = servers.split_at(1);
     paused.iter().for_each(|server| cluster.pause(server));
     write_files(&cluster, 0..6);
     assert!(!is_healthy(&cluster));
