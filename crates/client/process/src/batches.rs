@@ -41,8 +41,10 @@ impl Sent {
         mut may_be_ours: impl FnMut(u32) -> bool,
     ) -> Option<(u64, i32)> {
         let agreed = |writes: &[&BatchWrite]| {
-            let mut readings = writes.iter().map(|it| self.as_first_of(it));
-            readings.next()?.filter(|first| readings.all(|it| it == Some(*first)))
+            [true, false].into_iter().find_map(|ends_early| {
+                let mut readings = writes.iter().map(|it| self.as_first_of(it, ends_early));
+                readings.next()?.filter(|first| readings.all(|it| it == Some(*first)))
+            })
         };
         let mut writes = Vec::from_iter(batch.iter().filter(|it| self.may_come_from(it)));
         agreed(&writes).or_else(|| {
@@ -61,6 +63,18 @@ impl Sent {
         others.any(|it| self.may_come_from(it) && may_be_ours(it.descriptor))
     }
 
+    /// Whether only appends may have sent this.
+    pub fn is_append(
+        &self,
+        batch: &[BatchWrite],
+        mut may_be_ours: impl FnMut(u32) -> bool,
+    ) -> bool {
+        let senders = batch.iter().filter(|it| self.may_come_from(it));
+        let (appends, others): (Vec<_>, Vec<_>) = senders.partition(|it| self.is_appended_by(it));
+        appends.iter().any(|it| may_be_ours(it.descriptor))
+            && !others.iter().any(|it| may_be_ours(it.descriptor))
+    }
+
     fn may_come_from(&self, write: &BatchWrite) -> bool {
         if self.is_appended_by(write) {
             return len(&self.bytes) <= len(&write.bytes);
@@ -69,9 +83,11 @@ impl Sent {
         self.bytes.end <= write.bytes.end && before.is_some_and(|it| it == 0 || write.may_cut(it))
     }
 
-    /// The length and flags of `write`, as far as it goes on after this. `None` if it has begun further up.
-    fn as_first_of(&self, write: &BatchWrite) -> Option<(u64, i32)> {
-        let bytes = if write.may_cut(len(&self.bytes)) { &write.bytes } else { &self.bytes };
+    /// The length and flags of `write`, or `None` if it has begun further up. If it `ends_early`, one that cannot go
+    /// on after this is only as long as this.
+    fn as_first_of(&self, write: &BatchWrite, ends_early: bool) -> Option<(u64, i32)> {
+        let is_last = ends_early && !write.may_cut(len(&self.bytes));
+        let bytes = if is_last { &self.bytes } else { &write.bytes };
         (self.is_appended_by(write) || write.bytes.start == self.bytes.start)
             .then(|| (len(bytes), apply(write.own_flags, self.flags)))
     }

@@ -238,7 +238,7 @@ impl Processes for Procfs {
             Placement::NotAppended { is_at_size } => {
                 rings::may_decline_to_append(thread.id, file, &request, is_at_size)
             }
-            Placement::Appended => Some(rings::is_ring_append(thread.id, file, &request)),
+            Placement::Appended => Some(rings::is_append(thread.id, file, &request)),
         };
         Box::pin(async move { self.workers.long_look(thread.uid, look).await == Some(true) })
     }

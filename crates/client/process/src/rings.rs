@@ -45,8 +45,13 @@ pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> bool {
     }
 }
 
-/// Whether the rings of `thread`'s process show an append, and no other write that `request` could be part of.
-pub fn is_ring_append(thread: u32, file: FileId, request: &Range<u64>) -> bool {
+/// Whether `thread`'s batch or its process's rings show an append, and no other write that `request` could be part of.
+pub fn is_append(thread: u32, file: FileId, request: &Range<u64>) -> bool {
+    if let Some((libc::SYS_io_submit, arguments)) = syscall::awaited(thread) {
+        let sent = Sent { bytes: request.clone(), flags: 0 };
+        let batch = submitted_writes(MOST_ENTRIES, thread, arguments);
+        return batch.is_some_and(|batch| sent.is_append(&batch, may_be_of(thread, file)));
+    }
     ring_writes(thread, file).is_some_and(|writes| {
         writes.iter().any(|it| it.is_append) && !writes.iter().any(|it| it.explains(request))
     })

@@ -125,3 +125,46 @@ fn an_append_by_flag_is_not_refused_beside_an_overwrite_that_begins_at_the_old_e
         _ => panic!("{written:?} have left {log:?}"),
     });
 }
+
+/// Submits two appends by flag to a log that another mount has emptied since it was opened. Each has so many
+/// buffers of such a length. Returns their results and the log.
+fn append_to_an_emptied_log(
+    cluster: &TestCluster,
+    shapes: [(usize, usize); 2],
+) -> ([i64; 2], Vec<u8>) {
+    let [here, there] = on_both(cluster, "log");
+    fs::write(&here, vec![b'o'; 100_000]).unwrap();
+    let log = open(&here);
+    fs::write(&there, "").unwrap();
+    let records = shapes.map(|(buffers, len)| vec![b'n'; buffers * len]);
+    let vectors =
+        [0, 1].map(|it| Vec::from_iter(records[it].chunks(shapes[it].1).map(IoSlice::new)));
+    let written = submit([0, 1].map(|it| (&log, &vectors[it][..], libc::RWF_APPEND)));
+    drop(log);
+    (written, fs::read(there).unwrap())
+}
+
+#[test]
+fn appends_of_one_length_find_the_end_though_only_one_has_many_buffers() {
+    let (written, log) = append_to_an_emptied_log(&cluster!(mounts: 2), [(300, 100), (1, 30_000)]);
+    assert_eq!((written, log.len()), ([30_000; 2], 60_000));
+}
+
+fn has_just_the_confirmed_bytes((written, log): ([i64; 2], Vec<u8>)) -> Result<(), String> {
+    assert!(written.iter().all(|&it| it > 0 || it == -i64::from(libc::EAGAIN)), "{written:?}");
+    let confirmed: i64 = written.iter().filter(|it| **it > 0).sum();
+    let complaint = || format!("{written:?} have left {} bytes", log.len());
+    (log.len() as i64 == confirmed).then_some(()).ok_or_else(complaint)
+}
+
+#[test]
+fn appends_of_two_lengths_and_many_buffers_land_at_the_end_or_are_refused() {
+    let outcome = append_to_an_emptied_log(&cluster!(mounts: 2), [(300, 100), (400, 100)]);
+    has_just_the_confirmed_bytes(outcome).unwrap();
+}
+
+#[test]
+fn appends_of_two_lengths_and_megabytes_land_at_the_end_or_are_refused() {
+    let outcome = append_to_an_emptied_log(&cluster!(mounts: 2), [(1, 2 * MIB), (1, 3 * MIB)]);
+    known_bug::always("batch-append-misses-the-end", || has_just_the_confirmed_bytes(outcome));
+}
