@@ -125,6 +125,7 @@ A wrong answer.
 |---|---|---|---|
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
+| [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | **given up**; a part is fixed | yes |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | **not reached**; a part is fixed | yes |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
@@ -135,7 +136,6 @@ A wrong answer.
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
-| [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |  |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | yes |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -145,6 +145,7 @@ A wrong answer.
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed |  |
+| [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
@@ -163,17 +164,18 @@ A wrong answer.
 | [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
 | [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
+| [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |  |
 | [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed |  |
 | [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |  |
 | [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
 | [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
 | [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
+| [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |  |
 | [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
 | [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
 | [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left | yes |
 | [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
-| [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |  |
 | [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
 | [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
 | [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
@@ -336,6 +338,7 @@ A wrong error, or another broken promise.
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | yes |
+| [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | **not reached** | yes |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
@@ -355,8 +358,8 @@ A wrong error, or another broken promise.
 | [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
 | [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
 | [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |  |
-| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
 | [full-leaver-stops-its-drain](full-leaver-stops-its-drain.md) | new | fixed |  |
+| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
 | [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |  |
@@ -364,9 +367,9 @@ A wrong error, or another broken promise.
 | [killed-purge](killed-purge.md) | new | fixed |  |
 | [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
+| [metadata-drain-waits-for-ever](metadata-drain-waits-for-ever.md) | new | fixed |  |
 | [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
 | [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |  |
-| [metadata-drain-waits-for-ever](metadata-drain-waits-for-ever.md) | new | fixed |  |
 | [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
 | [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |

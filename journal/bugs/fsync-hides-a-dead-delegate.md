@@ -13,3 +13,4 @@ Against false alarms, `a_job_that_restarts_behind_a_dead_holder_of_its_flock_sav
 In `a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over` the dead holder was a delegate. Now the shard knows of its lock, and the test tries an `fcntl` lock too.
 
 **Cost.** A node dies with a `flock` that no other node had asked for, while it writes that file. The next holder's first `fsync` gives `EIO`, if its descriptor was open before the death. Its own writes are saved.
+The same goes for an `fcntl` lock of a mount of 0.4, as an independent tester (a model) showed in 2 of 2 runs. That tester also found the changed takeover test weaker, as it no longer has a delegated lock.

@@ -10,4 +10,4 @@ Rank 4. Breaks no promise. Fixed. Found by a run of new seeds.
 
 **Test.** `the_seeds_that_once_failed_pass` has that seed, and failed without the fix.
 
-**Cost.** None.
+**Cost.** An independent reader (a model) found the judge slightly looser: it excuses an `EIO` if the file's shard alone has wrongly evicted a writer.

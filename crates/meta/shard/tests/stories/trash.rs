@@ -331,8 +331,8 @@ fn a_file_gives_way_though_it_still_had_a_name_when_its_first_deletion_was_judge
     assert!(!is_there(&world, file));
 }
 
-#[test]
-fn full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted() {
+/// Returns a kept file on full disks, whose reader has just been evicted.
+fn fill_after_an_eviction() -> (World, FileId) {
     let mut world = keeping_world(1);
     world.pass(TRASH_PATIENCE);
     let file = discard_in(&mut world, "file", 0, 1);
@@ -343,6 +343,12 @@ fn full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted() {
     world.input(ShardId(0), Input::Fences(fences.into()));
     world.pass(TRASH_PERIOD);
     assert!(is_there(&world, file));
+    (world, file)
+}
+
+#[test]
+fn full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted() {
+    let (mut world, file) = fill_after_an_eviction();
     world.fail_over(ShardId(0));
     be_refused_for(&mut world, TRASH_PATIENCE / 4);
     assert!(is_there(&world, file));
@@ -371,4 +377,16 @@ fn a_follower_that_takes_over_on_full_disks_waits_only_for_a_reader_that_has_jus
         be_refused_for(&mut world, TRASH_PATIENCE / 4);
         assert_eq!(is_there(&world, file), stays, "{ago} grace periods ago");
     }
+}
+
+#[test]
+fn failovers_in_a_row_do_not_keep_room_from_a_writer_for_longer_than_it_waits() {
+    let (mut world, file) = fill_after_an_eviction();
+    for _ in 0..3 {
+        world.fail_over(ShardId(0));
+        be_refused_for(&mut world, READER_GRACE * 8 / 9);
+    }
+    shoal_testkit::known_bug::always("two-restarts-fail-a-waiting-write", || {
+        (!is_there(&world, file)).then_some(()).ok_or("the file has its room after 120 s".into())
+    });
 }
