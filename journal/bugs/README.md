@@ -253,6 +253,7 @@ A crash, a hang, or a stall beyond a promise.
 | [exec-hangs-the-mount](exec-hangs-the-mount.md) | new | fixed; it has no test |  |
 | [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
 | [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
+| [gateway-after-cp](gateway-after-cp.md) | new | fixed; its page names a case that is left |  |
 | [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
 | [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
 | [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |  |

@@ -10,4 +10,4 @@ Rank 1. Breaks P13, P35, P47. Fixed. No release had it. Found by an independent 
 
 **Test.** `mappers_that_are_taken_for_a_gateway_are_each_told_of_their_lost_stores` failed without the fix.
 
-**Cost.** On a gateway where a file has been mapped or spliced, a descriptor that was open at a loss fails until it is closed, as any other program's does.
+**Cost.** On a gateway where a file has been mapped, a descriptor that was open at a loss fails until it is closed, as any other program's does.

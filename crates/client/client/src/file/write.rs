@@ -185,7 +185,6 @@ impl File {
     /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far. It waits for a
     /// silent one. It gives `EIO` once if one has lost writes.
     pub async fn sync(&self) -> Result<(), Errno> {
-        self.renew_for_gateway().await;
         self.tell_by_sync(self.save().await).await?;
         let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) {
             true => None,

@@ -31,10 +31,6 @@ impl Client {
         Ok(hold)
     }
 
-    pub(crate) fn has_mapping_hold(&self, file: FileId) -> bool {
-        self.0.uses.0.lock().contains_key(&(file, UseMode::Map))
-    }
-
     /// The bytes that others have changed between two versions, if the shard knows.
     pub async fn changes(&self, file: FileId, since: u64, until: u64) -> Option<Vec<Range<u64>>> {
         let query = Query::Changes { file, since, until };

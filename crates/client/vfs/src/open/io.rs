@@ -176,6 +176,7 @@ impl OpenFile {
     /// As `fsync`, but for dirty pages that have not been written back.
     pub async fn sync(&self, thread: u32) -> Result<(), Errno> {
         let called = Instant::now();
+        self.file.renew_for_gateway(|| self.inode.may_have_stores()).await;
         self.file.sync().await.and(self.drop_lost_pages().await)?;
         Box::pin(self.file.announce(called)).await?;
         self.inode.refresh(thread).await

@@ -35,12 +35,16 @@ impl File {
         author.get_or_insert_with(|| binding.inode.losses.add_author(earlier));
     }
 
-    /// The first step of a sync. A gateway may never close the handle through which it syncs. If that has not
-    /// written, it has lost nothing, and goes on as one that is opened now. That cannot be told of a mapped file, as
+    /// Before a sync. A gateway may never close the handle through which it syncs. If that has not written, it has
+    /// lost nothing, and goes on as one that is opened now. That cannot be told if the file `may_have_stores`, as
     /// the kernel writes all stores back through any one handle.
-    pub(in crate::file) async fn renew_for_gateway(&self) {
-        if self.is_gateways && !self.client.has_mapping_hold(self.id()) {
-            Box::pin(self.latest_inode().write_off()).await;
+    pub async fn renew_for_gateway(&self, may_have_stores: impl Fn() -> bool) {
+        if !self.is_gateways || may_have_stores() {
+            return;
+        }
+        Box::pin(self.latest_inode().write_off()).await;
+        // The file may have been mapped meanwhile.
+        if !may_have_stores() {
             let state = &mut *self.state.lock();
             if state.author.is_none() {
                 // `bound` finds a lost lock again.

@@ -98,6 +98,29 @@ fn a_gateway_that_has_closed_its_clients_descriptors_fails_one_sync_for_each() {
     });
 }
 
+/// `cp` has the kernel fetch pages too, but nothing can be stored into those.
+#[test]
+fn a_gateway_saves_a_file_again_that_was_spliced_on_its_node() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, b"old").unwrap();
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let (client, kept) = (open_by_handle(&here), open_by_handle(&here));
+        let ((_reader, pipe), source) = (std::io::pipe().unwrap(), File::open(&here).unwrap());
+        assert_eq!(rustix::fs::sendfile(&pipe, &source, None, 3), Ok(3));
+        drop(source);
+        client.write_all_at(b"lost", 0).unwrap();
+        await_eviction();
+        assert_eq!(errno(kept.sync_all()), EIO);
+        drop(client);
+        let next = open_by_handle(&here);
+        next.write_all_at(b"saved", 0).unwrap();
+        kept.sync_all().unwrap();
+        cluster.kill("mount0");
+    });
+    assert_eq!(fs::read(there).unwrap(), b"saved");
+}
+
 /// The kernel writes all their pages back through one of the descriptors.
 #[test]
 fn mappers_that_are_taken_for_a_gateway_are_each_told_of_their_lost_stores() {
