@@ -31,6 +31,7 @@ Loses confirmed data, or is a serious security hole.
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
+| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | **not reached**; a part is fixed | yes |
 | [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
@@ -88,7 +89,6 @@ Loses confirmed data, or is a serious security hole.
 | [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
 | [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
-| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed; its page names a case that is left |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
 | [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
@@ -246,6 +246,7 @@ A crash, a hang, or a stall beyond a promise.
 | [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
+| [death-stalls-mappers](death-stalls-mappers.md) | new | fixed |  |
 | [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
 | [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
 | [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |

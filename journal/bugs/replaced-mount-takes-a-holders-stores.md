@@ -1,6 +1,6 @@
 # A new mount took the stores of one who had lost a lock with the old daemon
 
-Rank 1. Breaks P45 and P46. Fixed. Found by an independent tester of the clients (a model).
+Rank 1. Breaks P45 and P46. A part is fixed; the rest is not reached. Found by an independent tester of the clients (a model).
 
 **How it showed.** A daemon hung, and [the node was mounted again](remount-misses-a-lost-lock.md). The holder of a `flock` mapped a counter on the new mount, and then the old daemon was killed. The holder's `mkdir` gave `EIO`, but its store and `msync` overwrote its successor's saved counter, in 2 of 2 runs.
 
@@ -11,6 +11,9 @@ A holder can store and then close its lock's file without any request to the new
 
 **Test.** `a_holder_cannot_store_into_what_it_had_mapped_on_the_next_mount_when_its_daemon_died` failed without the fix.
 
-**Left,** by reading. A holder is missed if it closes its lock's file before that look, or if only mappings keep both files and their opener has ended.
+**Left.** A former holder's store still lands if only a mapping keeps one of its two files, the lock's or the one that it stores into, and the thread that opened the latter has ended. The search goes by descriptors, and the opener can no longer be asked.
+An independent tester of the newest fixes (a model) showed it in 2 of 2 runs, with an opener that was a thread or a daemon's parent: `mkdir` gave `EIO`, but `msync` succeeded and the successor's counter was overwritten. No cure has been tried.
+The expected failure is `a_holder_cannot_store_after_its_daemons_death_into_what_an_ended_thread_has_mapped_and_closed`.
+By reading, a holder is also missed if it closes its lock's file before the daemon's look.
 
-**Cost.** While a replaced daemon runs, one system call every 100 ms, and at each fetch and write-back. At its death, one search through the node's descriptors. A bystander's stores fail too if a former holder has their file open, as after an eviction.
+**Cost.** While a replaced daemon runs, one system call every 100 ms, and at each fetch and write-back. At its death, one search through the node's descriptors, and one more for each fetch and write-back until all handles are judged. That [once took minutes](death-stalls-mappers.md). A bystander's stores fail too if a former holder has their file open, as after an eviction.

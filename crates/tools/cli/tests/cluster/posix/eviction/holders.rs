@@ -132,6 +132,49 @@ for page in pages:
     assert_eq!(files.map(|it| fs::read_to_string(it).unwrap()), ["0", "0", "1", "1"]);
 }
 
+#[test]
+fn a_holder_cannot_store_after_its_daemons_death_into_what_an_ended_thread_has_mapped_and_closed() {
+    const SCRIPT: &str = "
+import ctypes, fcntl, os, sys, time
+from concurrent.futures import ThreadPoolExecutor
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+input()
+fcntl.flock(os.open(sys.argv[1] + '/lock', os.O_CREAT), fcntl.LOCK_EX)
+path = input('ready\\n')
+def map():
+    with open(path, 'r+b') as file:
+        return libc.mmap(None, ctypes.c_size_t(1), 3, 1, file.fileno(), ctypes.c_long(0))
+with ThreadPoolExecutor() as thread: page = thread.submit(map).result()
+while len(os.listdir('/proc/self/task')) > 1: time.sleep(0.01)
+assert page[0] == b'0'
+open(sys.argv[2], 'x').close()
+input()
+page[0] = b'1'
+print('refused' if libc.msync(page, ctypes.c_size_t(1), 4) else 'stored')";
+    if !crate::posix::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let (mut python, mapped) = (Command::new("python3"), cluster.scratch("mapped"));
+    python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)).arg(&mapped);
+    let mut holder = Program::start(&mut python, "");
+    fs::write(cluster.mount(1).join("counter"), "0").unwrap();
+    let old = cluster.local().pid(cluster.node("mount0")).unwrap();
+    let _next = mount_again(&cluster);
+    holder.send(cluster.mount(0).join("counter").to_str().unwrap());
+    eventually("it has mapped", Duration::from_secs(60), || mapped.exists());
+    kill_replaced_daemon(&cluster, old);
+
+    holder.send("");
+    let output = holder.finish();
+    known_bug::always("replaced-mount-takes-a-holders-stores", || match &*output {
+        "refused\n" => Ok(()),
+        "stored\n" => Err("its store has landed".into()),
+        _ => panic!("{output}"),
+    });
+}
+
 /// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change, and another
 /// after the `munmap`.
 fn mapper(dir: &Path, uid: u32, name: &str, locking: &str) -> Program {

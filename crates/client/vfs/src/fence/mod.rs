@@ -9,6 +9,8 @@
 //! A store through a mapping comes in nobody's name, and perhaps long after. So while a descriptor is
 //! open through which a fenced process may have stored, no page of its file is written back.
 
+mod verdicts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -18,6 +20,7 @@ use parking_lot::Mutex;
 use shoal_proto::{Errno, SessionId};
 use tokio::time::sleep;
 
+use self::verdicts::Suspect;
 use crate::open::{OpenFile, OpenInode};
 use crate::superblock::Superblock;
 use crate::types::Handle;
@@ -89,17 +92,17 @@ impl Fence {
         if self.sb.processes.earlier_daemons() < self.earlier_daemons.load(SeqCst) {
             Box::pin(self.judge_after_a_death(&opens)).await;
         }
-        for open in opens.iter().filter(|it| it.was_judged_before(now)) {
-            self.judge(open, &[]).await;
+        let due = Vec::from_iter(opens.iter().filter(|it| it.was_judged_before(now)).cloned());
+        if !due.is_empty() {
+            Box::pin(self.judge(&due, Vec::new())).await;
         }
         opens.iter().any(|it| it.is_fenced())
     }
 
     /// For handles that can store, and were opened before an earlier daemon's death took its locks along.
     pub async fn judge_after_a_death(&self, opens: &[Arc<OpenFile>]) {
-        let holders = self.sb.processes.orphaned_holders().await;
-        for open in opens {
-            self.judge(open, &holders).await;
+        if !opens.is_empty() {
+            self.judge(opens, self.sb.processes.orphaned_holders().await).await;
         }
     }
 
@@ -124,37 +127,27 @@ impl Fence {
     }
 
     /// `others` may have lost a lock that was not this daemon's.
-    async fn judge(&self, open: &OpenFile, others: &[u32]) {
-        let now = self.session_now();
-        let is_fenced =
-            self.is_fenced(open.opener()).await || self.is_open_to_a_holder(open, others).await;
-        open.judge(now, is_fenced);
+    async fn judge(&self, opens: &[Arc<OpenFile>], others: Vec<u32>) {
+        let (now, mut holders) = (self.session_now(), BTreeSet::from_iter(others));
+        if self.has_lost_locks() {
+            // This tells which handles only mappings keep.
+            self.sb.kernel.await_twin_requests().await;
+            holders.extend(self.lost.lock().handles.iter().map(|it| it.0));
+        }
+        let suspects = Vec::from_iter(opens.iter().map(|it| Suspect {
+            opener: it.opener(),
+            file: it.file().id(),
+            is_only_mapped: move || it.is_only_mapped(),
+        }));
+        let is_fenced = |thread| self.is_fenced(thread);
+        let pass = |index: usize, is_tainted| opens[index].judge(now, is_tainted);
+        verdicts::reach(&*self.sb.processes, &suspects, holders, is_fenced, pass).await;
     }
 
     /// The first whose locks are not lost.
     fn session_now(&self) -> SessionId {
         let session = self.sb.client.session();
         SessionId(session.id().0 + u64::from(session.is_ended()))
-    }
-
-    /// Whether one who has lost a lock has the file open too, whoever has opened it, or may have inherited its mapping.
-    async fn is_open_to_a_holder(&self, open: &OpenFile, others: &[u32]) -> bool {
-        let (processes, file) = (&self.sb.processes, open.file().id());
-        let may_map = |holder| {
-            let is_opener = |it: &u32| processes.is_thread_of(*it, open.opener());
-            open.is_only_mapped() && processes.lineage(holder).iter().any(is_opener)
-        };
-        let holders = BTreeSet::from_iter(self.lost.lock().handles.iter().map(|it| it.0));
-        for &holder in holders.iter().chain(others) {
-            if !processes.has_ended(holder)
-                && (may_map(holder)
-                    || processes.open_files(holder).await.is_none_or(|it| it.contains(&file)))
-                && self.is_fenced(holder).await
-            {
-                return true;
-            }
-        }
-        false
     }
 
     /// A child inherits a lock with its descriptor, and a shell leaves the locking to a child. So
