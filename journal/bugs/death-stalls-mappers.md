@@ -10,6 +10,6 @@ Rank 3. Breaks P44 and P7, and widened a gap in P46. Fixed. Found by an independ
 
 Fetches could instead wait for the one judging of all handles. That was not tried: the judging reads each opener's mappings, which can wait for that opener's page fault.
 
-**Test.** `the_looks_do_not_grow_with_the_handles_and_a_holders_file_is_judged_first` counts 4 looks for 5,000 handles. It tests the new function, so it cannot run on the old code.
+**Test.** `the_looks_do_not_grow_with_the_handles_and_a_holders_file_is_judged_first` counts 4 looks for 5,000 handles. It tests the new function, so it cannot run on the old code; with a look at the opener for each handle put back, it counts 5,001 and fails. In one run of the tester's script, faults took 0.02 to 0.08 ms after the death, and the former holder got `EIO`.
 
 **Cost.** None is new. A fetch or write-back still searches the node while the judging lasts. That takes a look for each living thread that has opened such a handle, also where threads share their descriptors.
