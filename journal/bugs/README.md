@@ -377,6 +377,7 @@ A wrong error, or another broken promise.
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
+| [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |  |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
 | [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
 | [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |

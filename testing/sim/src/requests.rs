@@ -172,3 +172,26 @@ fn only_one_create_goes_astray_in_a_directory_that_has_split() {
         assert!((21..=22).contains(&total(&counts)), "{counts:?}");
     });
 }
+
+/// Its locks go back to the directory's shard in one hop, and the removal gets there in two. Between real
+/// processes the removal can come first.
+#[test]
+fn a_client_is_not_called_back_for_its_own_removal_of_a_directory() {
+    tell(|cluster, client, observer| {
+        let mut shards = Vec::new();
+        let counts = cost(cluster, observer, |cluster| {
+            shards = client.run(cluster, async |client| {
+                let (root, mut shards) = (Caller::root(), Vec::new());
+                for dir in (0..8).map(|number| format!("/{number}")) {
+                    client.paths(&root).mkdir(&dir, 0o755).await.unwrap();
+                    shards.push(client.paths(&root).stat(&dir).await.unwrap().file.shard());
+                    client.paths(&root).stat(format!("{dir}/absent")).await.unwrap_err();
+                    client.paths(&root).rmdir(&dir).await.unwrap();
+                }
+                shards
+            })
+        });
+        assert!(shards.iter().any(|it| *it != shoal_proto::FileId::ROOT.shard()));
+        assert_eq!(counts.get("recall"), None, "{counts:?}");
+    });
+}

@@ -100,7 +100,6 @@ async fn a_client_is_not_called_back_for_its_own_changes() {
             paths.unlink(&name).await.unwrap();
         }
         paths.stat(dir).await.unwrap();
-        paths.rmdir(dir).await.unwrap();
     };
     assert_eq!(cost(&pair, look_around, change).await.0.get("recall"), None);
 }
