@@ -38,6 +38,9 @@ Independent readers (models) compared the changed tests with the old ones. These
 | test | what it no longer shows |
 |---|---|
 | Those that call `evict` in `posix/eviction.rs` | What a mount does just after it wakes. It now learns of its eviction first. |
+| The simulator's judge of shared files | [A wrong eviction by the file's shard alone](bugs/judge-asks-the-wrong-shard.md). |
+| `a_sync_tells_of_no_evicted_writer_once_…` | [The takeover of a delegated lock](bugs/fsync-hides-a-dead-delegate.md), which now gives an error. |
+| `what_was_written_while_servers_were_paused_regains_its_copies` | A pool of six servers, where [that write now waits](bugs/write-beside-full-disks-keeps-one-parity.md). |
 
 Four tests stay as the cures left them, and others now show what they gave up:
 
@@ -47,3 +50,7 @@ Four tests stay as the cures left them, and others now show what they gave up:
 - `these_seeds_reach_every_mark` leaves one mark to the test of launches, which requires it under faults and checks every byte.
 
 `a_scan_through_a_mount_…` cannot forbid all listings again, since [long directories are now read from one](bugs/scan-misses-renamed-name.md). It allows none for small directories, and fewer for the whole tree than a crawl takes.
+
+## The checkpoint through two deaths
+
+At 0d5cb814, 403,200 ranks on 19,200 clients wrote 4 KiB each, on one machine with six metadata and six object servers. A metadata server was killed after about 141,000 files, and an object server after about 276,000. Other clients read all files back, with no error. The slowest close took 6.0 s. This was one run.

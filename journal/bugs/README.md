@@ -10,10 +10,10 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 |---|---|---|---|---|
 | *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
 | *list*: gathered from the journal, the documents and the tests of 0.4 | 47 | 8 | 31 | 53 |
-| *new*: found later, some in fixes that no release had | 105 | 1 | 8 | 20 |
+| *new*: found later, some in fixes that no release had | 133 | 1 | 14 | 22 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 113 open entries, 76 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 121 open entries, 95 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -223,6 +223,7 @@ A crash, a hang, or a stall beyond a promise.
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | yes |
+| [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | **not reached** | yes |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | yes |
@@ -231,6 +232,7 @@ A crash, a hang, or a stall beyond a promise.
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | yes |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | yes |
+| [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | new | **not reached** | none |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |

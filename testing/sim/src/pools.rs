@@ -625,3 +625,21 @@ fn a_file_is_read_without_the_managers_though_no_server_has_its_writers_map() {
     let bytes = reader.run(cluster, async |client| read(client, 0, DIRECT_READ).await);
     assert!(bytes == Ok(contents(0)));
 }
+
+#[test]
+fn a_write_spills_though_a_server_that_would_have_room_for_it_is_in_maintenance() {
+    tell_of(0..1, |cluster, flash_hosts| {
+        let [user] = users(cluster);
+        fill(cluster, &flash_hosts[3..]);
+        cluster.operate(flash_hosts[0], Verb::Maintain);
+        cluster.kill(flash_hosts[0]);
+        cluster.world.run_for(5000);
+        let mut saved =
+            user.begin(async |client| write(client, 0, all_in(flash())).await.close().await);
+        cluster.world.run_for(130_000);
+        let saved = saved.try_recv().unwrap();
+        shoal_testkit::known_bug::always("full-pool-stalls-beside-a-down-server", || {
+            saved.map_err(|errno| format!("the close gave {errno}"))
+        });
+    });
+}
