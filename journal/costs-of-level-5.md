@@ -2,34 +2,34 @@
 
 Release 0.4 (a1be90ae) against the cures together. No run isolates one cure, so the causes are by reading.
 
-- **A write under a separate lock file takes six to seven times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).
-- **A netCDF-4 checkpoint takes a fifth to a third longer,** as its lock is a request of its own.
+- **A write under a separate lock file takes about six times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).
+- **A netCDF-4 checkpoint takes 21 to 37% longer,** as its lock is a request of its own.
 - **Making small files one by one takes a tenth to a third longer,** as [each is looked up first](bugs/create-truncates-a-renamed-file.md).
 - **Small reads take a tenth to a sixth longer,** as [each looks into `/proc`](bugs/long-read-is-torn.md).
 - Other checkpoints of mounts take 7 to 22% longer. For the one with `O_EXCL` no cause is known.
 
-| seconds | release 0.4 | 2e0cc2f1 | change |
+| seconds | release 0.4 | 23109d18 | change |
 |---|---|---|---|
-| Checkpoint, libraries | 0.492 (0.440 to 0.562) | 0.487 (0.461 to 0.540) | -1% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.819 (0.767 to 1.177) | 0.899 (0.847 to 1.001) | +10% |
-| The same, `fopen` | 0.900 (0.767 to 1.293) | 1.076 (1.029 to 1.223) | +20% |
-| The same, netCDF-4 | 1.293 (1.257 to 1.614) | 1.732 (1.637 to 1.859) | **+34%** |
-| List 50,400 names | 0.082 (0.055 to 0.115) | 0.064 (0.061 to 0.091) | -22% |
-| Make 1,000 files of 4 KiB, one by one | 3.795 (2.756 to 4.228) | 4.485 (3.921 to 4.556) | +18% |
-| Remove them by a preloaded `rm -r` | 1.333 (1.015 to 1.517) | 1.491 (1.428 to 1.605) | +12% |
-| Write 1 GiB | 1.526 (1.286 to 1.648) | 1.672 (1.586 to 1.734) | +10% |
-| Read it on another mount | 0.859 (0.739 to 0.936) | 0.966 (0.952 to 0.996) | **+12%** |
-| 1,000 writes, each with `fsync` | 1.323 (1.098 to 1.489) | 1.472 (1.463 to 1.623) | +11% |
-| 1,000 writes, each under a lock file | 0.258 (0.178 to 0.316) | 1.744 (1.635 to 1.795) | **+576%** |
-| 1,000 stores, each with `msync` | 1.859 (1.620 to 2.149) | 2.049 (1.990 to 2.054) | +10% |
-| Everyday: 50,000 cold reads of 4 KiB | 4.232 (3.984 to 4.689) | 4.926 (4.796 to 5.024) | **+16%** |
-| Everyday: 20,000 random reads of them | 1.607 (1.440 to 1.633) | 1.760 (1.756 to 1.874) | **+10%** |
-| Everyday: ten passes over a mapping, beside opens | 0.055 (0.054 to 0.061) | 0.054 (0.047 to 0.056) | -2% |
-| Everyday: ten starts of Python with imports | 9.536 (7.821 to 10.180) | 9.489 (9.392 to 9.762) | -0% |
-| Everyday: `ls -l` of 5,000 names | 5.891 (5.312 to 6.397) | 6.223 (5.596 to 6.574) | +6% |
-| Everyday: `rm -r` of them | 8.042 (7.362 to 8.405) | 8.732 (7.976 to 9.187) | +9% |
+| Checkpoint, libraries | 0.530 (0.481 to 0.672) | 0.508 (0.495 to 0.684) | -4% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.826 (0.786 to 1.461) | 0.946 (0.825 to 1.213) | +15% |
+| The same, `fopen` | 1.126 (0.835 to 1.325) | 1.252 (1.043 to 1.314) | +11% |
+| The same, netCDF-4 | 1.499 (1.124 to 1.503) | 2.054 (1.623 to 2.057) | **+37%** |
+| List 50,400 names | 0.060 (0.059 to 0.063) | 0.074 (0.073 to 0.075) | **+23%** |
+| Make 1,000 files of 4 KiB, one by one | 3.675 (3.294 to 3.929) | 4.814 (4.011 to 5.015) | **+31%** |
+| Remove them by a preloaded `rm -r` | 1.271 (1.126 to 1.306) | 1.794 (1.417 to 1.885) | **+41%** |
+| Write 1 GiB | 1.580 (1.374 to 1.601) | 1.967 (1.524 to 2.043) | +24% |
+| Read it on another mount | 0.877 (0.795 to 0.904) | 1.103 (0.858 to 1.173) | +26% |
+| 1,000 writes, each with `fsync` | 1.227 (1.145 to 1.323) | 1.289 (1.288 to 1.991) | +5% |
+| 1,000 writes, each under a lock file | 0.279 (0.220 to 0.294) | 1.579 (1.384 to 2.217) | **+466%** |
+| 1,000 stores, each with `msync` | 1.724 (1.577 to 1.977) | 1.926 (1.874 to 1.958) | +12% |
+| Everyday: 50,000 cold reads of 4 KiB | 4.494 (3.575 to 5.820) | 4.947 (4.615 to 5.632) | +10% |
+| Everyday: 20,000 random reads of them | 1.685 (1.328 to 1.785) | 1.882 (1.655 to 2.194) | +12% |
+| Everyday: ten passes over a mapping, beside opens | 0.051 (0.048 to 0.079) | 0.055 (0.053 to 0.058) | +8% |
+| Everyday: ten starts of Python with imports | 9.746 (8.602 to 12.677) | 9.475 (9.383 to 10.181) | -3% |
+| Everyday: `ls -l` of 5,000 names | 6.443 (6.111 to 8.375) | 7.225 (5.774 to 7.873) | +12% |
+| Everyday: `rm -r` of them | 8.320 (7.913 to 11.282) | 9.319 (7.851 to 12.224) | +12% |
 
-In these runs of about 90 s, the cores together waited 0.4 to 38 s for their host.
+In these runs of about 90 s, the cores together waited 1 to 57 s for their host, so the ranges are wide.
 
 The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
 
@@ -37,6 +37,7 @@ The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-tha
 
 | cure | cost |
 |---|---|
+| [A write waits for a third server](bugs/write-beside-full-disks-keeps-one-parity.md) | Writes with two parity fragments stop while only two servers can take them. |
 | [A mapping grows past 2 GiB](bugs/mapping-past-2-gib-dies.md) | Some opens take a log entry, and wait for a silent writer's eviction. |
 | [A lock's close commits first](bugs/closed-lock-waits-for-a-bystander.md) | The `close` waits for that commit. |
 | [A mapping catches up after a lock](bugs/lock-file-misses-an-untouched-mapping.md) | One request at a file's first page. |
@@ -160,3 +161,26 @@ The same measurement of 7ef8b9c5, three times in turn. The host was noisier: in 
 | 1,000 writes, each under a lock file | 0.251 (0.225 to 0.290) | 1.404 (1.370 to 1.461) | **+459%** |
 | 1,000 stores, each with `msync` | 1.767 (1.592 to 1.793) | 1.860 (1.769 to 1.947) | +5% |
 | Read 200 MiB by `dd bs=4k`, on the mount that wrote them | 2.651 (2.470 to 2.794) | 3.110 (3.082 to 3.182) | **+17%** |
+
+Of 2e0cc2f1. In runs of about 90 s, the cores together waited 0.4 to 38 s for their host.
+
+| seconds | release 0.4 | 2e0cc2f1 | change |
+|---|---|---|---|
+| Checkpoint, libraries | 0.492 (0.440 to 0.562) | 0.487 (0.461 to 0.540) | -1% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.819 (0.767 to 1.177) | 0.899 (0.847 to 1.001) | +10% |
+| The same, `fopen` | 0.900 (0.767 to 1.293) | 1.076 (1.029 to 1.223) | +20% |
+| The same, netCDF-4 | 1.293 (1.257 to 1.614) | 1.732 (1.637 to 1.859) | **+34%** |
+| List 50,400 names | 0.082 (0.055 to 0.115) | 0.064 (0.061 to 0.091) | -22% |
+| Make 1,000 files of 4 KiB, one by one | 3.795 (2.756 to 4.228) | 4.485 (3.921 to 4.556) | +18% |
+| Remove them by a preloaded `rm -r` | 1.333 (1.015 to 1.517) | 1.491 (1.428 to 1.605) | +12% |
+| Write 1 GiB | 1.526 (1.286 to 1.648) | 1.672 (1.586 to 1.734) | +10% |
+| Read it on another mount | 0.859 (0.739 to 0.936) | 0.966 (0.952 to 0.996) | **+12%** |
+| 1,000 writes, each with `fsync` | 1.323 (1.098 to 1.489) | 1.472 (1.463 to 1.623) | +11% |
+| 1,000 writes, each under a lock file | 0.258 (0.178 to 0.316) | 1.744 (1.635 to 1.795) | **+576%** |
+| 1,000 stores, each with `msync` | 1.859 (1.620 to 2.149) | 2.049 (1.990 to 2.054) | +10% |
+| Everyday: 50,000 cold reads of 4 KiB | 4.232 (3.984 to 4.689) | 4.926 (4.796 to 5.024) | **+16%** |
+| Everyday: 20,000 random reads of them | 1.607 (1.440 to 1.633) | 1.760 (1.756 to 1.874) | **+10%** |
+| Everyday: ten passes over a mapping, beside opens | 0.055 (0.054 to 0.061) | 0.054 (0.047 to 0.056) | -2% |
+| Everyday: ten starts of Python with imports | 9.536 (7.821 to 10.180) | 9.489 (9.392 to 9.762) | -0% |
+| Everyday: `ls -l` of 5,000 names | 5.891 (5.312 to 6.397) | 6.223 (5.596 to 6.574) | +6% |
+| Everyday: `rm -r` of them | 8.042 (7.362 to 8.405) | 8.732 (7.976 to 9.187) | +9% |

@@ -13,7 +13,7 @@ Testers and readers were models, and ranks and states are model-labelled. A bug 
 | *new*: found later, some in fixes that no release had | 133 | 1 | 14 | 22 |
 
 *Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 121 open entries, 95 have an expected failure: a test that shows the bug through `known_bug::always`.
+Of the 121 open entries, 94 have an expected failure: a test that shows the bug through `known_bug::always`.
 
 ### Rank 1
 
@@ -137,7 +137,7 @@ A wrong answer.
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
-| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | yes |
+| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |

@@ -14,4 +14,4 @@ A second drop just before the append's reply would cure the test's case, in whic
 
 **Way round.** Use `read`, or open the source with `O_DIRECT`.
 
-**Test.** `sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file` is an expected failure.
+**Test.** None. An expected failure held the append up behind a paused mapper, but it did not show the bug every time: it saw no zeros in one full run of the tests, and in 77 of 81 runs of 16 at once. It was taken out.

@@ -141,34 +141,6 @@ fn while_held_up<T>(
     })
 }
 
-/// The kernel sends the append at its old size, and takes that for right when the append returns.
-#[test]
-fn sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file() {
-    if !can_map_shared() {
-        return;
-    }
-    let cluster = cluster!(mounts: 3);
-    let round = |round: u32| {
-        let name = round.to_string();
-        let [here, there] = on_both(&cluster, &name);
-        fs::write(&there, [7; 30_000]).unwrap();
-        let mapping = map(&open(cluster.mount(2).join(name)));
-        assert_eq!(mapping[0], 7);
-        let source = File::open(&here).unwrap();
-        let mut appender = File::options().append(true).open(&here).unwrap();
-        open(&there).set_len(20_000).unwrap();
-        let append = || appender.write_all(&[7; 100]).unwrap();
-        let first = while_held_up(&cluster, append, (&there, 20_100), || sent(&cluster, &source));
-        let wrong = [first, sent(&cluster, &source)].into_iter().find(|it| *it != [7; 20_100]);
-        wrong.map_or(Ok(()), |it| Err(format!("it gives {} bytes of 20100", it.len())))
-    };
-    // An append that is slow to drop its pages may take the zeros with them.
-    let rounds = || (0..5).try_for_each(round);
-    with_own_descriptors(|| {
-        unless_splice_is_direct("sendfile-gives-zeros-beside-appends", &cluster, rounds);
-    });
-}
-
 /// The kernel takes no smaller size during the allocation.
 #[test]
 fn sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation() {
