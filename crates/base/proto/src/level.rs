@@ -11,11 +11,13 @@ pub use crate::id::Level;
 
 impl Level {
     /// A cluster must have reached this one to be served, and so must a client's build.
-    pub const OLDEST_SERVED: Self = Self::FOUR;
+    pub const OLDEST_SERVED: Self = Self::FIVE;
     /// The level of release 0.4: structs have optional fields, and shards log who uses a file.
     pub const FOUR: Self = Self(4);
     /// The level of release 0.5: what its cures must store or send.
     pub const FIVE: Self = Self(5);
+    /// The level of release 0.6.
+    pub const SIX: Self = Self(6);
 }
 
 /// The levels from `oldest` to `newest`.
@@ -27,7 +29,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those whose disks this build can read. An old disk may come back into a cluster that has gone on.
-    pub const OURS: Self = Self { oldest: Level(1), newest: Level(5) };
+    pub const OURS: Self = Self { oldest: Level(1), newest: Level(6) };
     /// Those at which this build works with clients and servers.
     pub const SERVED: Self = Self { oldest: Level::OLDEST_SERVED, ..Self::OURS };
 
@@ -53,7 +55,7 @@ impl fmt::Display for Levels {
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "the cluster is at level {0}, and this release needs level {oldest}; \
-     run `shoal upgrade --level {oldest}` under release 0.4 first",
+     run `shoal upgrade --level {oldest}` under release 0.5 first",
     oldest = Level::OLDEST_SERVED
 )]
 pub struct NotServed(pub Level);
