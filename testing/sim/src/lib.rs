@@ -109,6 +109,10 @@ use shoal_shared_file::Tally;
 use user::User;
 use world::Millis;
 
+/// Here, so that the stories and the seeds of the test suite have it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
 /// they always have.
 pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;

@@ -6,9 +6,6 @@ use clap::Parser;
 use parking_lot::Mutex;
 use shoal_sim::Summary;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Simulates a cluster under faults, once for each seed.
 #[derive(Parser)]
 struct Args {
