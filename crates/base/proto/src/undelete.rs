@@ -76,7 +76,7 @@ pub struct FindDeletions {
     pub first_serial: u64,
     /// The greatest age, by the shard's clock.
     pub since: Duration,
-    /// The asker can decode a deletion's optional fields, and follows restored directories to their forebears.
+    /// Always set. Without it a server of release 0.5 leaves out a deletion's optional fields.
     #[serde(skip)]
     pub knows_level_5: bool,
 }

@@ -15,7 +15,7 @@ use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, EVICTION_TIMEOUT};
-use shoal_proto::{NodeId, SessionId, Time, level3};
+use shoal_proto::{NodeId, SessionId, Time};
 use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc};
@@ -231,7 +231,7 @@ impl Shared {
                 self.with(|retrier, now| retrier.refused(now, seq));
             }
             FromRelay::Recall { shard } => {
-                let recall = level3::lift_recall(codec::decode(&payload)?);
+                let recall = codec::decode(&payload)?;
                 self.with(|retrier, now| {
                     retrier.hear_recall(now, server);
                     retrier.wires.notices.try_send(Notice::Recall(shard, recall))

@@ -2,7 +2,6 @@
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Query, Refusal};
 use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
@@ -19,11 +18,7 @@ impl Session {
 
     /// Tells the shards that a write to `pool` is refused. True if deleted files are giving way.
     pub async fn ask_for_room(&self, pool: PoolName) -> bool {
-        let query = match self.map().has_level(Level::FIVE) {
-            true => Query::RoomInPool(pool),
-            false => Query::RoomInTrash { is_refused: true },
-        };
-        self.ask_about_trash(query).await
+        self.ask_about_trash(Query::RoomInPool(pool)).await
     }
 
     /// One shard's answer usually does, which spares the others a whole job's questions.
@@ -39,11 +34,8 @@ impl Session {
             let outcome = self.query(shard, Caller::root(), Vec::new(), query.clone());
             async move { timeout(INSPECTION_TIMEOUT, outcome).await.map(|it| it.result) }
         };
-        // Below level 5 no shard tells the others of a refusal.
-        let first =
-            if matches!(query, Query::RoomInTrash { is_refused: true }) { shards } else { 1 };
         let mut is_any_silent = false;
-        for turns in [0..first, first..shards] {
+        for turns in [0..1, 1..shards] {
             let mut answers = FuturesUnordered::from_iter(turns.map(ask));
             while let Some(answer) = answers.next().await {
                 match answer {

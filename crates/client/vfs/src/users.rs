@@ -154,8 +154,7 @@ impl User {
         proofs.truncate(PROOFS);
     }
 
-    /// Each [`Self::note_writable_mount`] lets one call pass. A command of release 0.4 makes none, and takes
-    /// this error to mean that it needs a mount of its own release.
+    /// Each [`Self::note_writable_mount`] lets one call pass.
     pub(crate) fn check_writable_mount(&self, thread: u32, file: FileId) -> Result<(), Errno> {
         let mut proofs = self.proofs.lock();
         let found = proofs.iter().position(|&it| it == (thread, file));

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::group::Group;
-use shoal_proto::level::Level;
 use shoal_proto::map::{ClusterMap, Node};
 use shoal_proto::pool::{PoolName, Pools};
 use shoal_proto::spread::{ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
@@ -61,9 +60,7 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             let owns =
                 "still owns placement groups; if this lasts, add an object server to take them";
             let place = if is_spread { WHERE_TO_ADD } else { "" };
-            let may_narrow = node.draining && !map.has_level(Level::FIVE);
-            let upgrade = if may_narrow { "; from level 5 on a drain may need fewer" } else { "" };
-            say(&format!("{owns}{place}{upgrade}"));
+            say(&format!("{owns}{place}"));
         }
         if let Some(count) = exiled.get(&id) {
             say(&format!(
@@ -75,11 +72,7 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
         let known = map.groups.servers.get(&id).and_then(|standing| standing.incarnation);
         let groups = behind.get(&id).copied().unwrap_or(0).max(report.unsettled.len());
         let wished = report.pool;
-        if wished != pool && !map.has_level(Level::FOUR) {
-            say(&format!(
-                "is set to pool {wished}, and pools take level 4; see `shoal upgrade --help`"
-            ));
-        } else if wished != pool && known.is_some() {
+        if wished != pool && known.is_some() {
             say(&format!("is set to pool {wished}, but stays in pool {pool} until it is drained"));
         } else if known.is_some() && node.stays() && pools.named(pool).is_none() {
             say(&format!(

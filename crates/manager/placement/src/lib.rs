@@ -69,13 +69,11 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     let mut returned = HashSet::default();
     for (id, node) in object_servers(map) {
         let before = groups.servers.get(&id).copied();
-        let reported = reports.get(&id).and_then(|(space, report)| {
-            Some(Standing {
-                incarnation: Some(report.incarnation),
-                weight: weight(*space, before.map(|standing| standing.weight)),
-                is_full: room::is_full(*space, before.is_some_and(|standing| standing.is_full)),
-                pool: pools::admit(map, id, report.pool)?,
-            })
+        let reported = reports.get(&id).map(|(space, report)| Standing {
+            incarnation: Some(report.incarnation),
+            weight: weight(*space, before.map(|standing| standing.weight)),
+            is_full: room::is_full(*space, before.is_some_and(|standing| standing.is_full)),
+            pool: pools::admit(map, id, report.pool),
         });
         let Some(mut standing) = reported.or(before) else { continue };
         standing.incarnation = standing.incarnation.filter(|_| node.up);

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use shoal_proto::NodeId;
 use shoal_proto::group::Groups;
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
 use shoal_proto::spread::{self, Promise};
@@ -18,12 +17,10 @@ use crate::{Reports, holdings, room};
 const FEWEST_SERVERS: usize = 2;
 
 /// The pool that a server is in, if its configuration names `wished`. It leaves a pool only once it
-/// holds nothing there, and it is left out until the cluster's level has pools.
-pub fn admit(map: &ClusterMap, server: NodeId, wished: PoolName) -> Option<PoolName> {
+/// holds nothing there.
+pub fn admit(map: &ClusterMap, server: NodeId, wished: PoolName) -> PoolName {
     let present = map.groups.servers.get(&server).map(|standing| standing.pool);
-    let is_bound = present.is_some_and(|it| it != wished && holdings(map).contains_key(&server));
-    let is_allowed = wished.is_default() || map.has_level(Level::FOUR);
-    if is_allowed && !is_bound { Some(wished) } else { present }
+    present.filter(|it| *it != wished && holdings(map).contains_key(&server)).unwrap_or(wished)
 }
 
 pub fn arrange(map: &ClusterMap, groups: &mut Groups, reports: &Reports) {
@@ -31,7 +28,6 @@ pub fn arrange(map: &ClusterMap, groups: &mut Groups, reports: &Reports) {
     for (_, standing) in groups.servers.iter().filter(|(id, _)| map.nodes[id].stays()) {
         *sizes.entry(standing.pool).or_default() += 1;
     }
-    // A client of release 0.3 knows no pools, and takes its parity from the first group of all.
     let mut sizes = Vec::from_iter(sizes);
     sizes.sort_by_key(|&(_, servers)| Reverse(servers));
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use shoal_proto::group::{Group, Groups};
-use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::left_free_by_rewrites;
@@ -65,7 +64,7 @@ fn widths(map: &ClusterMap, groups: &Groups, pool: PoolName, staying: &[&str]) -
     let narrow = most.min(staying.len().saturating_sub(1).max(MOST_PARITY + 1));
     if most >= owned && wide == owned {
         (wide, owned)
-    } else if narrow > MOST_PARITY && map.has_level(Level::FIVE) {
+    } else if narrow > MOST_PARITY {
         // A group that narrows takes no heirs, so each further drain narrows it again.
         (wide, narrow.min(owned))
     } else {

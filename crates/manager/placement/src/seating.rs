@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
-use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
 use shoal_proto::spread::{self, ENOUGH_DOMAINS, HEAD, LONGEST_HEAD, MOST_PARITY, Promise, Spread};
@@ -169,11 +168,9 @@ impl<'a> Seating<'a> {
     }
 
     /// Whether a drain has found no heirs, though the servers that stay can keep every object as safe as it is.
-    /// Servers of release 0.4 know no retired positions.
     fn must_narrow(&self, width: usize) -> bool {
         let owners = || self.groups.iter().flat_map(|it| &it.owners).map(|id| &self.map.nodes[id]);
-        self.map.has_level(Level::FIVE)
-            && (MOST_PARITY + 1..self.widest()).contains(&width)
+        (MOST_PARITY + 1..self.widest()).contains(&width)
             && (!self.is_spread || self.names.len() >= ENOUGH_DOMAINS)
             && owners().any(|owner| owner.draining)
             && owners().all(|owner| owner.up || owner.draining)

@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::NodeId;
-use shoal_proto::level::Level;
 use shoal_proto::recovery::Retention;
 
 use crate::cluster::Cluster;
@@ -28,9 +27,7 @@ impl Cluster {
     }
 
     pub fn suspect_damage(&mut self) {
-        if self.map.has_level(Level::FIVE) {
-            self.damage.suspected_at = Some(self.map.epoch);
-        }
+        self.damage.suspected_at = Some(self.map.epoch);
     }
 
     /// An operator has given this server up. With the peers that are silent or have lost their disks, it

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use metrics::gauge;
 use shoal_proto::NodeId;
-use shoal_proto::level::{Level, Levels, Switch};
+use shoal_proto::level::{Levels, Switch};
 use shoal_proto::manager::{Profile, ReplicaState, Resource, ServerStatus, ShardStatus, Status};
-use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::map::Role;
 use shoal_proto::object::PLENTY_FREE;
 
 use crate::cluster::Cluster;
@@ -131,7 +131,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     problems.extend(domains::problems(cluster, &managers));
     problems.extend(drains_without_room(cluster, fresh));
     problems.extend(shoal_placement::problems(map, &fresh.objects));
-    problems.extend(wait_for_backup(map, fresh));
+    problems.extend(wait_for_backup(fresh));
     // By the log, or a next leader would count it against the next disk that is changed.
     for server in stand_ins(&state.disks).filter(|server| !barred.contains(server)) {
         problems.push(format!("{} is catching up on another disk", cluster.names(&[server])));
@@ -162,17 +162,14 @@ fn drains_without_room(cluster: &Cluster, fresh: &Survey<'_>) -> BTreeSet<String
 }
 
 /// The reports do not tell a rewrite from a rebuild, so this may be said during a mere rebuild too.
-fn wait_for_backup(map: &ClusterMap, fresh: &Survey<'_>) -> Option<String> {
-    let is_upgraded = map.has_level(Level::FIVE);
+fn wait_for_backup(fresh: &Survey<'_>) -> Option<String> {
     let mut busy = fresh.objects.values().filter(|(_, it)| it.lacking > it.stuck);
-    let is_held = busy.any(|(it, _)| !is_upgraded || it.free_bytes <= it.total_bytes / PLENTY_FREE)
-        && fresh.retentions().any(|it| it.holds_up_rewrites() || !is_upgraded && it.limit > 0);
-    let upgrade = if is_upgraded { "" } else { "finish the upgrade, or " };
+    let is_held = busy.any(|(it, _)| it.free_bytes <= it.total_bytes / PLENTY_FREE)
+        && fresh.retentions().any(|it| it.holds_up_rewrites());
     is_held.then(|| {
-        format!(
-            "objects are written again only as far as the last backup may retain the old ones; if \
-             this lasts, {upgrade}take a new backup, best with a larger `--retain`"
-        )
+        "objects are written again only as far as the last backup may retain the old ones; if \
+             this lasts, take a new backup, best with a larger `--retain`"
+            .into()
     })
 }
 

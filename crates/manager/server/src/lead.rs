@@ -237,7 +237,7 @@ impl<Ticket> Lead<Ticket> {
             tracing::warn!(?seen, ?ours, "going on from an old map on an operator's word");
             let mut next = cluster.clone();
             next.map_mut().supersede(seen.epoch);
-            next.has_lost_maps = next.map.has_level(Level::FIVE);
+            next.has_lost_maps = true;
             let (ticket, _) = self.waiting.remove(voucher);
             let record = Record { cluster: Some(next), ..Record::default() };
             return self.propose(cx, Entry::Record(record), vec![(ticket, Ok(Answer::Done))]);
@@ -486,10 +486,10 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>, state: &State, restored: &Cluster) {
+    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>, state: &State) {
         if self.in_flight.is_none() {
             self.has_leapt = false;
-            self.propose(cx, restore::entry(restored, &state.ledger, cx.wall), Vec::new());
+            self.propose(cx, restore::entry(&state.ledger, cx.wall), Vec::new());
         }
     }
 

@@ -45,9 +45,8 @@ impl<Ticket> Manager<Ticket> {
     }
 }
 
-/// A switch that has begun may be finished, since every server has a build for it.
 fn is_served(cluster: &Cluster) -> bool {
-    cluster.map.level.target >= Level::OLDEST_SERVED
+    cluster.map.level.check_served().is_ok()
 }
 
 impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
@@ -77,7 +76,8 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
 
     fn handle(&mut self, cx: &mut Cx<'_, Ticket>, call: Call<Ticket>) {
         let reply = match (&mut self.lead, &self.state.cluster) {
-            (_, Some(cluster)) if !is_served(cluster) => {
+            // A follower may be on an old disk of a cluster that has gone on.
+            (Some(_), Some(cluster)) if cx.is_confirmed && !is_served(cluster) => {
                 Some((call.ticket, Err(Refusal::NeedsLevel(Level::OLDEST_SERVED))))
             }
             // An old list does no harm, so followers take their share of a crowd.
@@ -98,10 +98,8 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         match &self.state.cluster {
             Some(cluster) if !is_served(cluster) => {}
             Some(cluster) => lead.decide(cx, &self.config, &self.state, cluster),
-            None => match &self.state.restored {
-                Some(restored) => lead.restore(cx, &self.state, restored),
-                None => lead.form(cx, &self.config),
-            },
+            None if self.state.restored.is_some() => lead.restore(cx, &self.state),
+            None => lead.form(cx, &self.config),
         }
     }
 }

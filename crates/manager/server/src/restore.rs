@@ -3,7 +3,6 @@
 //! Object servers and clients have seen a future that the backup knows nothing of. So every count that only
 //! rises must leap over that future, and over those of earlier restores from the same backup.
 
-use shoal_proto::level::Level;
 use shoal_proto::manager::Heartbeat;
 use shoal_proto::map::{Role, leap_millis};
 use shoal_proto::recovery::{ManagersBackup, Restore};
@@ -40,11 +39,8 @@ pub fn backup(state: &State, cluster: &Cluster) -> ManagersBackup {
     }
 }
 
-/// The entry by which the `restored` cluster goes on.
-pub fn entry(restored: &Cluster, ledger: &Ledger, at: Timestamp) -> Entry {
-    if !restored.map.has_level(Level::FIVE) {
-        return Entry::Restore(at);
-    }
+/// The entry by which a restored cluster goes on.
+pub fn entry(ledger: &Ledger, at: Timestamp) -> Entry {
     let by_time = SessionId(leap_millis(at.millis()).saturating_mul(SESSIONS_PER_MILLI));
     let is_clock_right = (ledger.last_opened.0 + 1..FAR).contains(&by_time.0);
     Entry::RestoreBeyond(at, if is_clock_right { by_time } else { fixed_leap(ledger) })

@@ -96,7 +96,7 @@ async fn audit(
         |it: Placement| map.groups.get(it.group).is_some_and(|group| group.retires(it.positions));
     let (mut batch, mut failed, mut after) = (Vec::new(), BTreeSet::new(), None);
     loop {
-        let scan = Query::Scan { table: Table::objects_at(map.level.active), after };
+        let scan = Query::Scan { table: Table::MarkedObjects, after };
         let Answer::Rows { rows, next } = ask(session, shard, scan).await? else { return None };
         *rows_read = rows_read.saturating_add(rows.len() as u32);
         for row in rows {

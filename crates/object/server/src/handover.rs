@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures_util::TryFutureExt;
 use shoal_erasure::Failure;
 use shoal_proto::data::{Fragment, PlacementGroupId};
-use shoal_proto::level::Level;
 use shoal_proto::object::{Cursor, Part, Refusal, Request};
 use tokio::time::sleep;
 
@@ -54,9 +53,7 @@ async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Resul
                 server.duties.lock().doubt([part.into()]);
             }
         }
-        if map.has_level(Level::FOUR) {
-            server.heirs.note(heir, &map.nodes[&heir].name).await.or(Err(Refusal::Io))?;
-        }
+        server.heirs.note(heir, &map.nodes[&heir].name).await.or(Err(Refusal::Io))?;
         drop_strays(server, id, group.epoch, safe.into_iter().collect()).await?;
         if next.is_none() {
             return Ok(());

@@ -35,7 +35,7 @@ impl Search {
         for shard in map.shard_ids() {
             let mut page = Some(None);
             while let Some(after) = page.filter(|_| !unneeded.is_empty()) {
-                let scan = Query::Scan { table: Table::objects_at(map.level.active), after };
+                let scan = Query::Scan { table: Table::MarkedObjects, after };
                 let Answer::Rows { rows, next } = ask(session, shard, scan).await? else {
                     return None;
                 };

@@ -14,18 +14,15 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData, Link, SegmentPage, Settings};
 use shoal_proto::data::{Member, ObjectId, Verdict};
-use shoal_proto::level::Level;
 use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
-use shoal_proto::recovery::Retention;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
-use crate::backup::{Allowance, Costs};
 use crate::collect::{TIMEOUT, judge};
 use crate::members::Search;
 use crate::server::Server;
@@ -40,7 +37,6 @@ pub struct Packs<'a> {
     data: Data,
     /// For each pack that is being emptied: what that takes, and when the pack should be gone.
     advances: Mutex<BTreeMap<ObjectId, (u64, Instant)>>,
-    allowance: Allowance,
     search: Search,
 }
 
@@ -95,8 +91,8 @@ impl<'a> Packs<'a> {
     pub fn new(server: &'a Server, session: &'a Session) -> Self {
         let data = Data::new(session.clone(), Settings::default(), Handle::current());
         let data = data.for_freeing(server.key.freeing_serial(session.id()));
-        let (advances, allowance, search) = Default::default();
-        Self { server, session, data, advances, allowance, search }
+        let (advances, search) = Default::default();
+        Self { server, session, data, advances, search }
     }
 
     /// Every one of `fragments` that is here, with a verdict. A keeper's is `Live` only once there is
@@ -184,8 +180,7 @@ impl<'a> Packs<'a> {
             return false;
         }
         let files = survivors.iter().map(|member| member.file);
-        let retained = Retention::cost_of(&pack.part.object);
-        let free = self.rewritable(files.clone().map(|file| (file, retained)).collect()).await;
+        let free = self.rewritable(files.clone().collect()).await;
         if !files.clone().all(|file| free.contains(&file)) || !self.advance(id, cost) {
             return false;
         }
@@ -195,9 +190,9 @@ impl<'a> Packs<'a> {
     }
 
     /// Those of the files whose old objects the last backup has room for, or no need of.
-    pub async fn rewritable(&self, costs: Costs) -> BTreeSet<FileId> {
+    pub async fn rewritable(&self, files: BTreeSet<FileId>) -> BTreeSet<FileId> {
         self.catch_up_with_map().await;
-        self.allowance.admit(self.session, costs).await
+        crate::backup::rewritable(self.session, files).await
     }
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
@@ -286,9 +281,7 @@ impl Link for Survivor<'_> {
 
     async fn commit(&self, mut commit: Commit) -> Result<Committed, Errno> {
         let Self { session, capability } = *self;
-        if let CommitMode::CompactSince { segment, version, epoch } = commit.mode
-            && session.map().has_level(Level::FIVE)
-        {
+        if let CommitMode::CompactSince { segment, version, epoch } = commit.mode {
             commit.mode = CommitMode::Rewrite { segment, version, epoch };
         }
         let (shard, token) = (capability.file.shard(), FencingToken::default());

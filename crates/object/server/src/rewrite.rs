@@ -10,16 +10,13 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use shoal_proto::FileId;
 use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
-use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::object::{PLENTY_FREE, Part, left_free_by_rewrites};
-use shoal_proto::recovery::Retention;
 use shoal_session::Session;
 use tokio::time::sleep;
 
-use crate::backup::Costs;
 use crate::collect::judge;
 use crate::exposure::Counts;
 use crate::packs::Packs;
@@ -84,17 +81,13 @@ impl Rewriter<'_> {
         let (claims, unread) = self.packs.claims(parts).await;
         unread.iter().for_each(|part| *left.entry(part.object.placement).or_default() += 1);
         let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
-        let mut costs = Costs::new();
-        for (part, ids) in &claims {
-            for id in ids.iter().filter(|id| said.get(id) == Some(&Verdict::Live)) {
-                *costs.entry(id.file).or_default() += Retention::cost_of(&part.object);
-            }
-        }
         let mut has_room = self.has_room(map);
-        costs.retain(|_, _| has_room);
+        let ids = claims.iter().flat_map(|(_, ids)| ids);
+        let live = ids.filter(|id| has_room && said.get(id) == Some(&Verdict::Live));
+        let files = live.map(|id| id.file).collect();
         let rewritable = match self.may_pass_the_backups_limit() {
-            true => costs.into_keys().collect(),
-            false => self.packs.rewritable(costs).await,
+            true => files,
+            false => self.packs.rewritable(files).await,
         };
 
         // By what is stored: a file's own objects together, and each pack by itself.
@@ -130,12 +123,7 @@ impl Rewriter<'_> {
 
     /// That limit is there to leave room to the jobs. While there is plenty, safety waits for no operator.
     fn may_pass_the_backups_limit(&self) -> bool {
-        self.session.map().has_level(Level::FIVE)
-            && self
-                .server
-                .store
-                .space()
-                .is_ok_and(|it| it.free_bytes > it.total_bytes / PLENTY_FREE)
+        self.server.store.space().is_ok_and(|it| it.free_bytes > it.total_bytes / PLENTY_FREE)
     }
 
     /// A full disk would take these puts, in the room that it keeps for emptying packs. The disk of a

@@ -60,11 +60,6 @@ pub enum Error {
          start {0}, or give up their disks with `--without {0}`"
     )]
     Stopped(String),
-    #[error(
-        "a repair takes level 5, which is not switched on; run this release on every server (on \
-         an empty disk if its own is lost), then `shoal upgrade --level 5`, and repair again"
-    )]
-    NeedsLevel,
     #[error("/lost+found is not a directory that only root may enter; rename it, and repair again")]
     Exposed,
     #[error("cannot compare for how long the shards keep deleted files: {0}; repair again")]

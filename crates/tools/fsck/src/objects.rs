@@ -256,7 +256,7 @@ async fn check_slice(
             slice.fit();
         }
     };
-    shards.scan(Table::objects_at(latest_map(session).await.level.active), refer).await?;
+    shards.scan(Table::MarkedObjects, refer).await?;
 
     let map = latest_map(session).await;
     let gone = map.nodes.values().filter(|node| node.role == Role::Object && node.gone);

@@ -14,7 +14,6 @@ use shoal_backup::{Operator, Snapshot};
 use shoal_client::Client;
 use shoal_erasure::Servers;
 use shoal_proto::data::{Object, ObjectId};
-use shoal_proto::level::Level;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::meta::{PAGE_ITEMS, Refusal};
 use shoal_proto::object::{Depth, Part};
@@ -86,7 +85,6 @@ pub async fn repair(
     let session = client.session();
     let mender = Mender { client, operator, options, lost: OnceCell::new() };
     let began = operator.map().await?;
-    began.has_level(Level::FIVE).then_some(()).ok_or(Error::NeedsLevel)?;
     mender.require_shards().await?;
     let map = operator.map().await?;
     let findings = crate::check(&session, depth, progress).await?;

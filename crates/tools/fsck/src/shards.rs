@@ -55,7 +55,7 @@ impl<'a> Shards<'a> {
         Ok(())
     }
 
-    /// Those of these inodes that exist. It takes level 4.
+    /// Those of these inodes that exist.
     pub async fn attrs(&self, mut files: Vec<FileId>) -> Result<Vec<Attr>, Error> {
         let mut attrs = Vec::new();
         files.retain(|file| file.shard().0 < self.count);

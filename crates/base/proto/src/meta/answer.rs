@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 #[cfg(doc)]
 use super::{Body, Change, Intent, Query, Rewrite};
 use crate::data::{Object, ObjectId, Segment, Verdict};
-use crate::level::Level;
 use crate::load::ServerLoad;
 use crate::lock::{Ahead, FencingToken, HeldLock, Stamp, WaitVerdict, WriteLock};
 use crate::quota::{BytesLeft, Policy, Usage};
@@ -35,7 +34,7 @@ pub enum Answer {
         scattered: Vec<Scattered>,
         capability: Capability,
     },
-    /// `Locked` as [level 3](crate::level3) has it.
+    /// Retired: `Locked` as level 3 had it.
     LockedAtLevel3 {
         attr: Attr,
         token: FencingToken,
@@ -259,13 +258,6 @@ pub enum Table {
     Written,
     /// From level 5 on. As `Objects`, and tells the written-off ones apart.
     MarkedObjects,
-}
-
-impl Table {
-    /// The table that tells the most of the objects at this active level.
-    pub fn objects_at(level: Level) -> Self {
-        if level >= Level::FIVE { Self::MarkedObjects } else { Self::Objects }
-    }
 }
 
 /// One row of a [`Table`].

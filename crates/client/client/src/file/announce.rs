@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use shoal_proto::meta::Query;
-use shoal_proto::{Attr, Caller, Errno, FileId, level3};
+use shoal_proto::{Attr, Caller, Errno, FileId};
 use tokio::time::Instant;
 
 use super::driver::OpenInode;
@@ -54,8 +54,7 @@ impl Client {
         }
         let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
         let query = Query::Announce { file, version, waited_ms };
-        let outcome = self.query(file.shard(), &Caller::root(), query).await;
-        match level3::lift_announced(outcome) {
+        match self.query(file.shard(), &Caller::root(), query).await {
             Err(Errno::Stale) => Ok(false),
             answer => unpack!(answer?, HasMappers(has_mappers) => has_mappers),
         }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use shoal_client::Attributes;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Query};
 use shoal_proto::undelete::{Deletion, FindDeletions};
 use shoal_proto::{Errno, FileId, HashMap, HashSet, Kind, Name, ShardId};
@@ -63,9 +62,7 @@ async fn forebears(
     dirs: impl Iterator<Item = &FileId>,
 ) -> Result<(HashMap<FileId, Vec<FileId>>, HashSet<FileId>), Errno> {
     let (mut by_home, mut all) = (BTreeMap::<ShardId, Vec<FileId>>::new(), HashMap::default());
-    if client.map().has_level(Level::FIVE) {
-        dirs.for_each(|dir| by_home.entry(dir.shard()).or_default().push(*dir));
-    }
+    dirs.for_each(|dir| by_home.entry(dir.shard()).or_default().push(*dir));
     let (mut requests, mut all_unmoved) = (Vec::new(), HashSet::default());
     for (home, dirs) in &by_home {
         for page in dirs.chunks(BATCH) {
@@ -91,7 +88,7 @@ impl Search<'_> {
                 dirs: dirs.into(),
                 first_serial,
                 since: wanted.since.saturating_add(client.session().env().now() - *began),
-                knows_level_5: client.map().has_level(Level::FIVE),
+                knows_level_5: true,
             });
             let answer = client.query(shard, caller, find).await?;
             let Answer::Deletions { page, next } = answer else { return Err(Errno::Io) };

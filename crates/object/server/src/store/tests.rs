@@ -91,7 +91,6 @@ fn spinning_disk() -> MemoryDisk {
 async fn a_spinning_disk_syncs_seldom_and_reads_ahead_only_where_many_fragments_are_wanted() {
     let disk = spinning_disk();
     run(&disk, async |store| {
-        store.allow_long_batches();
         put_all(store, 0..64, MIB).await;
         assert_eq!(disk.syncs(), 2);
         let mib_read_after = async |serials: &[u64]| {
@@ -110,7 +109,6 @@ async fn a_spinning_disk_syncs_seldom_and_reads_ahead_only_where_many_fragments_
 async fn a_page_that_is_lost_at_the_start_of_a_long_batch_is_noticed() {
     let disk = spinning_disk();
     run(&disk, async |store| {
-        store.allow_long_batches();
         let mut puts = std::pin::pin!(put_all(store, 0..32, MIB));
         while disk.used_bytes() == 0 {
             timeout(Duration::from_millis(1), &mut puts).await.unwrap_err();

@@ -118,8 +118,8 @@ fn migrate(tree: &Held, item: &Item, pool: PoolName) -> io::Result<u64> {
 /// Shows the daemon that this thread reaches `path` through a writable mount.
 pub fn prove_writable(path: &Path) -> io::Result<()> {
     match rustix::fs::removexattr(path, shoal_vfs::WRITABLE_XATTR) {
-        // A daemon of release 0.4 knows no such name, but the kernel has checked the mount by then.
-        Ok(()) | Err(rustix::io::Errno::NODATA | rustix::io::Errno::NOTSUP) => Ok(()),
+        // The daemon notes the call, and has no such attribute to remove.
+        Ok(()) | Err(rustix::io::Errno::NODATA) => Ok(()),
         Err(errno) => Err(errno.into()),
     }
 }

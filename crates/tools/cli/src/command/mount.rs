@@ -122,15 +122,8 @@ impl Args {
 
     /// Only `kernel_cache` changes what programs see, so the others count only where they are given.
     fn compare(&self) -> anyhow::Result<()> {
-        let shown = match xattr::get_deref(&self.mountpoint, UNLISTED_XATTR) {
-            Err(error) if error.kind() == ErrorKind::Unsupported => {
-                eprintln!(
-                    "shoal: a mount of release 0.4 does not tell whether it has kernel_cache"
-                );
-                return Ok(());
-            }
-            shown => String::from_utf8(shown?.unwrap_or_default())?,
-        };
+        let shown = xattr::get_deref(&self.mountpoint, UNLISTED_XATTR)?;
+        let shown = String::from_utf8(shown.unwrap_or_default())?;
         let cache = self.mount_options().vfs.kernel_cache;
         let may_imply_cache =
             cache.is_zero() && self.options.contains(&Setting::Flag(MountOption::RO));

@@ -61,7 +61,7 @@ fn reason(error: &io::Error) -> String {
         }
         ErrorKind::PermissionDenied => format!("{error}; it must be your own"),
         ErrorKind::Unsupported => {
-            format!("{error}; it must be on Shoal, and to keep its present count takes level 5")
+            format!("{error}; it must be on Shoal")
         }
         _ => error.to_string(),
     }

@@ -14,7 +14,7 @@ use crate::reach::{self, Reach};
 /// can be rolled back. `shoal status` tells the level to ask for. Mounts of the release before
 /// go on working.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  shoal upgrade --level 4")]
+#[command(after_help = "Examples:\n  shoal upgrade --level 6")]
 pub struct Args {
     /// The level of formats to work at from now on.
     #[arg(long)]

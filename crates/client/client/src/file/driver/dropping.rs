@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::level::Level;
 use shoal_proto::lock::Releases;
 use shoal_proto::meta::{LossReport, Query};
 use shoal_proto::timeouts::{CALL_TIMEOUT, RESEND_PERIOD};
@@ -108,9 +107,6 @@ impl OpenInode {
         let (common, file) = (Arc::clone(&self.common), self.file);
         // Otherwise the last writer has closed the file, and has done this.
         let Some(permit) = self.writer() else { return };
-        if !self.shard_counts_losses() {
-            return self.leave();
-        }
         common.unlogged_losses.add(file);
         let report = LossReport::Dropped(self.deregister());
         self.connection().runtime.spawn(async move {
@@ -126,9 +122,6 @@ impl OpenInode {
     /// Tells the shard that a call has reported the file's losses, so that later handles need not. `permit` is
     /// of this session.
     pub async fn report_told(self: Arc<Self>, permit: Permit) -> Result<(), Errno> {
-        if !self.shard_counts_losses() {
-            return Ok(());
-        }
         self.common.unlogged_losses.await_logging(self.file).await?;
         self.common.report(&permit, LossReport::Told).await
     }
@@ -137,9 +130,5 @@ impl OpenInode {
         let is_withheld = self.common.unlogged_losses.has(self.file);
         let releases = if is_withheld { Releases::Pending } else { releases };
         self.connection().session.release(self.file.shard(), releases);
-    }
-
-    fn shard_counts_losses(&self) -> bool {
-        self.connection().session.map().has_level(Level::FIVE)
     }
 }

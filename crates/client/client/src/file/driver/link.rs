@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shoal_file_data::{Link, SegmentPage};
-use shoal_proto::level::Level;
 use shoal_proto::lock::Generation;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
 use shoal_proto::quota::BytesLeft;
@@ -80,9 +79,6 @@ impl Link for ShardLink<'_> {
     }
 
     async fn extents(&self, bytes: Range<u64>) -> Result<Option<SegmentPage>, Errno> {
-        if !self.common.connection.session.map().has_level(Level::FIVE) {
-            return Ok(None);
-        }
         match self.page(Query::Extents { capability: self.capability(), bytes }).await {
             Err(Errno::TooLarge) => Ok(None),
             page => page.map(Some),

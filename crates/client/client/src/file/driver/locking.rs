@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use shoal_file_data::Link;
+use shoal_proto::Errno;
 use shoal_proto::lock::{Ahead, Generation, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::{Answer, Node, Query, Rewrite};
-use shoal_proto::{Errno, level3};
 use tokio::sync::SemaphorePermit;
 
 use super::{ALONE, OpenInode, ShardLink, UnderWay};
@@ -105,9 +105,7 @@ impl OpenInode {
         let answer = by.query(query).await;
         let gate = self.enter(shares).await;
         if answer != Err(Errno::WouldBlock) {
-            let Answer::Locked { attr, token, lock, ahead, has_mappers } =
-                level3::lift_locked(answer?)
-            else {
+            let Answer::Locked { attr, token, lock, ahead, has_mappers } = answer? else {
                 return Err(Errno::Io);
             };
             self.data.follow(&attr).await;

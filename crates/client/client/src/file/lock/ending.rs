@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures_util::future::join;
 use shoal_proto::Errno;
-use shoal_proto::level::Level;
 use shoal_proto::lock::FileLock;
 
 use crate::file::handle::File;
@@ -30,13 +29,12 @@ impl File {
 
     async fn mark_locks(&self, is_saved: &AtomicBool) -> Result<(), Errno> {
         let binding = self.bound();
-        let is_due = || !is_saved.load(Relaxed) && self.client.map().has_level(Level::FIVE);
         let locks = &binding.inode.locks;
         for owner in locks.held.owners(binding.handle) {
             let turn = locks.held.turn(owner).await;
             // The shard joins neighbours, so the mark could spread to a lock that stays.
             for lock in turn.only_through(binding.handle).unwrap_or_default() {
-                if is_due() {
+                if !is_saved.load(Relaxed) {
                     let marked = FileLock { pid: FileLock::ENDING, ..lock };
                     locks.set(binding.asker(false), &turn, marked).await?;
                 }
