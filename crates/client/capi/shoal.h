@@ -1,5 +1,5 @@
-/* Opens, creates and stats files on a Shoal mount in one round trip, and in parallel with
- * the node's other processes. Link with `pkg-config --cflags --libs shoal`.
+/* Opens and stats files on a Shoal mount without the kernel's walk of the path. Creates and
+ * unlinks are the kernel's own. Link with `pkg-config --cflags --libs shoal`.
  *
  * Each function takes the arguments of its namesake in the C library, and returns and sets errno
  * as that does. Any path may be given: one that is not on a Shoal mount goes to the namesake. All

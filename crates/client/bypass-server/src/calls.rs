@@ -34,14 +34,12 @@ impl From<Errno> for Stop {
 
 impl Call<'_> {
     pub async fn answer(self, request: Request<'_>) -> (Reply, Vec<Known>) {
-        self.bypass.withdraw(self.peer);
         let result = self.make(request).await;
         let known = match (request, &result) {
             (Request::Stat { path, .. }, Ok(_) | Err(Stop::Failed(_)))
-            | (
-                Request::Open { path, .. },
-                Ok(Reply::Opened { is_new: false, .. }) | Err(Stop::Failed(Errno::NotFound)),
-            ) => self.known_around(path).await,
+            | (Request::Find { path, .. }, Ok(_) | Err(Stop::Failed(Errno::NotFound))) => {
+                self.known_around(path).await
+            }
             _ => Vec::new(),
         };
         let reply = result.unwrap_or_else(|stop| match stop {
@@ -54,16 +52,17 @@ impl Call<'_> {
     async fn make(&self, request: Request<'_>) -> Result<Reply, Stop> {
         let Self { bypass, peer, .. } = *self;
         Ok(match request {
-            Request::Open { path, flags, mode, umask, .. } => {
+            Request::Find { path, flags, .. } if flags & libc::O_CREAT == 0 => {
                 let (dir, name) = self.walk_to_parent(path).await?;
-                let is_new = bypass.open(peer, (dir, name), flags, (mode, umask)).await?;
-                Reply::Opened { dir: dir.0, is_new: is_new.ok_or(Stop::Declined)? }
+                match bypass.find(peer, dir, &name, flags).await? {
+                    Kind::File => Reply::Found { dir: dir.0, unused: false },
+                    _ => return Err(Stop::Declined),
+                }
             }
             Request::Stat { path, .. } => {
                 let (dir, name) = self.walk_to_parent(path).await?;
                 Reply::Stat(shown(bypass.stat(peer, dir, &name).await?))
             }
-            Request::Unlink { .. } => return Err(Stop::Declined),
             Request::Remove { dir, names, how } => {
                 let names =
                     Vec::from_iter(names.split(|&byte| byte == b'/').map(|it| name(it).ok()));
@@ -73,7 +72,7 @@ impl Call<'_> {
                 let dir = self.descend(&self.way(dir)?).await?;
                 Reply::Removed(bypass.remove(peer, dir, names, how).await?)
             }
-            Request::Abandon | Request::Reach { .. } | Request::Mirror { .. } => Reply::Done,
+            _ => return Err(Stop::Declined),
         })
     }
 

@@ -4,7 +4,7 @@
 //! `SIGKILL`, so a removal that is held up could take a file that the program's successor has saved.
 
 use parking_lot::Mutex;
-use shoal_bypass::message::private_name;
+use shoal_bypass::message::connection_name;
 use shoal_proto::{FileId, HashMap};
 use shoal_vfs::{Peer, Thread};
 
@@ -16,17 +16,17 @@ pub struct Order {
     pub request: Vec<u8>,
 }
 
-/// At most one for each connection, by that one's private name.
+/// At most one for each connection, by that one's name.
 #[derive(Default)]
 pub struct Orders(Mutex<HashMap<Vec<u8>, Order>>);
 
 impl Orders {
     pub fn place(&self, order: Order) {
-        self.0.lock().insert(private_name(&order.peer.nonce).into(), order);
+        self.0.lock().insert(connection_name(&order.peer.nonce).into(), order);
     }
 
     pub fn forget(&self, peer: &Peer) {
-        self.0.lock().remove(private_name(&peer.nonce).as_bytes());
+        self.0.lock().remove(connection_name(&peer.nonce).as_bytes());
     }
 
     pub fn take(&self, thread: Thread, name: &[u8]) -> Option<Order> {

@@ -19,6 +19,7 @@ pub mod message;
 mod open;
 mod places;
 mod read;
+mod removal;
 mod stat;
 
 use std::ffi::{CStr, c_int};
@@ -30,10 +31,11 @@ use rustix::io::Errno;
 pub use fresh::fstat;
 use inside::Inside;
 use link::Link;
-use message::{Removal, Reply, Request, SYNC_XATTR, Stat};
+use message::{Reply, Request, SYNC_XATTR, Stat};
 pub use open::{open, open_at};
 use places::Place;
 pub use read::{ask_for_loan, is_at_end, pread};
+pub use removal::{expire_at, remove};
 pub use stat::Status;
 
 /// What a system call would have come to.
@@ -81,21 +83,6 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
     };
     let lacks = |it: Stat| !it.has_acl && !FileType::from_raw_mode(it.mode.into()).is_symlink();
     is_acl && known().is_some_and(lacks)
-}
-
-/// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.
-pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
-    let request = Request::Remove { dir: way, names: &names.join(&b'/'), how };
-    let order = |place| {
-        link::with(&place, |link| link.call(&place, &request).or_else(|| link.await_removal(dir)))
-    };
-    match Place::at(dir).and_then(order) {
-        Some(Ok(Reply::Removed(outcomes))) => {
-            let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());
-            outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()
-        }
-        failure => vec![failure.map(|reply| reply.and(Err(Errno::IO))); names.len()],
-    }
 }
 
 /// What the kernel may leave undone of a `syncfs(2)` of `descriptor`, or with none of a `sync(2)`.

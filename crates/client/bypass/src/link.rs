@@ -33,7 +33,7 @@ use crate::inside::Inside;
 use crate::loans;
 use crate::message::{
     Greeting, Known, Nonce, REMOVE_XATTR, REPLY_BYTES, Reply, Request, VERSION, XATTR,
-    private_name, user_namespace,
+    connection_name, user_namespace,
 };
 use crate::places::{self, Place};
 
@@ -44,7 +44,7 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Link {
     socket: Socket,
-    pub nonce: Nonce,
+    nonce: Nonce,
     credentials: UCred,
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
@@ -244,7 +244,7 @@ impl Link {
 
     /// Has the daemon, of the mount that `path` is on, carry out the removal that it was last sent. `None` as for a call.
     pub fn await_removal(&self, path: &[u8]) -> Option<Outcome<Reply>> {
-        let name = format!("{REMOVE_XATTR}{}", private_name(&self.nonce));
+        let name = format!("{REMOVE_XATTR}{}", connection_name(&self.nonce));
         let mut value = vec![0; REPLY_BYTES];
         match rustix::fs::getxattr(path, name, &mut value[..]) {
             Ok(length) => codec::decode(&value[..length]).map_or(Some(Err(Errno::IO)), outcome),

@@ -18,7 +18,7 @@ use shoal_proto::{Errno, Name, Timestamp};
 /// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
 /// namespace the kernel asks for no right to the directory, which is often a root that few may write.
 pub const XATTR: &str = "system.shoal.bypass";
-/// With a connection's [`private_name`] after it: read, it has the daemon carry out that connection's last
+/// With a connection's [`connection_name`] after it: read, it has the daemon carry out that connection's last
 /// [`Request::Remove`], and is the encoded [`Reply`]. The kernel keeps a killed thread until such a read has ended.
 pub const REMOVE_XATTR: &str = "system.shoal.remove";
 /// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
@@ -28,6 +28,12 @@ pub const VERSION: u32 = 7;
 /// An `ioctl` on an open file. It takes an encoded range of bytes to mirror, and gives the [`Terms`].
 pub const LEND: Opcode = opcode::read_write::<[u8; LEND_BYTES]>(b'S', 0xb0);
 pub const LEND_BYTES: usize = 128;
+/// An `ioctl` on an open directory, which takes an encoded [`Expiry`]. For as long as the directory stays open, that
+/// is what the thread's unlinks in it do. One that succeeds and removes nothing gives [`SPARED`].
+pub const EXPIRE: Opcode = opcode::write::<[u8; EXPIRE_BYTES]>(b'S', 0xb1);
+pub const EXPIRE_BYTES: usize = 32;
+/// After an unlink that succeeds, the kernel would take the name for gone.
+pub const SPARED: Errno = Errno::Exists;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
 /// Marks an alias: a number that a lookup has given the kernel in place of a file's id, and that a `stat`
@@ -43,8 +49,8 @@ pub const REPLY_BYTES: usize = 32 << 10;
 /// Shown to the mount by a program, so that the kernel says whose its connection is.
 pub type Nonce = [u8; 16];
 
-/// A connection's thread finds the file that it has just made under this name, in every directory.
-pub fn private_name(nonce: &Nonce) -> String {
+/// Tells a connection from the others, in its [`REMOVE_XATTR`].
+pub fn connection_name(nonce: &Nonce) -> String {
     format!(".shoal-{:032x}", u128::from_le_bytes(*nonce))
 }
 
@@ -63,21 +69,21 @@ pub struct Greeting {
 /// Paths are from the connection's directory, or `from` another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
-    /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
-    /// kernel. Answer: `Opened`.
-    Open { path: &'a [u8], from: Option<OpenDirectory>, flags: i32, mode: u16, umask: u16 },
-    /// That `open` has failed. Answer: `Done`.
+    /// Looks a regular file up, as the kernel does before an `open` with these `flags`. Answer: `Found`. The
+    /// library of release 0.5 also sends it with `O_CREAT`, which is `Declined`.
+    Find { path: &'a [u8], from: Option<OpenDirectory>, flags: i32, unused: (u16, u16) },
+    /// From the library of release 0.5, after an `open` has failed. Answer: `Declined`.
     Abandon,
     /// As `lstat`. Answer: `Stat`.
     Stat { path: &'a [u8], from: Option<OpenDirectory> },
-    /// From the library of release 0.4. Answer: `Declined`, as only the kernel keeps a killed program until its call ends.
-    Unlink { path: &'a [u8], from: Option<OpenDirectory> },
+    /// Keeps the numbers of the later requests.
+    Retired3,
     /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed` for a purge,
     /// which takes no new file. Any other is `Declined`, and awaits the thread's [`REMOVE_XATTR`].
+    /// All that [removes](Removal::removes) is `Declined` to a thread without `CAP_SYS_ADMIN`.
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
-    /// Has the daemon look the thread's new file up by its [`private_name`], in the directory that the thread has
-    /// open as `descriptor` and may no longer search. Answer: `Done` alone, with an `O_PATH` descriptor if it could.
-    Reach { descriptor: i32 },
+    /// Keeps the numbers of the later requests.
+    Retired5,
     /// Answer: `Done` alone, with a read-only descriptor if the mirror is still there.
     Mirror { ticket: Ticket },
 }
@@ -97,6 +103,13 @@ pub enum Removal {
     Unlink,
     Directory,
     Expire(Expiry),
+}
+
+impl Removal {
+    /// The first steps of a purge only look.
+    pub fn removes(self) -> bool {
+        !matches!(self, Self::Expire(Expiry::Watch | Expiry::Rehearse { .. }))
+    }
 }
 
 /// One of the thread's descriptors. The daemon asks the kernel whether that is so.
@@ -124,9 +137,9 @@ pub struct Known {
 pub enum Reply {
     Done,
     /// With the inode number of the directory that it is in.
-    Opened {
+    Found {
         dir: u64,
-        is_new: bool,
+        unused: bool,
     },
     Stat(Stat),
     /// `None` for a name that is declined.

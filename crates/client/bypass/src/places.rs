@@ -50,7 +50,11 @@ impl<'a> Place<'a> {
 
     /// A mount point of the same file system as `inode`.
     pub fn root_beside(inode: &Statx) -> Option<Self> {
-        Self { at: CWD, lead: b"", start: *inode, rest: b"." }.mountpoints().next()
+        let (mounts, ours) = (mounts(), device(inode));
+        mounts.iter().filter(|mount| mount.device == ours).find_map(|mount| {
+            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), b".")
+                .filter(|place| device(&place.start) == ours)
+        })
     }
 
     pub fn open_directory(&self) -> Option<OpenDirectory> {
@@ -59,24 +63,9 @@ impl<'a> Place<'a> {
         (descriptor != libc::AT_FDCWD).then_some(OpenDirectory { descriptor, mount, inode })
     }
 
-    /// The same `rest`, from each mount point of the same file system.
-    pub fn mountpoints(&self) -> impl Iterator<Item = Self> + use<'a> {
-        let (mounts, ours, rest) = (mounts(), device(&self.start), self.rest);
-        mounts.iter().filter(move |mount| mount.device == ours).filter_map(move |mount| {
-            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
-                .filter(|place| device(&place.start) == ours)
-        })
-    }
-
     /// The directory `lead` itself.
     pub fn at(lead: &'a [u8]) -> Option<Self> {
         Self::cut(mounts(), lead, b".")
-    }
-
-    /// Cuts before the last component.
-    pub fn of_parent(path: &'a CStr) -> Option<Self> {
-        let (lead, rest) = Self::split_last(path)?;
-        Self::cut(mounts(), lead, rest)
     }
 
     pub fn split_last(path: &CStr) -> Option<(&[u8], &[u8])> {

@@ -8,7 +8,7 @@ use shoal_bypass::{c_path, finish, is_addressable};
 unsafe extern "C" fn shoal_open(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
     // SAFETY: the caller keeps to the contract of `open`.
     unsafe {
-        let bypassed = c_path(path).and_then(|path| shoal_bypass::open(path, flags, mode));
+        let bypassed = c_path(path).and_then(|path| shoal_bypass::open(path, flags));
         bypassed.map_or_else(|| libc::open(path, flags, mode), finish)
     }
 }

@@ -11,8 +11,8 @@ use std::ptr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::{
-    AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, FILE, O_CLOEXEC, O_CREAT,
-    O_EXCL, O_RDWR, O_TRUNC, O_WRONLY, STATX_BASIC_STATS, STATX_BTIME, STATX_MNT_ID, mode_t,
+    AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, STATX_BTIME,
+    STATX_MNT_ID, mode_t,
 };
 use shoal_bypass::{Status, c_path, finish, is_addressable};
 
@@ -85,16 +85,10 @@ type Text = *const c_char;
 type Offset = *mut libc::off_t;
 
 replace! {
-    [open, open64](path: Text, flags: c_int, mode: mode_t) -> c_int =
-        try_open(AT_FDCWD, path, flags, mode);
-    [openat, openat64](at: c_int, path: Text, flags: c_int, mode: mode_t) -> c_int =
-        try_open(at, path, flags, mode);
-    [creat, creat64](path: Text, mode: mode_t) -> c_int =
-        try_open(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+    [open, open64](path: Text, flags: c_int, mode: mode_t) -> c_int = try_open(AT_FDCWD, path, flags);
+    [openat, openat64](at: c_int, path: Text, flags: c_int, mode: mode_t) -> c_int = try_open(at, path, flags);
     // What `_FORTIFY_SOURCE` makes of an open without a mode.
-    [__open_2, __open64_2](path: Text, flags: c_int) -> c_int =
-        if flags & O_CREAT == 0 { try_open(AT_FDCWD, path, flags, 0) } else { None };
-    [fopen, fopen64](path: Text, mode: Text) -> *mut FILE = try_fopen(path, mode);
+    [__open_2, __open64_2](path: Text, flags: c_int) -> c_int = try_open(AT_FDCWD, path, flags);
 
     [stat, stat64](path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
@@ -175,33 +169,9 @@ fn catch_up(source: c_int) -> Option<isize> {
     None
 }
 
-unsafe fn try_open(at: c_int, path: Text, flags: c_int, mode: mode_t) -> Option<c_int> {
+unsafe fn try_open(at: c_int, path: Text, flags: c_int) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    shoal_bypass::open_at(at, unsafe { c_path(path) }?, flags, mode).map(finish)
-}
-
-/// The C library's own call of `open` cannot be replaced. Only the modes that make a new file are
-/// taken, since for those `fdopen` gives just the stream that `fopen` would.
-unsafe fn try_fopen(path: Text, mode: Text) -> Option<*mut FILE> {
-    // SAFETY: passed on from the caller.
-    let letters = unsafe { c_path(mode) }?.to_bytes().strip_prefix(b"w")?;
-    let flags =
-        letters.iter().try_fold(O_CREAT | O_WRONLY | O_TRUNC, |flags, letter| match letter {
-            b'+' => Some(flags & !O_WRONLY | O_RDWR),
-            b'x' => Some(flags | O_EXCL),
-            b'e' => Some(flags | O_CLOEXEC),
-            b'b' => Some(flags),
-            _ => None,
-        })?;
-    // SAFETY: as above; and a descriptor that no stream has taken is ours alone.
-    unsafe {
-        let descriptor = try_open(AT_FDCWD, path, flags, 0o666)?;
-        let stream = if descriptor < 0 { ptr::null_mut() } else { libc::fdopen(descriptor, mode) };
-        if descriptor >= 0 && stream.is_null() {
-            libc::close(descriptor);
-        }
-        Some(stream)
-    }
+    shoal_bypass::open_at(at, unsafe { c_path(path) }?, flags).map(finish)
 }
 
 unsafe fn try_stat<T>(

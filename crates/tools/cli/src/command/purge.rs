@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
+use rustix::thread::{CapabilitySet, capabilities};
 use serde::Serialize;
 use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::READER_GRACE;
@@ -57,12 +58,12 @@ Examples:
 
 /// How many files may be watched at once. Each takes some 200 bytes here, and 70 at its shard.
 const FILES_WATCHED: usize = 4 << 20;
+/// The same where removals go through the kernel, one at a time in a directory. All must be done while their watches last.
+const FILES_WATCHED_IN_TURN: usize = 32 << 10;
 /// A batch itself takes as much memory as so many files.
 const BATCH_WEIGHT: usize = 8;
 /// A watch is lost with its shard's leader, and lasts longer while the managers are away.
 const ATTEMPTS: usize = 3;
-/// A daemon that is too busy to admit us is asked again after this.
-const DECLINED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default, Serialize)]
 struct Tally {
@@ -149,7 +150,9 @@ impl Args {
             stream::iter(Batch::all(children.filter(seems_old)))
         });
         {
-            let (remover, room) = (&remover, &Semaphore::new(FILES_WATCHED));
+            let is_administrator = capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN);
+            let room = if is_administrator { FILES_WATCHED } else { FILES_WATCHED_IN_TURN };
+            let (remover, room) = (&remover, &Semaphore::new(room));
             let admitted = old.take_until(stop.clone()).then(async |batch: Batch| {
                 (room.acquire_many((BATCH_WEIGHT + batch.0.len()) as u32).await, batch)
             });
@@ -191,7 +194,7 @@ impl Args {
         let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
         let (mut ended, mut recorded) = (Vec::new(), HashMap::default());
         for attempt in 1..=ATTEMPTS {
-            let watched = ask(remover, batch, Expiry::Watch).await;
+            let watched = remover.expire(batch, Expiry::Watch).await;
             let Some(mut due) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
             if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
                 break;
@@ -199,7 +202,7 @@ impl Args {
             let mut judged = Vec::new();
             if let Some(record) = record {
                 // This keeps nearly all files that are in use out of the record.
-                let rehearsed = ask(remover, due, Expiry::Rehearse { since }).await;
+                let rehearsed = remover.expire(due, Expiry::Rehearse { since }).await;
                 due = go_on_with(rehearsed, io::Result::is_ok, &mut judged).unwrap_or_default();
                 let new = due
                     .0
@@ -207,7 +210,7 @@ impl Args {
                     .filter(|it| recorded.insert(it.name.clone(), Arc::clone(it)).is_none());
                 record.add(&Vec::from_iter(new.cloned())).await?;
             }
-            judged.extend(ask(remover, due, last).await);
+            judged.extend(remover.expire(due, last).await);
             let is_early = |outcome: &io::Result<()>| {
                 attempt < ATTEMPTS
                     && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
@@ -227,9 +230,9 @@ impl Args {
 
 /// After any other error, the file may be gone: the daemon may have died, or another purge may have come first.
 fn is_refusal(outcome: &io::Result<()>) -> bool {
-    use ErrorKind::{PermissionDenied, ResourceBusy, Unsupported, WouldBlock};
+    use ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy, WouldBlock};
     let kind = outcome.as_ref().map_err(io::Error::kind);
-    matches!(kind, Err(PermissionDenied | ResourceBusy | Unsupported | WouldBlock))
+    matches!(kind, Err(PermissionDenied | ReadOnlyFilesystem | ResourceBusy | WouldBlock))
 }
 
 /// A purge that is told to stop must first tell of the removals that it has ordered. An ignored signal stays so.
@@ -245,20 +248,6 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
         true => Poll::Ready(()),
         false => Poll::Pending,
     }))
-}
-
-async fn ask(remover: &Remover, batch: Batch, expiry: Expiry) -> Vec<Outcome> {
-    let is_declined =
-        |it: &io::Result<()>| it.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported);
-    let mut ended = Vec::new();
-    let mut outcomes = remover.expire(batch, expiry).await;
-    for _ in 1..ATTEMPTS {
-        let Some(declined) = go_on_with(outcomes, is_declined, &mut ended) else { return ended };
-        tokio::time::sleep(DECLINED_FOR).await;
-        outcomes = remover.expire(declined, expiry).await;
-    }
-    ended.extend(outcomes);
-    ended
 }
 
 /// The items whose outcomes pass `test`, if any do. The others have `ended`.

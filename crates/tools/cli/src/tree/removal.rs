@@ -1,4 +1,5 @@
 //! Has a mount's daemon remove many names at once, where the kernel would allow one in each directory.
+//! The daemon does so only for `CAP_SYS_ADMIN`. Anybody else removes through the kernel, in a directory that is held open.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -112,11 +113,7 @@ fn remove_from(tree: &Held, dir: &File, items: &[Arc<Item>], how: Removal) -> Ve
         // The kernel deals with what the daemon would not, and tells why something stays.
         (None, Removal::Unlink) => Ok(unlinkat(dir, name, AtFlags::empty())?),
         (None, Removal::Directory) => Ok(unlinkat(dir, name, AtFlags::REMOVEDIR)?),
-        (None, Removal::Expire(_)) => Err(io::Error::new(
-            ErrorKind::Unsupported,
-            "the mount's daemon declines: the mount is read-only or has kernel_cache, a mount \
-             point has this name, or this process is confined, as by no_new_privs or seccomp",
-        )),
+        (None, Removal::Expire(expiry)) => Ok(shoal_bypass::expire_at(dir, name, expiry)?),
     };
     names.iter().copied().zip(outcomes).map(finish).collect()
 }

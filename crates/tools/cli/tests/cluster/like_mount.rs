@@ -9,15 +9,14 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use rustix::fs::inotify;
-use serde_json::json;
+use serde_json::{Value, json};
 use shoal_bench::door::{Door, Library, LikeMount, Mount};
 use shoal_bench::op::{Op, Seen};
 use shoal_bench::program::Program;
 use shoal_client::Client;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster};
+use shoal_testkit::{TestCluster, cluster, run};
 use tokio::task::unconstrained;
 
 use self::apart::{call_alone, has_run_apart};
@@ -174,23 +173,27 @@ fn a_checkpoint_like_mounts_is_read_back_and_tells_the_generators_load() {
     assert!(report["rounds"][0]["generator"]["busiest_s"].as_f64() > Some(0.0), "{report}");
 }
 
-/// The kernel hears nothing of a create that the preload library makes.
+/// The dynamic loader writes down what it loads, in a file for each process.
 #[test]
 fn the_ranks_of_a_mount_can_have_the_preload_library() {
     let cluster = cluster!(mounts: 1);
     let (workload, history) = (cluster.scratch("workload"), cluster.scratch("history"));
-    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
-    inotify::add_watch(&watcher, cluster.mount(0), inotify::WatchFlags::CREATE).unwrap();
     let preload = format!("--preload {}", crate::preload::library().display());
-    for (name, option, is_heard) in [("preloaded", &preload[..], false), ("plain", "", true)] {
+    for (name, option, is_loaded) in [("preloaded", &preload[..], true), ("plain", "", false)] {
         let create = json!({"rank": 0, "op": "create", "path": name, "size": 1, "seed": 1});
         let lines = [json!({"clients": 1, "ranks": 1}), json!({"phase": "one"}), create];
         fs::write(&workload, lines.map(|line| format!("{line}\n")).concat()).unwrap();
         let (workload, history, mount) = (workload.display(), history.display(), cluster.mount(0));
         let mount = mount.display();
-        let summary = cluster
-            .json(&format!("bench replay {workload} --history {history} --mount {mount} {option}"));
-        assert_eq!(summary["phases"][0]["ok"], 1);
-        assert_eq!(rustix::io::ioctl_fionread(&watcher).unwrap() > 0, is_heard, "{name}");
+        let logs = cluster.scratch(name);
+        fs::create_dir(&logs).unwrap();
+        let mut bench = cluster.tool(&format!(
+            "bench replay {workload} --history {history} --mount {mount} --json {option}"
+        ));
+        let summary = run(bench.env("LD_DEBUG", "files").env("LD_DEBUG_OUTPUT", logs.join("log")));
+        assert_eq!(serde_json::from_str::<Value>(&summary).unwrap()["phases"][0]["ok"], 1);
+        let mut logs =
+            fs::read_dir(logs).unwrap().map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+        assert_eq!(logs.any(|it| it.contains("libshoal_preload.so")), is_loaded, "{name}");
     }
 }

@@ -246,15 +246,11 @@ async fn a_preloaded_program_makes_no_file_that_landlock_forbids() {
     let paths = Vec::from_iter((0..20).map(|it| cluster.mount(0).join(it.to_string())));
     crate::preload::answers::await_service(&cluster.mount(0));
     sandbox.arg("touch").args(&paths).output().await.unwrap();
-    shoal_testkit::known_bug::always("preload-socket-passes-sandbox", || {
-        let made = paths.iter().filter(|it| it.exists()).count();
-        (made == 0).then_some(()).ok_or(format!("it has made {made} files"))
-    });
+    assert_eq!(paths.iter().filter(|it| it.exists()).count(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sandbox_that_needs_no_privilege_holds_for_a_preloaded_program() {
-    // The second create uses a connection from before the rule, and the third asks for a new one.
     const CREATES: &str = "
 import ctypes, errno, os
 def create(name):

@@ -49,6 +49,15 @@ fn rm_takes_a_whole_tree_and_nothing_beyond_it_or_beyond_the_callers_rights() {
 
 #[test]
 fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
+    purge_beside_uses("+sys_admin");
+}
+
+#[test]
+fn a_purge_through_the_kernel_spares_the_same() {
+    purge_beside_uses("-sys_admin");
+}
+
+fn purge_beside_uses(capability: &str) {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount));
     let idle = BTreeSet::from_iter((0..300).map(|number| format!("run/{}/{number}", number % 3)));
@@ -61,7 +70,9 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
     fs::read(there.join("cached")).unwrap();
 
     let purge = |flags: &str, meanwhile: &dyn Fn()| {
-        let mut purge = cluster.tool(&format!("purge --even-if-read --older-than {flags}"));
+        let mut purge = Command::new("setpriv");
+        purge.args(["--bounding-set", capability]).arg(cluster.local().program());
+        purge.args(format!("purge --even-if-read --older-than {flags}").split(' '));
         let purge = purge.arg(&here).stdout(Stdio::piped()).spawn().unwrap();
         thread::sleep(Duration::from_secs(20));
         meanwhile();
@@ -200,7 +211,7 @@ fn a_record_that_was_cut_short_names_just_the_removed_files_after_the_next_purge
 }
 
 #[test]
-fn under_no_new_privs_a_purge_says_why_it_is_refused_and_the_other_tools_work() {
+fn the_tools_work_under_no_new_privs() {
     let cluster = cluster!(mounts: 1);
     let top = cluster.mount(0).join("top");
     fs::create_dir_all(top.join("dir")).and(fs::write(top.join("dir/file"), "text")).unwrap();
@@ -210,8 +221,12 @@ fn under_no_new_privs_a_purge_says_why_it_is_refused_and_the_other_tools_work() 
         command.args(arguments.split(' ')).arg(&top);
         command
     };
-    let said = complaint(&mut tool("purge --even-if-read --older-than 0s"));
-    assert!(said.contains("no_new_privs"), "{said}");
+    let held = File::create(top.join("held")).unwrap();
+    let purge = |flags| run(&mut tool(&format!("purge --even-if-read --older-than 0s{flags}")));
+    let rehearsal = purge(" --dry-run");
+    assert_eq!(files_below(&top).len(), 2);
+    assert_eq!([rehearsal, purge("")], [(); 2].map(|()| format!("{}/dir/file\n", top.display())));
+    drop(held);
     assert_eq!(run(&mut tool("find -type f")).lines().count(), 1);
     assert_eq!(run(&mut tool("du")), run(cluster.tool("du").arg(&top)));
     run(&mut tool("rm -r"));

@@ -25,9 +25,10 @@ use rustix::thread::{CapabilitySet, CapabilitySets, Gid, Uid};
 use serde::de::DeserializeOwned;
 use shoal_bypass::message::{
     Greeting, Known, Nonce, OpenDirectory, REMOVE_XATTR, Removal, Reply, Request, XATTR,
-    private_name,
+    connection_name,
 };
 use shoal_proto::codec;
+use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, chmod, cluster, eventually, path_of, run};
 
@@ -121,24 +122,30 @@ impl Intruder {
         codec::decode(&message[..length]).ok()
     }
 
-    fn unlinks(&self, path: &str) -> bool {
+    fn ask(&self, request: &Request) -> Option<Reply> {
+        net::send(&self.0, &codec::encode(request), SendFlags::NOSIGNAL).ok()?;
+        self.receive()
+    }
+
+    /// Whether the socket serves this path at all. It removes the file if this thread has `CAP_SYS_ADMIN`, and only then.
+    fn reaches(&self, path: &str) -> bool {
         let (dir, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (dir, names) = (dir.as_bytes(), name.as_bytes());
-        let ask = |how| {
-            let request = codec::encode(&Request::Remove { dir, names, how });
-            net::send(&self.0, &request, SendFlags::NOSIGNAL).ok()?;
-            self.receive::<Reply>()
-        };
+        let ask = |how| self.ask(&Request::Remove { dir, names, how });
         let is_done = |reply| matches!(reply, Some(Reply::Removed(it)) if it == [Some(Ok(()))]);
         let carry_out = || {
-            let name = format!("{REMOVE_XATTR}{}", private_name(&self.2));
+            let name = format!("{REMOVE_XATTR}{}", connection_name(&self.2));
             codec::decode(&xattr::get_deref(&self.1, name).ok()??).ok()
         };
         // A purge's request has no second step, so only the socket's own checks can refuse it.
-        let may_purge = is_done(ask(Removal::Expire(shoal_proto::meta::Expiry::Watch)));
+        let is_served = is_done(ask(Removal::Expire(Expiry::Watch)));
+        let powers = rustix::thread::capabilities(None).unwrap().effective;
+        let may_remove = is_served && powers.contains(CapabilitySet::SYS_ADMIN);
+        let too_early = ask(Removal::Expire(Expiry::Remove { since: Default::default() }));
+        assert_eq!(matches!(too_early, Some(Reply::Removed(_))), may_remove);
         assert!(matches!(ask(Removal::Unlink), None | Some(Reply::Declined)));
-        assert_eq!(is_done(carry_out()), may_purge);
-        may_purge
+        assert_eq!(is_done(carry_out()), may_remove);
+        is_served
     }
 }
 
@@ -149,27 +156,31 @@ fn unshare_mounts() {
     run(Command::new("mount").args(["--make-rprivate", "/"]));
 }
 
-/// Runs `work` as `USER`. The function that it is given has root [`bind`] a path meanwhile.
-fn as_user_with_own_mounts(work: impl FnOnce(&dyn Fn(&Path, &str)) + Send) {
-    on_a_thread(|| {
-        unshare_mounts();
-        let (order, orders) = mpsc::channel::<(PathBuf, String)>();
-        let (done, is_done) = mpsc::channel();
-        thread::scope(|scope| {
-            scope.spawn(move || {
-                become_user(USER, &[]);
-                work(&|path, options| {
-                    order.send((path.into(), options.into())).unwrap();
-                    is_done.recv().unwrap()
+/// Runs `work` as `USER`, and then as root. The function that it is given has root [`bind`] a path meanwhile.
+fn with_own_mounts(work: impl Fn(&dyn Fn(&Path, &str)) + Sync) {
+    let work = &work;
+    let run_as = |user| {
+        on_a_thread(|| {
+            unshare_mounts();
+            let (order, orders) = mpsc::channel::<(PathBuf, String)>();
+            let (done, is_done) = mpsc::channel();
+            thread::scope(|scope| {
+                scope.spawn(move || {
+                    become_user(user, &[]);
+                    work(&|path, options| {
+                        order.send((path.into(), options.into())).unwrap();
+                        is_done.recv().unwrap()
+                    });
                 });
+                for (path, options) in orders {
+                    bind(&path, &options);
+                    done.send(()).unwrap();
+                }
+                drop(done);
             });
-            for (path, options) in orders {
-                bind(&path, &options);
-                done.send(()).unwrap();
-            }
-            drop(done);
-        });
-    });
+        })
+    };
+    [USER, 0].into_iter().for_each(run_as);
 }
 
 fn bind(path: &Path, options: &str) {
@@ -296,30 +307,52 @@ fn a_stat_of_a_split_directory_is_exact_among_checks_of_its_permissions() {
 }
 
 #[test]
-fn the_library_serves_a_user_from_roots_directory_but_makes_no_file_that_they_could_not_fetch() {
+fn the_library_serves_a_user_from_roots_directory() {
     let cluster = cluster!(mounts: 1);
-    let dir = users_directory(cluster.mount(0).join("dir"), 0o700);
+    let file = users_directory(cluster.mount(0).join("dir"), 0o700).join("file");
     give(&cluster.mount(0), 0, 0, 0o711);
-    let path = |name| CString::new(format!("{}/{name}", dir.display())).unwrap();
-    let create = |name, mode| shoal_bypass::open(&path(name), libc::O_CREAT | libc::O_RDWR, mode);
     as_user(USER, || {
-        let is_served = || shoal_bypass::stat(&path("absent"), true).is_some();
-        eventually("the library finds the mount", Duration::from_secs(60), is_served);
-        assert_eq!(create("read-only", 0o400), None);
+        fs::write(&file, "").unwrap();
+        await_service(&cluster.mount(0));
+        let path = CString::new(file.to_str().unwrap()).unwrap();
         // SAFETY: the descriptor is new, and ours.
-        drop(unsafe { OwnedFd::from_raw_fd(create("plain", 0o600).unwrap().unwrap()) });
+        drop(unsafe {
+            OwnedFd::from_raw_fd(shoal_bypass::open(&path, libc::O_RDWR).unwrap().unwrap())
+        });
     });
 }
 
+/// The library of release 0.5 asks for these, and goes to the kernel if they are declined.
 #[test]
-fn the_daemon_declines_the_unlink_of_an_older_library() {
+fn the_socket_makes_and_empties_no_file() {
     let cluster = cluster!(mounts: 1);
-    fs::write(cluster.mount(0).join("file"), "").unwrap();
+    let [old, new] = ["old", "new"].map(|name| cluster.mount(0).join(name));
+    fs::write(&old, "text").unwrap();
     let library = Intruder::enter(&cluster.mount(0)).unwrap();
-    let request = codec::encode(&Request::Unlink { path: b"file", from: None });
-    net::send(&library.0, &request, SendFlags::NOSIGNAL).unwrap();
-    assert!(matches!(library.receive(), Some(Reply::Declined)));
-    assert!(cluster.mount(0).join("file").exists());
+    let open =
+        |path, flags| library.ask(&Request::Find { path, from: None, flags, unused: (0o644, 0) });
+    for path in [b"old", b"new"] {
+        assert!(matches!(open(path, libc::O_WRONLY | libc::O_CREAT), Some(Reply::Declined)));
+    }
+    assert!(matches!(open(b"old", libc::O_WRONLY | libc::O_TRUNC), Some(Reply::Found { .. })));
+    assert_eq!((fs::read(old).unwrap(), new.exists()), (b"text".into(), false));
+}
+
+#[test]
+fn the_socket_removes_only_for_an_administrator() {
+    let cluster = cluster!(mounts: 1);
+    let job = users_directory(cluster.mount(0).join("job"), 0o700);
+    fs::write(job.join("file"), "").unwrap();
+    let stays = || Intruder::enter(&job).unwrap().reaches("file") && job.join("file").exists();
+    assert!(as_user(USER, stays));
+    on_a_thread(|| {
+        let (earlier, mut sets) =
+            (Intruder::enter(&job).unwrap(), rustix::thread::capabilities(None).unwrap());
+        sets.effective -= CapabilitySet::SYS_ADMIN;
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        assert!(earlier.reaches("file") && stays());
+    });
+    assert!(!stays());
 }
 
 #[test]
@@ -330,17 +363,17 @@ fn the_socket_leads_past_no_mount() {
     for name in ["scratch", "bound", "inputs/file", "later/file"] {
         fs::write(job.join(name), "").unwrap();
     }
-    as_user_with_own_mounts(|bind| {
+    with_own_mounts(|bind| {
         let early = Intruder::enter(&job).unwrap();
-        assert!(early.unlinks("scratch"));
+        assert!(early.reaches("scratch"));
         bind(&job.join("later"), "bind,ro");
-        assert!(!early.unlinks("later/file"));
+        assert!(!early.reaches("later/file"));
 
         bind(&inputs, "bind,ro");
         bind(&job.join("bound"), "bind,ro");
         assert_eq!(errno(Intruder::enter(&inputs)), libc::EROFS);
         for intruder in [early, Intruder::enter(&job).unwrap()] {
-            assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
+            assert!(!intruder.reaches("inputs/file") && !intruder.reaches("bound"));
         }
     });
 }
@@ -350,11 +383,11 @@ fn a_connection_does_not_outlast_a_remount_for_reading_only() {
     let cluster = cluster!(mounts: 1);
     let job = users_directory(cluster.mount(0).join("job"), 0o700);
     fs::write(job.join("file"), "").unwrap();
-    as_user_with_own_mounts(|bind| {
+    with_own_mounts(|bind| {
         bind(&job, "bind");
         let intruder = Intruder::enter(&job).unwrap();
         bind(&job, "remount,bind,ro");
-        assert!(!intruder.unlinks("file"));
+        assert!(!intruder.reaches("file"));
     });
 }
 
@@ -372,10 +405,10 @@ fn a_connection_outlasts_mounts_elsewhere() {
     let (job, elsewhere) = (cluster.mount(0).join("job"), cluster.scratch("elsewhere"));
     fs::write(users_directory(job.clone(), 0o700).join("file"), "").unwrap();
     fs::create_dir(&elsewhere).unwrap();
-    as_user_with_own_mounts(|bind| {
+    with_own_mounts(|bind| {
         let guest = Intruder::enter(&job).unwrap();
         bind(&elsewhere, "bind,ro");
-        assert!(guest.unlinks("file"));
+        assert!(guest.reaches("file"));
     });
 }
 
@@ -389,7 +422,7 @@ fn a_connection_ends_with_the_thread_that_was_vouched_for() {
     let is_gone = || !Path::new(&format!("/proc/{thread}")).exists();
     eventually("it is gone", Duration::from_secs(60), is_gone);
     // Or the daemon would go by the groups of nobody, or of whoever has that id next.
-    assert!(!as_user(USER, || orphan.unlinks("file")));
+    assert!(!as_user(USER, || orphan.reaches("file")));
 }
 
 #[test]
@@ -407,7 +440,7 @@ fn root_without_capabilities_is_refused_what_the_kernel_would_refuse() {
         rustix::thread::set_capabilities(None, CapabilitySets { effective: none, ..sets }).unwrap();
 
         assert_eq!(size(&file), None);
-        assert!(!earlier.unlinks("dir/file"));
+        assert!(!earlier.reaches("dir/file"));
         assert_eq!(errno(Intruder::enter(&root)), libc::EPERM);
         assert_eq!(xattr::list(&shared).unwrap().count(), 0);
         for name in ["shoal.project", "shoal.stripes", "system.shoal.limit"] {

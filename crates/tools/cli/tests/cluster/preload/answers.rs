@@ -219,7 +219,7 @@ fn a_file_just_opened_has_its_size_and_its_end_known_until_another_mount_changes
     let open_known = |text: &str| {
         let (mut opened, size) = (None, text.len());
         eventually("the thread knows", Duration::from_secs(60), || {
-            let descriptor = shoal_bypass::open(&path, libc::O_CLOEXEC, 0).unwrap().unwrap();
+            let descriptor = shoal_bypass::open(&path, libc::O_CLOEXEC).unwrap().unwrap();
             // SAFETY: it is new, and ours alone.
             let file = &*opened.insert(unsafe { File::from_raw_fd(descriptor) });
             assert_eq!(std::io::read_to_string(file).unwrap(), text);

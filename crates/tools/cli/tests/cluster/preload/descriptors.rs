@@ -1,11 +1,12 @@
 //! Opens whose paths begin at an open directory.
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::thread;
 
-use libc::{O_CLOEXEC, O_CREAT, O_EXCL, O_WRONLY};
+use libc::{O_CLOEXEC, O_WRONLY};
 use nix::mount::{MsFlags, mount};
 use rustix::io::Errno;
 use shoal_bypass::open_at;
@@ -14,7 +15,7 @@ use shoal_testkit::{TestCluster, cluster};
 use super::answers::{await_service, learn, size_at};
 use crate::posix::isolate_mounts;
 
-const CREATE: i32 = O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC;
+const WRITE: i32 = O_WRONLY | O_CLOEXEC;
 
 #[test]
 fn they_follow_a_directory_that_another_mount_moves() {
@@ -24,13 +25,14 @@ fn they_follow_a_directory_that_another_mount_moves() {
     await_service(&here);
     let dir = File::open(here.join("dir")).unwrap();
     fs::rename(there.join("dir"), there.join("moved")).unwrap();
-    for path in [c"file", c"below/file"] {
-        let made = open_at(dir.as_raw_fd(), path, CREATE, 0o644).unwrap().unwrap();
+    for path in [c"./file", c"below/file"] {
+        let seen = there.join("moved").join(path.to_str().unwrap());
+        assert_eq!(open_at(dir.as_raw_fd(), path, WRITE), Some(Err(Errno::NOENT)));
+        File::create(&seen).unwrap();
+        let made = open_at(dir.as_raw_fd(), path, WRITE).unwrap().unwrap();
         // SAFETY: it is new, and ours alone.
         unsafe { File::from_raw_fd(made) }.write_all(b"text").unwrap();
-        let seen = there.join("moved").join(path.to_str().unwrap());
         assert_eq!(fs::read(&seen).unwrap(), b"text");
-        assert_eq!(open_at(dir.as_raw_fd(), path, CREATE, 0o644), Some(Err(Errno::EXIST)));
     }
 }
 
@@ -51,20 +53,16 @@ fn they_are_left_to_the_kernel_in_a_read_only_bind_mount() {
         change(&bound, MsFlags::MS_BIND);
         change(&bound, MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY);
         let [writable, read_only] = [&dir, &bound].map(|it| File::open(it).unwrap());
-        assert_eq!(open_at(writable.as_raw_fd(), c"kept", CREATE, 0o644), Some(Err(Errno::EXIST)));
-        assert_eq!(open_at(read_only.as_raw_fd(), c"kept", CREATE, 0o644), None);
-        assert_eq!(open_at(read_only.as_raw_fd(), c"new", CREATE, 0o644), None);
-        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+        assert_eq!(open_at(read_only.as_raw_fd(), c"./kept", WRITE), None);
 
         // After so many opens the thread holds the directory, by way of the writable mount.
         for _ in 0..40 {
-            let file =
-                open_at(writable.as_raw_fd(), c"./kept", libc::O_CLOEXEC, 0).unwrap().unwrap();
+            let file = open_at(writable.as_raw_fd(), c"./kept", O_CLOEXEC).unwrap().unwrap();
             nix::unistd::close(file).unwrap();
         }
         learn(|| assert_eq!(size_at(read_only.as_raw_fd(), "./kept"), Some(Ok(4))));
         let cut = libc::O_WRONLY | libc::O_TRUNC | libc::O_CLOEXEC;
-        assert_eq!(open_at(read_only.as_raw_fd(), c"./kept", cut, 0), None);
+        assert_eq!(open_at(read_only.as_raw_fd(), c"./kept", cut), None);
     });
     confined.join().unwrap();
 }
@@ -86,14 +84,14 @@ fn no_call_passes_under_a_mount_whose_place_another_node_has_renamed() {
         }
         let _connected = size_at(top.as_raw_fd(), "none");
         rustix::fs::renameat(&other, "staging", &other, "inputs").unwrap();
-        assert_eq!(open_at(top.as_raw_fd(), c"inputs/new", CREATE, 0o644), None);
+        assert_eq!(open_at(top.as_raw_fd(), c"inputs/kept", WRITE), None);
         let refusal = fs::remove_file(here.join("inputs/kept")).unwrap_err();
         assert_eq!(refusal.raw_os_error(), Some(libc::EROFS));
     });
     confined.join().unwrap();
 }
 
-/// Runs a program with a limit of 256 descriptors, whose 16 threads make 640 files. It prints how many of those had
+/// Runs a program with a limit of 256 descriptors, whose 16 threads make and open 640 files. It prints how many of those had
 /// their own names, and then how many descriptors it has got, if it gets all that are `wanted`.
 fn after_many_threads(cluster: &TestCluster, wanted: u32) -> std::process::Output {
     const CREATES: &str = "
@@ -103,7 +101,9 @@ names, done, end = [], threading.Semaphore(0), threading.Event()
 def work(thread):
     try:
         for number in range(40):
-            file = os.open(f'{number % 5}/{thread}-{number}', os.O_WRONLY | os.O_CREAT)
+            path = f'{number % 5}/{thread}-{number}'
+            os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+            file = os.open(path, os.O_WRONLY)
             names.append(os.readlink(f'/proc/self/fd/{file}'))
             os.close(file)
     finally: done.release()
@@ -156,17 +156,17 @@ fn they_are_left_to_the_kernel_once_their_thread_has_a_seccomp_filter() {
     let cluster = cluster!(mounts: 1);
     await_service(&cluster.mount(0));
     let top = File::open(cluster.mount(0)).unwrap();
-    fs::write(cluster.mount(0).join("old"), "").unwrap();
     let confined = thread::spawn(move || {
-        let create = || open_at(top.as_raw_fd(), c"old", CREATE, 0o644);
+        let mut names = (0..).map(|it: u32| CString::new(format!("./{it}")).unwrap());
+        let mut open = || open_at(top.as_raw_fd(), &names.next().unwrap(), WRITE);
         let patience = std::time::Duration::from_secs(60);
-        shoal_testkit::eventually("it has a link", patience, || create().is_some());
+        shoal_testkit::eventually("it has a link", patience, || open().is_some());
         let (code, k) = (libc::BPF_RET as u16, libc::SECCOMP_RET_ALLOW);
         let mut allow = libc::sock_filter { code, jt: 0, jf: 0, k };
         let filter = libc::sock_fprog { len: 1, filter: &raw mut allow };
         // SAFETY: the kernel copies the filter, which concerns only this thread.
         let set = unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
-        assert_eq!((set, [create(), create(), create()]), (0, [None; 3]));
+        assert_eq!((set, [open(), open(), open()]), (0, [None; 3]));
     });
     confined.join().unwrap();
 }

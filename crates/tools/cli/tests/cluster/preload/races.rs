@@ -1,6 +1,5 @@
 //! A call has one point at which it takes effect, whatever happens to its path or its thread meanwhile.
 
-use std::ffi::CString;
 use std::fs::{self};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
@@ -9,11 +8,10 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, known_bug, run, signal};
+use shoal_testkit::{Role, TestCluster, chmod, cluster, eventually, run, signal};
 
 use super::answers::await_service;
 use super::{Rank, compile, preloaded};
-use crate::posix::users::as_user;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -74,7 +72,7 @@ fn a_create_whose_file_has_been_seen_succeeds_though_the_whole_mount_is_then_shu
 }
 
 #[test]
-fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
+fn a_create_succeeds_though_its_daemon_dies_once_the_file_is_made() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it).join("dir/file"));
     fs::create_dir(here.parent().unwrap()).unwrap();
@@ -82,25 +80,19 @@ fn a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent() {
     assert_eq!(rank.create(&here.with_file_name("earlier")), 0);
     rank.in_mid_create(&cluster, &here, stop);
     eventually("the file is made", PATIENCE, || there.exists());
-    // The daemon has answered by now. If it has not, the call must fail all the same.
-    assert!(here.exists());
+    eventually("the call has ended", PATIENCE, || {
+        fs::read_to_string(format!("/proc/{}/status", rank.0.id())).unwrap().contains("T (stopped)")
+    });
     cluster.kill("mount0");
     signal(&rank.0, Signal::SIGCONT);
-    let errno = rank.errno();
-    assert!([libc::ECONNABORTED, libc::ENOTCONN].contains(&errno), "{errno}");
+    assert_eq!(rank.errno(), 0);
 }
 
-/// A rank that has made files in the first mount's root, by way of the daemon's socket.
-fn linked_rank(cluster: &TestCluster) -> Rank {
+/// A rank that has made a file in the first mount's root, once the library has found that mount.
+fn started_rank(cluster: &TestCluster) -> Rank {
+    await_service(&cluster.mount(0));
     let mut rank = Rank::start(&preloaded(), &compile(cluster, "cc", "rank.c"));
-    // A daemon that is slow to greet it leaves its creates to the kernel.
-    let mut earlier = (0..).map(|it: u32| cluster.mount(0).join(it.to_string()));
-    eventually("the rank has its link to the daemon", PATIENCE, || {
-        assert_eq!(rank.create(&earlier.next().unwrap()), 0);
-        let held = fs::read_dir(format!("/proc/{}/fd", rank.0.id())).unwrap();
-        let mut targets = held.filter_map(|it| fs::read_link(it.unwrap().path()).ok());
-        targets.any(|it| it.to_string_lossy().starts_with("socket:"))
-    });
+    assert_eq!(rank.create(&cluster.mount(0).join("earlier")), 0);
     rank
 }
 
@@ -112,14 +104,11 @@ fn limit_descriptors(rank: &Child, limit: u32) {
 #[test]
 fn a_create_with_few_descriptors_to_spare_succeeds_though_those_are_then_taken() {
     let cluster = cluster!(mounts: 1);
-    let mut rank = linked_rank(&cluster);
+    let mut rank = started_rank(&cluster);
     limit_descriptors(&rank.0, 64);
     cluster.pause("mount0");
     rank.begin(&cluster.mount(0).join("file"));
-    eventually("the rank waits for the daemon", PATIENCE, || {
-        let stack = fs::read_to_string(format!("/proc/{}/stack", rank.0.id())).unwrap();
-        stack.contains(" fuse_") || stack.contains("_sys_recv")
-    });
+    rank.await_wait();
     limit_descriptors(&rank.0, 3);
     cluster.resume("mount0");
     assert_eq!(rank.errno(), 0);
@@ -129,15 +118,9 @@ fn a_create_with_few_descriptors_to_spare_succeeds_though_those_are_then_taken()
 fn a_create_that_has_made_its_file_succeeds_though_the_descriptors_then_run_out() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
-    let mut rank = linked_rank(&cluster);
+    let mut rank = started_rank(&cluster);
     rank.in_mid_create(&cluster, &here, |rank| limit_descriptors(rank, 3));
-    let errno = rank.errno();
-    known_bug::always("preloaded-create-fails-after-effect", || {
-        match errno != 0 && there.exists() {
-            true => Err(format!("the file is made, and the call gave error {errno}")),
-            false => Ok(()),
-        }
-    });
+    assert_eq!((rank.errno(), there.exists()), (0, true));
 }
 
 #[test]
@@ -199,13 +182,9 @@ fn a_create_that_meets_a_directory_says_so_whatever_its_mode() {
     fs::create_dir(&dir).unwrap();
     chmod(&dir, 0o700);
     chmod(&cluster.mount(0), 0o777);
-    let path = CString::new(dir.as_os_str().as_encoded_bytes()).unwrap();
-    let answer = as_user(1000, || {
-        await_service(&cluster.mount(0));
-        shoal_bypass::open(&path, libc::O_CREAT | libc::O_RDONLY, 0o644)
-    });
-    // If it is left to the kernel, that says so.
-    assert!(matches!(answer, None | Some(Err(rustix::io::Errno::ISDIR))), "{answer:?}");
+    let create = "import os, sys; os.setuid(1000); os.open(sys.argv[1], os.O_CREAT)";
+    let output = preloaded().command("python3").args(["-Ic", create]).arg(dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("IsADirectoryError"), "{output:?}");
 }
 
 #[test]
@@ -213,17 +192,11 @@ fn a_file_that_is_made_in_a_moved_directory_is_open_under_its_own_name() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it));
     ["job", "new"].iter().for_each(|it| fs::create_dir(here.join(it)).unwrap());
-    await_service(&here);
+    let mut rank = started_rank(&cluster);
     fs::rename(there.join("job"), there.join("new/job")).unwrap();
     let path = here.join("new/job/file");
-    let text = CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
-    let made = shoal_bypass::open(&text, libc::O_CREAT | libc::O_WRONLY | libc::O_CLOEXEC, 0o644)
-        .unwrap()
-        .unwrap();
-    let name = fs::read_link(format!("/proc/self/fd/{made}"));
-    // SAFETY: it is ours alone.
-    unsafe { libc::close(made) };
-    assert_eq!(name.unwrap(), path);
+    assert_eq!(rank.create(&path), 0);
+    assert!(rank.open_paths().contains(&path), "{:?}", rank.open_paths());
 }
 
 #[test]
@@ -231,34 +204,29 @@ fn a_new_file_is_open_by_its_own_name_though_its_directory_is_removed_in_mid_cre
     let cluster = cluster!(mounts: 2);
     let [here, there] = [0, 1].map(|it| cluster.mount(it).join("dir"));
     fs::create_dir(&here).unwrap();
-    let mut rank = linked_rank(&cluster);
+    let mut rank = started_rank(&cluster);
     rank.in_mid_create(&cluster, &here.join("file"), stop);
     eventually("the file is made", PATIENCE, || there.join("file").exists());
     fs::remove_dir_all(&here).unwrap();
     signal(&rank.0, Signal::SIGCONT);
     assert_eq!(rank.errno(), 0);
-    let held = run(Command::new("ls").arg("-l").arg(format!("/proc/{}/fd", rank.0.id())));
-    known_bug::always("preloaded-private-name", || match held.contains("/.shoal-") {
-        true => Err(held),
-        false => Ok(()),
-    });
+    let held = rank.open_paths();
+    assert!(held.contains(&here.join("file (deleted)")), "{held:?}");
 }
 
 #[test]
 fn no_file_appears_after_the_end_of_a_program_that_was_killed_in_mid_create() {
     let cluster = cluster!(mounts: 1);
-    let (mut rank, path) = (linked_rank(&cluster), cluster.mount(0).join("file"));
+    let (mut rank, path) = (started_rank(&cluster), cluster.mount(0).join("file"));
     rank.hold_in_create(&cluster, &path);
     signal(&rank.0, Signal::SIGKILL);
-    // The kernel keeps a plain program until the paused servers have answered.
-    let has_ended = (0..200).any(|_| {
+    let has_ended = (0..20).any(|_| {
         std::thread::sleep(Duration::from_millis(100));
         rank.0.try_wait().unwrap().is_some()
     });
     cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
-    eventually("the file is made", PATIENCE, || path.exists());
-    known_bug::always("killed-program-creates-later", || match has_ended {
-        true => Err("the program had ended before its file was made".into()),
-        false => Ok(()),
-    });
+    rank.0.wait().unwrap();
+    cluster.wait_until_healthy();
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!has_ended || !path.exists());
 }

@@ -1,4 +1,5 @@
 /* Creates each path that it reads, exclusively, and prints errno or 0. The files stay open.
+ * With LOOKS, it first tries to open the name, which connects the library to the daemon.
  * With JUMPS, an alarm gives the create up. After one more line it then tells whether the name exists. */
 #include <errno.h>
 #include <fcntl.h>
@@ -10,6 +11,8 @@
 #define OPEN(path) open(path, O_WRONLY | O_CREAT | O_EXCL, 0644)
 #if defined STDIO
 #define CREATE(path) fopen(path, "wx")
+#elif defined LOOKS
+#define CREATE(path) open(path, O_RDONLY) < 0 && errno == ENOENT && OPEN(path) >= 0
 #elif defined WRITES
 #define CREATE(path) write(OPEN(path), "new", 3) == 3
 #else

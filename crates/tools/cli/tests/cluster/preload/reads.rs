@@ -136,7 +136,7 @@ fn a_descriptor_that_has_lost_its_lock_gets_nothing_by_anothers_loan() {
     let cluster = with_a_file();
     let path = cluster.mount(0).join("file");
     learn(|| assert_eq!(size(&path), Some(Ok(FILE_BYTES as i64))));
-    let opened = path.with_nix_path(|path| shoal_bypass::open(path, libc::O_CLOEXEC, 0)).unwrap();
+    let opened = path.with_nix_path(|path| shoal_bypass::open(path, libc::O_CLOEXEC)).unwrap();
     // SAFETY: it is new, and ours alone.
     let locked = unsafe { File::from_raw_fd(opened.unwrap().unwrap()) };
     let other = File::open(&path).unwrap();
