@@ -13,7 +13,7 @@ use crate::output::{Output, progress};
 use crate::reach;
 use crate::tree::{self, Batch, Held, Remover};
 
-/// Remove files and trees with your own rights, thousands of names at a time.
+/// Remove files and trees with your own rights, in many directories at once.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal rm -r /scratch/run7/restart.0042")]
 pub struct Args {
