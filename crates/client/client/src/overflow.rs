@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
@@ -65,8 +66,13 @@ impl Spilled {
     }
 
     pub fn read(&self) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.len];
-        self.overflow.file.read_exact_at(&mut bytes, self.offset).and(Ok(bytes))
+        self.read_part(0..self.len)
+    }
+
+    pub fn read_part(&self, part: Range<usize>) -> io::Result<Vec<u8>> {
+        assert!(part.end <= self.len, "a part would run into the next slot");
+        let mut bytes = vec![0; part.len()];
+        self.overflow.file.read_exact_at(&mut bytes, self.offset + part.start as u64).and(Ok(bytes))
     }
 }
 

@@ -5,35 +5,24 @@
 //! was last fetched or written back. A byte that differs from its clean copy is a store, and only stores are
 //! laid over the file.
 //!
-//! Each is known by its digest. The bytes are kept only of the latest, and are needed only if the file has changed.
+//! Each is known by its digest. Its bytes are needed only if the file has changed, and `copies` may have lost them.
 //! A page that has no stores is its own copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use hashlink::LruCache;
 use parking_lot::Mutex;
 use rustix::param::page_size;
 use shoal_proto::Errno;
 
+use super::copies::{CopyCache, Digest, PageCopy, ZEROS, hash};
 use crate::ports::Span;
 
 /// Two clients may share a page, but not one of these.
 const WORD_BYTES: usize = 4;
-/// For the copies of all of a mount's files.
-const COPY_BYTES: usize = 128 << 20;
-static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; page_size()].into());
-static DIGEST_OF_ZEROS: LazyLock<Digest> = LazyLock::new(|| hash(&ZEROS));
-
-type Digest = [u8; 20];
-type ByDigest = Mutex<LruCache<Digest, Bytes>>;
-
-/// A mount's copies. They are freed with the last [`CleanCopies`].
-#[derive(Default)]
-pub struct CopyCache(Mutex<Weak<ByDigest>>);
 
 /// Those of one twin.
 pub struct CleanCopies {
@@ -41,12 +30,12 @@ pub struct CleanCopies {
     pages: Mutex<BTreeMap<u64, Page>>,
     /// How many have been added since [`Self::begin_sweep`].
     added: AtomicUsize,
-    copies: Arc<ByDigest>,
+    copies: CopyCache,
     held: Mutex<Vec<Weak<(Digest, Bytes)>>>,
 }
 
 struct Page {
-    digest: Digest,
+    copy: Arc<PageCopy>,
     history: History,
 }
 
@@ -71,17 +60,11 @@ pub struct DirtyPages {
     patches: Vec<Span>,
 }
 
-impl CopyCache {
-    pub fn new_clean_copies(&self) -> CleanCopies {
-        let mut shared = self.0.lock();
-        let new = || Arc::new(LruCache::new(COPY_BYTES / page_size()).into());
-        let copies = shared.upgrade().unwrap_or_else(new);
-        *shared = Arc::downgrade(&copies);
-        CleanCopies { pages: Mutex::default(), added: 0.into(), copies, held: Mutex::default() }
-    }
-}
-
 impl CleanCopies {
+    pub fn new(copies: CopyCache) -> Self {
+        Self { pages: Mutex::default(), added: 0.into(), copies, held: Mutex::default() }
+    }
+
     pub fn count_added(&self) -> usize {
         self.added.load(Relaxed)
     }
@@ -138,11 +121,11 @@ impl CleanCopies {
         let mut parts = Vec::new();
         for (&start, old) in before.range(page_starts(range)) {
             let part = range.start.max(start)..range.end.min(page_from(start).end);
-            let Some(digest) = self.digest_at(start) else { continue };
-            if digest == old.0 {
+            let Some(copy) = self.copy_at(start) else { continue };
+            if copy.digest == old.0 {
                 parts.push(part);
             } else {
-                let new = self.copy(&digest).unwrap_or_else(|| old.1.clone());
+                let new = self.bytes(&copy).unwrap_or_else(|| old.1.clone());
                 let is_same = |at: &u64| new[(at - start) as usize] == old.1[(at - start) as usize];
                 parts.extend(part.filter(is_same).map(|at| at..at + 1));
             }
@@ -158,10 +141,10 @@ impl CleanCopies {
     /// The pages whose clean copies are not known to have their part of `patch`.
     pub fn lacking(&self, patch: &Span) -> Vec<Range<u64>> {
         let has_it = |at| {
-            let (clean_page, part) = (self.digest_at(at)?, patch.within(&page_from(at)));
-            Some(match self.copy(&clean_page) {
+            let (clean_page, part) = (self.copy_at(at)?, patch.within(&page_from(at)));
+            Some(match self.bytes(&clean_page) {
                 Some(copy) => copy[(part.offset - at) as usize..].starts_with(&part.bytes),
-                None => part.offset == at && digest(&padded(&part.bytes)) == clean_page,
+                None => part.offset == at && hash(&padded(&part.bytes)) == clean_page.digest,
             })
         };
         let starts = page_starts(&patch.range()).step_by(page_size());
@@ -191,9 +174,9 @@ impl CleanCopies {
 
     /// Keeps the bytes of the clean copy at `offset`, if they are still there, or if `guess` is that clean copy.
     pub fn hold(&self, offset: u64, guess: Option<&[u8]>) -> Option<HeldCopy> {
-        let wanted = self.digest_at(offset)?;
-        let guessed = || Some(guess.map(padded).filter(|it| digest(it) == wanted)?.into());
-        let copy = Arc::new((wanted, self.copy(&wanted).or_else(guessed)?));
+        let wanted = self.copy_at(offset)?;
+        let guessed = || Some(guess.map(padded).filter(|it| hash(it) == wanted.digest)?.into());
+        let copy = Arc::new((wanted.digest, self.bytes(&wanted).or_else(guessed)?));
         let mut held = self.held.lock();
         held.retain(|it| it.strong_count() > 0);
         held.push(Arc::downgrade(&copy));
@@ -204,8 +187,8 @@ impl CleanCopies {
     /// bring stores along that have been refused.
     pub fn write_back(&self, pages: Span, patches: Vec<Span>) -> DirtyPages {
         let replace = |(offset, page)| {
-            let digest = self.digest_at(offset).unwrap_or(*DIGEST_OF_ZEROS);
-            let clean_page = (digest, self.copy(&digest));
+            let copy = self.copy_at(offset).unwrap_or_else(PageCopy::of_zeros);
+            let clean_page = (copy.digest, self.bytes(&copy));
             self.keep(offset, padded(page), |it| it.max(History::WrittenBack));
             clean_page
         };
@@ -213,23 +196,20 @@ impl CleanCopies {
         DirtyPages { clean: all.map(replace).collect(), pages, patches }
     }
 
-    fn digest_at(&self, offset: u64) -> Option<Digest> {
-        self.pages.lock().get(&offset).map(|it| it.digest)
+    fn copy_at(&self, offset: u64) -> Option<Arc<PageCopy>> {
+        self.pages.lock().get(&offset).map(|it| it.copy.clone())
     }
 
-    fn copy(&self, digest: &Digest) -> Option<Bytes> {
-        if *digest == *DIGEST_OF_ZEROS {
-            return Some(ZEROS.clone());
-        }
-        let cached = self.copies.lock().get(digest).cloned();
-        let held = || self.held.lock().iter().filter_map(Weak::upgrade).find(|it| it.0 == *digest);
-        cached.or_else(|| Some(held()?.1.clone()))
+    fn bytes(&self, copy: &PageCopy) -> Option<Bytes> {
+        let is_it = |it: &HeldCopy| it.0 == copy.digest;
+        let held = || self.held.lock().iter().filter_map(Weak::upgrade).find(is_it);
+        copy.bytes().or_else(|| Some(held()?.1.clone()))
     }
 
     /// The clean copy at `offset` with these parts replaced. It takes the old bytes, unless one part is all of it.
     fn patched(&self, offset: u64, parts: &[Span]) -> Option<Vec<u8>> {
         let whole = parts.iter().map(|it| it.bytes.clone()).find(|it| it.len() == page_size());
-        let mut page = whole.or_else(|| self.copy(&self.digest_at(offset)?))?.to_vec();
+        let mut page = whole.or_else(|| self.bytes(&*self.copy_at(offset)?))?.to_vec();
         for Span { offset: at, bytes } in parts {
             page[(at - offset) as usize..][..bytes.len()].copy_from_slice(bytes);
         }
@@ -237,12 +217,11 @@ impl CleanCopies {
     }
 
     fn keep(&self, offset: u64, page: Vec<u8>, advance: impl FnOnce(History) -> History) {
-        let (digest, mut pages) = (digest(&page), self.pages.lock());
+        let (copy, mut pages) = (self.copies.keep(page), self.pages.lock());
         let history = advance(pages.get(&offset).map_or(History::Fetched, |it| it.history));
-        let before = pages.insert(offset, Page { digest, history });
+        let before = pages.insert(offset, Page { copy, history });
         drop(pages);
         self.added.fetch_add(before.is_none().into(), Relaxed);
-        self.copies.lock().insert(digest, page.into());
     }
 }
 
@@ -253,7 +232,7 @@ impl DirtyPages {
         let mut merged = Vec::with_capacity(file.len());
         for (start, (wanted, copy)) in (0..).step_by(page_size()).zip(&self.clean) {
             let (ours, theirs) = (page_at(&self.pages.bytes, start), page_at(file, start));
-            let is_original = |page: &Bytes| digest(page) == *wanted;
+            let is_original = |page: &Bytes| hash(page) == *wanted;
             let found = || [theirs, ours].into_iter().map(|it| padded(it).into()).find(is_original);
             let clean_page = match copy.clone().or_else(found) {
                 Some(clean_page) => clean_page,
@@ -344,15 +323,6 @@ fn padded(head: &[u8]) -> Vec<u8> {
     [head, &ZEROS[head.len()..]].concat()
 }
 
-fn digest(page: &[u8]) -> Digest {
-    if page == *ZEROS { *DIGEST_OF_ZEROS } else { hash(page) }
-}
-
-/// Copies are shared between files, so no user must be able to make two pages with one digest.
-fn hash(page: &[u8]) -> Digest {
-    *blake3::hash(page).as_bytes().first_chunk().expect("a hash is longer")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -362,7 +332,15 @@ mod tests {
     }
 
     fn fetched(bytes: &[u8]) -> CleanCopies {
-        let clean = CopyCache::default().new_clean_copies();
+        fetched_into(CopyCache::default(), bytes)
+    }
+
+    fn fetched_without_room(bytes: &[u8]) -> CleanCopies {
+        fetched_into(CopyCache::new(0, 0), bytes)
+    }
+
+    fn fetched_into(copies: CopyCache, bytes: &[u8]) -> CleanCopies {
+        let clean = CleanCopies::new(copies);
         clean.fetch(0, page_size(), bytes);
         clean
     }
@@ -465,8 +443,8 @@ mod tests {
 
     #[test]
     fn only_a_held_clean_copy_follows_a_cut_once_its_copy_is_gone() {
-        let [held, unheld] = [(); 2].map(|()| fetched(b"........"));
-        [&held, &unheld].iter().for_each(|it| it.copies.lock().clear());
+        let [mut held, unheld] = [(); 2].map(|()| fetched_without_room(b"........"));
+        held.copies = CopyCache::default();
         assert!(unheld.hold(0, Some(b"changed")).is_none());
         let _copy = held.hold(0, Some(b"........")).unwrap();
         assert_eq!([held.cut(4), unheld.cut(4)], [None, Some(page_from(0))]);
@@ -492,8 +470,7 @@ mod tests {
     #[test]
     fn without_its_copy_a_page_is_written_back_only_over_its_clean_copy() {
         for (file, merged) in [(b"....", Ok(b"a...".to_vec())), (b"...b", Err(Errno::Io))] {
-            let clean = fetched(b"....");
-            clean.copies.lock().clear();
+            let clean = fetched_without_room(b"....");
             assert_eq!(clean.write_back(span(0, b"a..."), vec![]).merge(file, true), merged);
         }
     }

@@ -8,10 +8,11 @@
 //! The kernel does not know that the two inodes are one file. So we have the twin written back before a read,
 //! and put each change of the file into the pages that may be pinned.
 //!
-//! `clean` tells what has been stored into a page. `patch` puts a write into the pages, `foreign` another client's
-//! changes, and `edits` knows what has raced with either.
+//! `clean` tells what has been stored into a page, by what `copies` keeps. `patch` puts a write into the pages,
+//! `foreign` another client's changes, and `edits` knows what has raced with either.
 
 mod clean;
+mod copies;
 mod edits;
 pub mod foreign;
 mod patch;
@@ -29,7 +30,7 @@ use shoal_proto::{Attr, Caller, Errno, SessionId};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 use self::clean::CleanCopies;
-pub use self::clean::CopyCache;
+pub use self::copies::CopyCache;
 use self::edits::Edits;
 use crate::cached::{Freshness, PageAges};
 use crate::ports::{Span, TwinPages, WriteBack};
@@ -153,7 +154,7 @@ impl Twin {
     /// Before the catching up of an open whose descriptor can be mapped to store into.
     pub fn expect_stores(&self, copies: &CopyCache) {
         let mut ages = self.ages.lock();
-        if self.clean.set(copies.new_clean_copies()).is_ok() {
+        if self.clean.set(CleanCopies::new(copies.clone())).is_ok() {
             // The pages so far have no clean copies. A fetch notes its age before it looks for them.
             ages.void();
         }
