@@ -38,6 +38,8 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::mpsc;
+use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
@@ -84,6 +86,24 @@ fn tells_what_it_holds() -> bool {
 /// Whether the kernel lets a file be mapped shared, on a mount that can be written.
 pub fn can_map_shared() -> bool {
     kernel_is_at_least(6, 9)
+}
+
+/// Starts `call`, and returns once its thread sleeps in the kernel's `function`.
+fn spawn_until_in<'scope, T: Send + 'scope>(
+    threads: &'scope Scope<'scope, '_>,
+    function: &str,
+    call: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    let (tell, told) = mpsc::channel();
+    let caller = threads.spawn(move || {
+        tell.send(nix::unistd::gettid()).unwrap();
+        call()
+    });
+    let stack = format!("/proc/self/task/{}/stack", told.recv().unwrap());
+    eventually(function, Duration::from_secs(20), || {
+        std::fs::read_to_string(&stack).expect("the call has not returned").contains(function)
+    });
+    caller
 }
 
 /// One name, as two clients see it.

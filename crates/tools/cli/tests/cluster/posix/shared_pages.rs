@@ -13,7 +13,7 @@ use shoal_testkit::{cluster, known_bug, open};
 
 use super::eviction::with_eviction;
 use super::mappings::map;
-use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
+use super::{PAGE, can_map_shared, on_both, spawn_until_in, with_own_descriptors};
 
 fn load(byte: &u8) -> u8 {
     // SAFETY: it is a reference.
@@ -107,7 +107,7 @@ fn a_holder_that_has_lost_its_lock_can_touch_a_page_for_the_first_time() {
 }
 
 #[test]
-fn loads_that_have_seen_the_start_of_another_mounts_write_see_its_end() {
+fn loads_see_only_old_or_new_bytes_during_another_mounts_write_and_all_of_it_afterwards() {
     const LEN: usize = 64 * PAGE;
     if !can_map_shared() {
         return;
@@ -119,18 +119,18 @@ fn loads_that_have_seen_the_start_of_another_mounts_write_see_its_end() {
         let (mapping, writer) = (map(&open(&here)), open(&there));
         assert!(mapping.iter().all(|it| *it == 0));
         // Each write takes thousands of patches.
-        let is_torn = |round: &u8| {
-            let bytes = u128::from(*round).to_le_bytes().repeat(LEN / 16);
+        let bytes = |round: u8| u128::from(round).to_le_bytes().repeat(LEN / 16);
+        for round in 1..=5 {
+            let (old, new) = (bytes(round - 1), bytes(round));
             thread::scope(|threads| {
-                let write = threads.spawn(|| writer.write_all_at(&bytes, 0).unwrap());
-                while load(&mapping[0]) != *round && !write.is_finished() {}
-                load(&mapping[LEN - 16]) != *round
-            })
-        };
-        known_bug::always("mapped-load-is-torn", || match (1..=u8::MAX).find(is_torn) {
-            Some(round) => Err(format!("write {round} showed in part")),
-            None => Ok(()),
-        });
+                let write = threads.spawn(|| writer.write_all_at(&new, 0).unwrap());
+                while !write.is_finished() {
+                    let is_right = |at: usize| [old[at], new[at]].contains(&load(&mapping[at]));
+                    assert!((0..LEN).all(is_right), "round {round}");
+                }
+            });
+            assert!(mapping[..] == new, "round {round}");
+        }
     });
 }
 
@@ -203,8 +203,8 @@ fn a_store_is_kept_in_a_page_that_has_only_a_part_of_another_mounts_write() {
 }
 
 #[test]
-fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_gone() {
-    /// More than the daemon keeps copies of.
+fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_left_the_memory() {
+    /// More than the daemon keeps copies of in memory.
     const PAGES: u32 = 34_000;
     if !can_map_shared() {
         return;
@@ -222,10 +222,12 @@ fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_gone() 
             input.advise(Advice::PopulateRead).unwrap();
             mapping[0] = round;
             writer.write_all_at(&[round], 100).unwrap();
-            mapping.flush().map_err(|error| format!("msync gives {error}"))
+            mapping.flush().unwrap();
+            let saved = fs::read(&there).unwrap();
+            assert_eq!([saved[0], saved[1], saved[100]], [round, 7, round]);
         };
         // A write-back that comes between the store and the write leaves a new copy.
-        known_bug::always("stores-refused", || (0..4).try_for_each(store));
+        (0..2).for_each(store);
     });
 }
 
@@ -237,35 +239,32 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
         return;
     }
     let (cluster, start) = (cluster!(mounts: 3), vec![3; 4 << 20]);
-    let round = |round: u32| {
-        let path = |mount, file| cluster.mount(mount).join(format!("{round}.{file}"));
+    let stage = || {
+        let path = |mount, file: usize| cluster.mount(mount).join(file.to_string());
         (0..3).for_each(|file| fs::write(path(0, file), [1; PAGE]).unwrap());
         let gate = map(&open(path(2, 2)));
-        let copiers = [0, 1].map(|it| {
-            let [mut dirty, source] = [(); 2].map(|()| map(&open(path(it, 1 - it))));
-            dirty[0] = 2;
-            (open(path(it, it)), dirty, source)
-        });
-        let let_them_block = || thread::sleep(round * Duration::from_millis(250));
+        let mut stored = [0, 1].map(|it| map(&open(path(it, 1 - it))));
+        assert!(stored.iter().all(|it| it[0] == 1));
+        let copiers = [0, 1].map(|it| (open(path(it, it)), map(&open(path(it, 1 - it)))));
         cluster.pause("mount2");
         thread::scope(|threads| {
             // Stores that meet another mount's write may be refused, so no outcome counts.
-            let writes = copiers.each_ref().map(|(target, _, source)| {
+            let writes = copiers.each_ref().map(|(target, source)| {
                 let pieces = [&start[..], &gate[..], &source[..]].map(IoSlice::new);
-                threads.spawn(move || (&*target).write_vectored(&pieces))
+                spawn_until_in(threads, "filemap_fault", move || (&*target).write_vectored(&pieces))
             });
-            let_them_block();
-            copiers.iter().for_each(|(_, dirty, _)| drop(threads.spawn(|| dirty.flush())));
-            let_them_block();
-            for (_, dirty, _) in &copiers {
-                threads.spawn(|| dirty.advise(Advice::PopulateWrite));
+            for dirty in &mut stored {
+                dirty[0] = 2;
+                spawn_until_in(threads, "_sys_msync", || dirty.flush());
+                spawn_until_in(threads, "fuse_page_mkwrite", || {
+                    dirty.advise(Advice::PopulateWrite)
+                });
             }
-            let_them_block();
             cluster.resume("mount2");
+            // The stall lasts for 10 s or more. A slow machine can only make this look like it.
             thread::sleep(Duration::from_secs(3));
             writes.iter().all(|it| it.is_finished()).then_some(()).ok_or("they stall".to_owned())
         })
     };
-    let rounds = || (1..=8).try_for_each(round);
-    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", rounds));
+    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", stage));
 }

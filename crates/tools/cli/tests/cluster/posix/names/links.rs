@@ -12,11 +12,11 @@ use nix::fcntl::{AT_FDCWD, AtFlags};
 use nix::sys::stat::{Mode, SFlag, mknod};
 use nix::unistd::{AccessFlags, access, linkat};
 use rustix::fs::inotify;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, hold, known_bug, open, path_of};
+use shoal_testkit::{TestCluster, chmod, cluster, hold, known_bug, open, path_of};
 
 use super::{beside_rivals, exchange};
-use crate::posix::on_both;
 use crate::posix::page_cache::beside;
+use crate::posix::{on_both, spawn_until_in};
 
 #[test]
 fn a_link_finds_a_source_that_is_replaced_now_and_then() {
@@ -217,15 +217,6 @@ fn a_watcher_hears_of_a_files_end_when_its_last_name_goes_and_no_sooner() {
     }
 }
 
-/// Waits until a thread of this process sleeps in the kernel's `function`.
-fn await_thread_in(function: &str) {
-    let stack = |task: fs::DirEntry| fs::read_to_string(task.path().join("stack")).ok();
-    eventually(function, Duration::from_secs(20), || {
-        let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
-        tasks.filter_map(stack).any(|stack| stack.contains(function))
-    });
-}
-
 /// A write out of a paused mount's page keeps the inode's lock, for which the `unlink` waits after its lookup.
 #[test]
 fn a_descriptor_can_be_linked_whose_file_another_mount_has_linked_in_the_midst_of_an_unlink() {
@@ -241,10 +232,8 @@ fn a_descriptor_can_be_linked_whose_file_another_mount_has_linked_in_the_midst_o
     let page = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&page) }.unwrap();
     cluster.pause("mount2");
     thread::scope(|threads| {
-        threads.spawn(|| held.write_all_at(&page, 0).unwrap());
-        await_thread_in("filemap_fault");
-        threads.spawn(|| fs::remove_file(&first[0]).unwrap());
-        await_thread_in("vfs_unlink");
+        spawn_until_in(threads, "filemap_fault", || held.write_all_at(&page, 0).unwrap());
+        spawn_until_in(threads, "vfs_unlink", || fs::remove_file(&first[0]).unwrap());
         fs::hard_link(&first[1], &second[1]).unwrap();
         cluster.resume("mount2");
     });
