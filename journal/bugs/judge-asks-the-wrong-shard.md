@@ -10,4 +10,5 @@ Rank 4. Breaks no promise. Fixed. Found by a run of new seeds.
 
 **Test.** `the_seeds_that_once_failed_pass` has that seed, and failed without the fix.
 
-**Cost.** An independent reader (a model) found the judge slightly looser: it excuses an `EIO` if the file's shard alone has wrongly evicted a writer.
+**That fix was too loose,** as an independent reader (a model) found: it excused an `EIO` if the file's shard alone had wrongly evicted a writer.
+In 0.6 the root's shard must end the session too. If it takes more than the judge's 3 s, the writer must also have been dead for the whole time of an eviction before the sync failed.

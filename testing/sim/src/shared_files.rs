@@ -14,7 +14,7 @@ use shoal_client::Client;
 use shoal_proto::map::Role;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
-use shoal_proto::{Caller, Errno, SessionId};
+use shoal_proto::{Caller, Errno, FileId, SessionId};
 use shoal_session::Session;
 use shoal_shared_file::{
     Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, Tally, judge,
@@ -59,8 +59,16 @@ struct Record {
     failed_syncs: Vec<FailedSync>,
     /// Those in which each descriptor's calls have begun or ended.
     sessions: BTreeMap<u64, BTreeSet<SessionId>>,
-    /// Those of them that a file's shard has ended, by the file's number. The audit asks only if a sync has failed.
-    evicted: BTreeMap<u64, BTreeSet<SessionId>>,
+    /// Those of them that both a file's shard and the root's have ended, by the file's number. The audit asks only if
+    /// a sync has failed.
+    evicted: BTreeMap<u64, BTreeMap<SessionId, Eviction>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Eviction {
+    Everywhere,
+    /// The file's shard was ahead of the managers, as it may be only after a full silence.
+    FirstByTheShard,
 }
 
 /// It has given `EIO` on a client that has kept its session, which only another writer's eviction allows.
@@ -189,20 +197,26 @@ impl SharedFiles {
             Op::Close | Op::Sync | Op::Size | Op::Read { .. } => false,
         };
         let is_rival = |it: &&Call| takes_lock(it) && it.client != sync.host.0 as u32;
-        let struck = calls.iter().filter(is_rival).filter(|write| {
+        let struck = calls.iter().filter(is_rival).filter_map(|write| {
             let written = (write.start / MILLISECOND) as Millis;
-            let kills = |it: &Blow| {
+            let kills = |it: &&Blow| {
                 matches!(it.fault, Fault::Kill | Fault::PowerLoss)
                     && it.victim.0 as u32 == write.client
                     && (written..sync.at).contains(&it.during.start)
             };
             let outage = self.workload.long_outage.get();
-            blows.iter().any(kills)
-                || outage.is_some_and(|(from, until)| written <= until && from < sync.at)
+            let outage = outage.filter(|&(from, until)| written <= until && from < sync.at);
+            let starts = blows.iter().filter(kills).map(|it| it.during.start);
+            Some((write, starts.chain(outage.map(|it| it.0)).min()?))
         });
         let Record { failed_syncs, sessions, evicted, .. } = &*self.record.borrow();
         let Some(evicted) = evicted.get(&sync.file) else { return false };
-        let sessions = struck.flat_map(|write| sessions[&write.descriptor].intersection(evicted));
+        let sessions = struck.flat_map(|(write, since)| {
+            let was_due = since + EVICTION_TIMEOUT.as_millis() as Millis <= sync.at + RECONNECTION;
+            let is_right = move |it: &Eviction| *it == Eviction::Everywhere || was_due;
+            let sessions = sessions[&write.descriptor].iter();
+            sessions.filter(move |it| evicted.get(it).is_some_and(is_right))
+        });
         let so_far =
             failed_syncs.iter().filter(|it| it.descriptor == sync.descriptor && it.at <= sync.at);
         so_far.count() <= BTreeSet::from_iter(sessions).len()
@@ -259,20 +273,23 @@ impl SharedFiles {
         cluster.world.run_until(STALL_LIMIT, || is_done.get())
     }
 
-    /// A shard may evict a writer by itself, seconds before the managers and the other shards do.
     async fn find_evicted(&self, client: &Client, file: u64) {
         let Ok(attr) = client.paths(&Caller::root()).stat(path(file)).await else { return };
         let sessions =
             BTreeSet::from_iter(self.record.borrow().sessions.values().flatten().copied());
+        let ends = async |session, at: FileId, within| {
+            let query = Query::AwaitEnd(session);
+            let ended = client.session().query(at.shard(), Caller::root(), Vec::new(), query);
+            timeout(within, ended).await.is_ok_and(|it| it.result.is_ok())
+        };
         let if_ended = async |session| {
-            let (shard, query) = (attr.file.shard(), Query::AwaitEnd(session));
-            let ended = client.session().query(shard, Caller::root(), Vec::new(), query);
-            timeout(Duration::from_millis(RECONNECTION), ended)
-                .await
-                .ok()?
-                .result
-                .ok()
-                .and(Some(session))
+            let soon = |at| ends(session, at, Duration::from_millis(RECONNECTION));
+            match tokio::join!(soon(attr.file), soon(FileId::ROOT)) {
+                (false, _) => None,
+                (true, true) => Some((session, Eviction::Everywhere)),
+                (true, false) => (ends(session, FileId::ROOT, EVICTION_TIMEOUT).await)
+                    .then_some((session, Eviction::FirstByTheShard)),
+            }
         };
         let evicted = join_all(sessions.into_iter().map(if_ended)).await;
         self.record.borrow_mut().evicted.insert(file, evicted.into_iter().flatten().collect());
