@@ -132,15 +132,15 @@ A wrong answer.
 | [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
 | [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
-| [mapped-load-is-torn](mapped-load-is-torn.md) | list | **given up** | yes |
-| [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | **given up** | yes |
+| [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |  |
+| [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | no bug |  |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
 | [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
-| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | **not reached**; fixed for writes | yes |
+| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | fixed for writes; no bug for stores |  |
 | [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
@@ -337,7 +337,7 @@ A wrong error, or another broken promise.
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
 | [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | list | **given up**; a part is fixed | yes |
-| [stores-refused](stores-refused.md) | list | **not reached** | yes |
+| [stores-refused](stores-refused.md) | list | fixed; its page names a case that is left |  |
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | list | **given up** | yes |
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
