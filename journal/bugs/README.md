@@ -30,7 +30,7 @@ Loses confirmed data, or is a serious security hole.
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
-| [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | **not reached** | yes |
+| [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
 | [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | **not reached**; a part is fixed | yes |
 | [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | **not reached** | yes |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
@@ -129,13 +129,13 @@ A wrong answer.
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | **not reached**; a part is fixed | yes |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
-| [killed-program-creates-later](killed-program-creates-later.md) | new | **not reached** | yes |
+| [killed-program-creates-later](killed-program-creates-later.md) | new | fixed |  |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
 | [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |  |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | no bug |  |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
-| [preloaded-private-name](preloaded-private-name.md) | list | **not reached** | yes |
+| [preloaded-private-name](preloaded-private-name.md) | list | fixed |  |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
@@ -328,7 +328,7 @@ A wrong error, or another broken promise.
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
-| [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | **not reached** | yes |
+| [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | fixed |  |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
 | [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | list | **not reached** | yes |
 | [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **given up**; a part is fixed | yes |
@@ -379,6 +379,7 @@ A wrong error, or another broken promise.
 | [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
 | [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
+| [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | **open** | yes |
 | [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |  |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
 | [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
@@ -449,7 +450,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
-| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | **partly fixed** |
+| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | fixed |
 | [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | fixed |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
 | [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) | P13, P27 | fixed |
