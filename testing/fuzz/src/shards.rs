@@ -61,7 +61,6 @@ impl<'a> World<'a> {
                 level: shoal_proto::level::Levels::OURS.newest,
                 epoch: 1,
                 trusts_links: true,
-                may_have_old_clients: true,
                 full_disks: Default::default(),
                 unavailable: Vec::new(),
                 fenced_until: Time(Duration::MAX),

@@ -148,7 +148,7 @@ async fn be_refused(client: &Client) {
 
 async fn be_refused_for(client: &Client, seconds: u32) {
     for _ in 0..2 * seconds {
-        let (root, query) = (Caller::root(), Query::RoomInTrash { is_refused: true });
+        let (root, query) = (Caller::root(), Query::RoomInPool(Default::default()));
         join_all(client.map().shard_ids().map(|it| client.query(it, &root, query.clone()))).await;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }

@@ -57,20 +57,6 @@ pub enum Order {
     MatchStripes(FileId),
 }
 
-impl Order {
-    /// The level that must be active before a shard takes it.
-    pub fn level(&self) -> Level {
-        match self {
-            Self::WriteOff { .. }
-            | Self::MoveName(_)
-            | Self::SetParent(_)
-            | Self::MatchStripes(_)
-            | Self::BreakCycle { .. } => Level::FIVE,
-            _ => Level::FOUR,
-        }
-    }
-}
-
 /// A name, and the inode that it stands for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Link {

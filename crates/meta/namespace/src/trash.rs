@@ -155,16 +155,14 @@ impl View<'_> {
         page.retain_mut(|deletion| {
             let (entry, filing, date) = (deletion.entry, deletion.filing, deletion.date());
             let now = if deletion.kept_from.is_some() { now } else { wall };
-            if !find.knows_level_5 {
-                (deletion.filing, deletion.kept_from) = (None, None);
-            } else if entry.kind == Kind::Directory {
+            if entry.kind == Kind::Directory {
                 if HEIRS.get(self.0, &entry.file).is_some() {
                     return false;
                 }
                 let time = filing.map(|it| self.retention(it.project));
                 deletion.is_only_a_way = time.is_some_and(|it| it.is_zero() || date + it < now);
             }
-            date + find.since >= now && (find.knows_level_5 || !deletion.has_given_way)
+            date + find.since >= now
         });
         (page, next)
     }

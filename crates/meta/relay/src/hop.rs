@@ -52,7 +52,7 @@ pub enum Hop {
     StoodDown {
         epoch: u64,
     },
-    /// The sender, of release 0.4, relays for sessions of release 0.3.
+    /// Retired: no release that is served sends it.
     OldClients,
 }
 

@@ -144,11 +144,6 @@ impl Relay {
         self.driver.turn(|router, _| router.wires.clients())
     }
 
-    /// Whether any relay has lately had a session of release 0.3, or level 4 has not long been active.
-    pub fn may_have_old_clients(&self) -> bool {
-        self.driver.turn(|router, now| router.may_have_old_clients(now))
-    }
-
     /// How its credit stands, and how long sessions have waited for it.
     pub fn credit(&self) -> (CreditLevel, Delay) {
         self.driver.turn(|router, _| (router.credit().level(), router.credit().waited))

@@ -171,7 +171,6 @@ impl Host {
                 unavailable: Vec::new(),
                 level: Default::default(),
                 trusts_links: false,
-                may_have_old_clients: true,
                 full_disks: Default::default(),
                 epoch: 0,
                 fenced_until: Default::default(),

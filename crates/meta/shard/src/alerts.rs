@@ -12,7 +12,6 @@
 
 use shoal_locks::{Round, Scope};
 use shoal_namespace::{Repair, Step, TxnId};
-use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Answer;
 use shoal_proto::timeouts::{RENEWAL_NOTICE, STUCK_CLIENT_LIMIT, WATCHER_DETOUR, WATCHER_GRACE};
@@ -146,9 +145,7 @@ impl Turn<'_, '_> {
 
     /// For a repeat of a commit whose acknowledgment waits for watchers.
     pub fn tell_of_alert(&mut self, txn: TxnId) {
-        if self.config.level >= Level::FOUR {
-            self.send(txn.coordinator, Message::Alerting(txn));
-        }
+        self.send(txn.coordinator, Message::Alerting(txn));
     }
 
     pub fn on_alerting(&mut self, txn: TxnId) {

@@ -3,7 +3,6 @@
 //! Other shards and clients may still have those as inodes, names or file handles.
 
 use shoal_namespace::Record;
-use shoal_proto::level::Level;
 use shoal_proto::map::leap_millis;
 use shoal_proto::{FileId, Term};
 use shoal_state_machine::VOUCH_LEAP;
@@ -27,7 +26,7 @@ impl Turn<'_, '_> {
     pub fn log_skipped_serials(&mut self) {
         let leader = &mut *self.leader;
         let skipped = due(leader.term(), self.config.epoch);
-        if self.config.level >= Level::FIVE && Some(skipped) > leader.skipped_serials {
+        if Some(skipped) > leader.skipped_serials {
             let earlier = leader.skipped_serials.replace(skipped).unwrap_or(skipped);
             leader.last_serial = skipped.max(leader.last_serial + (skipped - earlier));
             leader.log.note(Record::SkipSerials { skipped, last_serial: leader.last_serial });

@@ -11,7 +11,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_namespace::{Dated, Namespace, Record, Step, View};
-use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
 use shoal_proto::pool::PoolName;
@@ -34,10 +33,8 @@ const REFUSAL_TIME: Duration = TRASH_PERIOD.saturating_mul(6);
 
 pub struct Trash {
     pub ranks: Ranks,
-    /// Runs from level 5 on, once a project keeps deleted files.
+    /// Runs once a project keeps deleted files.
     clock: Option<RetentionClock>,
-    /// Until then: this leader's wall clock, as it was first read after its last jump.
-    wall_clock: Option<RetentionClock>,
     next_look: Time,
     /// The end of the log after the records of the last look. The next look waits for those.
     logged_at: u64,
@@ -65,7 +62,6 @@ impl Trash {
         Self {
             ranks: Ranks::default(),
             clock: namespace.retention_clock().map(|it| RetentionClock::new(it, now)),
-            wall_clock: None,
             next_look: now,
             logged_at: 0,
             cursors: HashMap::default(),
@@ -96,7 +92,7 @@ impl Trash {
         time: Timestamp,
         counted: Range<Timestamp>,
     ) -> Vec<Dated> {
-        // Below level 5 the clock may have been set back.
+        // Until the retention clock runs, the time is that of a wall clock, which may have been set back.
         self.cursors.retain(|_, (_, deleted_at)| *deleted_at <= time);
         let mut due = Vec::new();
         for (project, retention) in view.expiry_times() {
@@ -117,7 +113,7 @@ impl Trash {
 
 impl Turn<'_, '_> {
     pub fn expire_deletions(&mut self) {
-        self.wind_clocks();
+        self.wind_clock();
         let (now, time) = (self.cx.now, self.retention_time());
         let (trash, log) = (&mut self.leader.trash, &self.leader.log);
         trash.short_since.take_if(|_| !self.cx.is_short_of_space);
@@ -146,7 +142,7 @@ impl Turn<'_, '_> {
             trash.sweeping_until = trash.sweeping_until.max(now + grace + SWEEP_TIME);
             let mut ids = Vec::from_iter(due.into_iter().map(|(id, _)| id));
             // A full disk of the shard's own needs the room of the deletions too.
-            let may_stay = self.config.level >= Level::FIVE && !self.cx.is_short_of_space;
+            let may_stay = !self.cx.is_short_of_space;
             if may_stay && ids.len() > expired {
                 self.log_for_trash(Record::GiveWay(ids.split_off(expired)));
             }
@@ -210,19 +206,13 @@ impl Turn<'_, '_> {
             return;
         }
         trash.on_refusal(now, pool);
-        if self.config.level >= Level::FIVE {
-            (0..self.config.shards)
-                .for_each(|it| self.send(ShardId(it), Message::WriteRefused(pool)));
-        }
+        (0..self.config.shards).for_each(|it| self.send(ShardId(it), Message::WriteRefused(pool)));
     }
 
     /// Notes that a write was refused, and tells whether deleted files of this shard may yet make room for it.
-    /// A writer of level 4 names no pool, and may mean any.
-    fn may_make_room(&mut self, pool: Option<PoolName>) -> bool {
+    fn may_make_room(&mut self, pool: PoolName) -> bool {
         let (now, trash) = (self.cx.now, &mut self.leader.trash);
-        let full = self.config.full_disks.by_pool.keys().copied();
-        let full = Vec::from_iter(full.filter(|it| pool.is_none_or(|pool| pool == *it)));
-        let is_confirmed = !full.is_empty();
+        let is_confirmed = self.config.full_disks.by_pool.contains_key(&pool);
         trash.unconfirmed_since.take_if(|_| is_confirmed || now >= trash.refused_until);
         trash.refused_until = now + REFUSAL_TIME;
         if !is_confirmed {
@@ -230,7 +220,7 @@ impl Turn<'_, '_> {
             let since = *trash.unconfirmed_since.get_or_insert(now);
             return now < since + SWEEP_TIME && self.has_kept_files();
         }
-        full.into_iter().for_each(|pool| self.spread_refusal(pool));
+        self.spread_refusal(pool);
         self.review_need();
         let (view, is_sweeping) = (View(self.cx.store), self.is_sweeping());
         let time = self.retention_time();
@@ -262,16 +252,14 @@ impl Turn<'_, '_> {
         if is_shelved { Err(Errno::Stale) } else { Ok(()) }
     }
 
-    pub fn answer_room_in_trash(
-        &mut self,
-        is_refused: bool,
-        pool: Option<PoolName>,
-    ) -> Result<Answer, Errno> {
+    pub fn answer_room_in_trash(&mut self, refused: Option<PoolName>) -> Result<Answer, Errno> {
         if self.view().retentions().is_empty() {
             return Err(Errno::Unsupported);
         }
-        let may_get_room =
-            if is_refused { self.may_make_room(pool) } else { self.has_kept_files() };
+        let may_get_room = match refused {
+            Some(pool) => self.may_make_room(pool),
+            None => self.has_kept_files(),
+        };
         may_get_room.then_some(Answer::Done).ok_or(Errno::NoSpace)
     }
 

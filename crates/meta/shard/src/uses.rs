@@ -2,14 +2,13 @@
 
 use shoal_locks::{Purpose, Scope};
 use shoal_namespace::{Record, UseRequests};
-use shoal_proto::level::Level;
 use shoal_proto::lock::{LockKey, UseMode, WHOLE_FILE};
-use shoal_proto::meta::{Answer, Refusal};
+use shoal_proto::meta::Answer;
 use shoal_proto::{Errno, FileId};
 use smallvec::smallvec;
 
 use crate::leader::Turn;
-use crate::query::{Answering, Reader, Unanswered};
+use crate::query::{Answering, Reader};
 use crate::waits::{Event, OpId};
 
 const MOST_USES: usize = 1 << 20;
@@ -22,7 +21,6 @@ impl Turn<'_, '_> {
         file: FileId,
         mode: UseMode,
     ) -> Answering {
-        self.require_level_4()?;
         let inode = self.view().inode(file).ok_or(Errno::Stale)?;
         // Before the record, or a start that must fail would refuse the writer's next write. And after it,
         // as a writer's registration may have been ahead of it in the log.
@@ -41,7 +39,6 @@ impl Turn<'_, '_> {
         }
         self.await_record(id, reader)?;
         if mode == UseMode::Map {
-            self.forget_unlogged_mapper(file, reader.asker.session);
             // The holder of an older write lock knows of no mapper, and so would announce no write.
             self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Read)?;
         } else if self.leader.openers.may_be_cached(file) {
@@ -66,18 +63,11 @@ impl Turn<'_, '_> {
         file: FileId,
         mode: UseMode,
     ) -> Answering {
-        self.require_level_4()?;
         if reader.registered_at.is_none() {
             let requests = UseRequests { file, mode, requests: reader.requests() };
             self.log_for(reader, Record::EndUses(requests));
         }
         self.await_record(id, reader).and(Ok(Answer::Done))
-    }
-
-    /// A client may get the map that activates the level before this shard does.
-    fn require_level_4(&self) -> Answering<()> {
-        let is_active = self.config.level >= Level::FOUR;
-        is_active.then_some(()).ok_or(Unanswered::Refused(Refusal::Overloaded))
     }
 
     fn log_for(&mut self, reader: &mut Reader, record: Record) {

@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use shoal_locks::{Demand, DemandId, EndedWriters, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Ahead, Generation, LockKey, Recall, WHOLE_FILE};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Answer, FromShard, PAGE_ITEMS};
@@ -112,10 +111,9 @@ impl Turn<'_, '_> {
         ahead: Ahead,
     ) -> Answering {
         let (file, session) = (inode.attr.file, reader.asker.session);
-        // The last leader's cache locks cannot be recalled, and a grant must tell of its unlogged mappers.
-        let grants_from = self.leader.changes_from.max(self.leader.unlogged_mappers.known_from);
-        if self.cx.now < grants_from {
-            return Err(self.block_until(id, grants_from).into());
+        // The last leader's cache locks cannot be recalled.
+        if self.cx.now < self.leader.changes_from {
+            return Err(self.block_until(id, self.leader.changes_from).into());
         }
         self.refuse_if_running(id, &mut reader.holdings, file)??;
         let (registered, token) = self.view().registration(inode, session).unzip();
@@ -192,9 +190,7 @@ impl Turn<'_, '_> {
             return;
         }
         let for_good = |(file, session)| (file, session, Generation::LAST);
-        let is_counted = self.config.level >= Level::FIVE;
-        let record = if is_counted { Record::LoseWriters } else { Record::Deregister };
-        self.log_writers(holding.into_iter().map(for_good), record);
+        self.log_writers(holding.into_iter().map(for_good), Record::LoseWriters);
         self.deregister(idle.into_iter().map(for_good));
         self.leader.ended_writers_leave_at = self.leader.log.end();
     }
@@ -203,7 +199,7 @@ impl Turn<'_, '_> {
     pub fn show_lost_writers(&mut self, id: OpId, inode: &mut Inode) -> Result<(), Blocked> {
         let is_settled = self.leader.log.has_applied(self.leader.ended_writers_leave_at);
         let is_counted = is_settled && self.leader.write_locks.knows(inode.attr.file);
-        if is_counted || self.config.level < Level::FIVE {
+        if is_counted {
             return Ok(());
         }
         let mut ended = self.view().writers(inode);
@@ -243,11 +239,7 @@ impl Turn<'_, '_> {
             self.cx.outputs.push(Output::Evicting(session));
         }
         if !fences.ended.is_empty() {
-            self.leader.log.note(Record::fence(
-                &fences,
-                self.namespace.fences(),
-                self.config.level,
-            ));
+            self.leader.log.note(Record::fence(&fences, self.namespace.fences()));
         }
     }
 

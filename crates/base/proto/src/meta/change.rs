@@ -189,18 +189,6 @@ impl Change {
         matches!(self, Self::Lock { .. } | Self::Delegate { .. } | Self::Undelegate { .. })
     }
 
-    pub fn needs_level_4(&self) -> bool {
-        match self {
-            Self::SetAttr { set, .. } => set.rewrite.is_some() || set.is_immutable.is_some(),
-            Self::Commit { commit, .. } => commit.returns.is_some(),
-            Self::Order(..) => true,
-            Self::Create { node, .. } => node.is_delegated,
-            Self::SetLimit(set) => set.retention.is_some(),
-            Self::CreateUnnamed { .. } => true,
-            change => matches!(change, Self::Delegate { .. } | Self::Undelegate { .. }),
-        }
-    }
-
     /// The name whose stripe takes it, unless it goes to an inode's shard.
     pub fn name(&self) -> Option<(FileId, &Name)> {
         match self {

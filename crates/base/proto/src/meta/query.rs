@@ -111,11 +111,10 @@ pub enum Query {
     /// Turned away until the shard has logged the end of this session, after which none
     /// of its changes applies. Answer: `Done`.
     AwaitEnd(SessionId),
-    /// Level 3's `BeginUse` and `Acknowledge` of a mapping, and without `seen` its `EndUse`. It is not
-    /// logged. Answer: `Done`.
+    /// Retired: level 3's `BeginUse`, `Acknowledge` and `EndUse` of a mapping. It is refused.
     CaughtUp { file: FileId, seen: Option<u64> },
     /// Waits until the other sessions that map the file have acknowledged this version, or have been fenced.
-    /// Those of level 3 get one lease, less the `waited_ms` of the writer's call so far. Answer: `HasMappers`.
+    /// `waited_ms` is retired. Answer: `HasMappers`.
     Announce { file: FileId, version: u64, waited_ms: u16 },
     /// To the inode's shard. Answer: `Done`, with a `Watch` lock.
     Watch(FileId),

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
-use shoal_proto::level::Level;
 use shoal_proto::lock::{Delegation, FencingToken, FileLock, Generation, HeldLock, LockMode};
-use shoal_proto::meta::{Commit, CommitMode, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
+use shoal_proto::meta::{Commit, PAGE_ITEMS, Rewrite, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, ask, require};
@@ -47,8 +46,6 @@ impl Planner<'_> {
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
-        let has_pools = set.layout.is_some_and(|layout| layout != layout.without_pools());
-        require(!has_pools || self.setting.level >= Level::FOUR, Errno::Unsupported)?;
         if let Some(Rewrite { delegation, .. }) = set.rewrite {
             require(
                 set.size == Some(0) && delegation != Some(Generation::CREATOR),
@@ -64,8 +61,7 @@ impl Planner<'_> {
             accessed: set.accessed,
             modified: set.modified.or(set.size.map(|_| SetTime::Now)),
             marks_mtime: node.kind == Kind::Directory
-                && matches!(set.modified, Some(SetTime::To(_)))
-                && self.setting.level >= Level::FOUR,
+                && matches!(set.modified, Some(SetTime::To(_))),
         };
         // Every stripe checks permissions and keeps times.
         let may_differ = !self.setting.trusts_links && node.stripes.count() > 1;
@@ -188,8 +184,6 @@ impl Planner<'_> {
     ) -> Planned {
         self.setting.capability_key.check(session, shown, Rights::WRITE)?;
         require(content::is_well_formed(commit), Errno::Invalid)?;
-        let is_rewrite = matches!(commit.mode, CommitMode::Rewrite { .. });
-        require(!is_rewrite || self.setting.level >= Level::FIVE, Errno::Unsupported)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
         }

@@ -1,6 +1,5 @@
 //! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
 
-use shoal_proto::level::Level;
 use shoal_proto::meta::{NewNode, PAGE_ITEMS};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
@@ -27,7 +26,6 @@ impl Planner<'_> {
             Order::EndBackup { began, is_saved } => {
                 self.here(Step::Backup(BackupStep::End { began, is_saved }))
             }
-            _ if self.setting.level < Level::FIVE => Err(Errno::Unsupported.into()),
             Order::MakeLostAndFound => {
                 let node = NewNode::new(Kind::Directory, 0o700);
                 self.create(FileId::ROOT, &Name::new(LOST_AND_FOUND)?, &node, session, false)

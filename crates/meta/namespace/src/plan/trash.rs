@@ -1,7 +1,6 @@
 //! The rules for keeping deleted files, and for restoring them.
 
 use bytes::Bytes;
-use shoal_proto::level::Level;
 use shoal_proto::meta::XattrMode;
 use shoal_proto::undelete::{Deletion, DeletionId, Filing};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Rights, Stripes};
@@ -13,13 +12,13 @@ use crate::{Fact, Inode, Keep, Outcome, Probe, Step};
 impl Planner<'_> {
     /// Must follow the steps that take the name at `place` from its inode.
     pub(super) fn keep(&mut self, place: &Place<'_>) -> Planned<()> {
-        let Some(entry) = place.entry.filter(|_| !self.setting.longest_retention.is_zero()) else {
+        let Some(entry) = place.entry.filter(|_| self.files_deletions()) else {
             return Ok(());
         };
         let project = place.summary.access.project;
-        let filing = self.files_deletions().then(|| self.filing(place, entry.file)).transpose()?;
-        let may_be_a_way = filing.is_some() && entry.kind == Kind::Directory;
-        let time = self.setting.view.retention(filing.map_or(project, |it| it.project));
+        let filing = self.filing(place, entry.file)?;
+        let may_be_a_way = entry.kind == Kind::Directory;
+        let time = self.setting.view.retention(filing.project);
         if may_be_a_way || !time.is_zero() {
             let (dir, name, deleted_by) = (place.dir, place.name.clone(), self.caller.uid);
             if let Some(version) = place.version {
@@ -27,7 +26,7 @@ impl Planner<'_> {
                     (Probe::Binding(dir, name.clone()), Fact::Binding(place.entry, version));
                 self.steps.push((place.shard, Step::Expect(probe, fact)));
             }
-            let keep = Keep { dir, name, entry, project, deleted_by, filing };
+            let keep = Keep { dir, name, entry, project, deleted_by, filing: Some(filing) };
             self.steps.push((entry.file.shard(), Step::Keep(keep)));
         }
         Ok(())
@@ -35,7 +34,7 @@ impl Planner<'_> {
 
     /// Whether a name that goes may be kept with a [`Filing`].
     pub(super) fn files_deletions(&self) -> bool {
-        self.setting.level >= Level::FIVE && !self.setting.longest_retention.is_zero()
+        !self.setting.longest_retention.is_zero()
     }
 
     /// Whether an inode's own project might keep it for longer than that of its directory at `place` does.
@@ -78,9 +77,7 @@ impl Planner<'_> {
         let (file, project) = (deletion.entry.file, self.project_after(&deletion, &place)?);
         let (entry, outcome) = if deletion.entry.kind == Kind::Directory {
             let attr = self.remake_directory(file, dir, project)?;
-            if self.setting.level >= Level::FIVE {
-                self.here(Step::Succeed { old: file, heir: attr.file })?;
-            }
+            self.here(Step::Succeed { old: file, heir: attr.file })?;
             (attr.entry(), Outcome::Created { dir: place.summary.clone().into(), attr })
         } else {
             (deletion.entry, Outcome::Done)

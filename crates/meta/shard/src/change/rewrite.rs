@@ -30,8 +30,7 @@ impl Turn<'_, '_> {
         let file = attr.file;
         let inode = self.view().inode(file);
         let registration = inode.as_ref().and_then(|it| self.view().registration(it, session));
-        let knows_mappers = self.leader.unlogged_mappers.known_from <= self.cx.now;
-        let token = registration.filter(|it| it.0 == generation && knows_mappers).map(|it| it.1);
+        let token = registration.filter(|it| it.0 == generation).map(|it| it.1);
         let lock =
             token.and_then(|it| Some((it, self.leader.write_locks.grant_if_alone(file, session)?)));
         let wanted = delegation.map(Delegation::of_empty_file);

@@ -9,7 +9,6 @@ use std::time::Duration;
 use shoal_namespace::Ticket;
 use shoal_namespace::plan::is_small_enough_to_widen;
 use shoal_namespace::{Outcome, Step};
-use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Refusal;
 use shoal_proto::timeouts::{RESEND_PERIOD, VOTE_TIMEOUT};
@@ -121,7 +120,7 @@ impl Turn<'_, '_> {
         // The order that makes lost+found has no name of its own.
         let named = if let Task::Request { change, .. } = &op.task { change.name() } else { None };
         let dir = named.map_or(FileId::ROOT, |(dir, _)| dir);
-        if dir.shard() == self.config.id || self.config.level < Level::FOUR {
+        if dir.shard() == self.config.id {
             mark!("a change came to a directory that had split");
             self.finish(op, Err(Refusal::Moved(stripes)), SmallVec::new());
             return Ok(());

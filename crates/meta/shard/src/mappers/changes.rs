@@ -27,7 +27,7 @@ struct Changed {
 impl ChangedRanges {
     /// `attr` is the outcome of `change`.
     pub fn note(&mut self, writer: SessionId, change: &Change, attr: &Attr, is_mapped: bool) {
-        // An unlogged mapper that is passed over as it compares its pages would have to compare them for ever.
+        // A gap in the versions would make the next mapper compare all its pages.
         let is_noted = self.changes.contains_key(&(attr.file, attr.version.wrapping_sub(1)));
         if !is_noted && !is_mapped {
             return;

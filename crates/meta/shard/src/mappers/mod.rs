@@ -8,12 +8,10 @@
 //! that nobody announces, as after a recall or by a writer that then dies, reaches them too.
 
 mod changes;
-mod level3;
 
 use std::collections::BTreeMap;
 
 pub use changes::ChangedRanges;
-pub use level3::UnloggedMappers;
 use shoal_namespace::FileUse;
 use shoal_proto::lock::{Recall, UseMode};
 use shoal_proto::meta::{Answer, FromShard};
@@ -25,7 +23,7 @@ use crate::leader::Turn;
 use crate::query::Answering;
 use crate::waits::{Event, OpId};
 
-/// How far the logged mappers have come. A new leader asks each again.
+/// How far the mappers have come. A new leader asks each again.
 #[derive(Default)]
 pub struct Mappers {
     acknowledged: HashMap<(FileId, SessionId), u64>,
@@ -42,8 +40,7 @@ struct Due {
 impl Turn<'_, '_> {
     /// Whether a session other than `writer`, if there is one, maps the file.
     pub fn has_mappers(&self, file: FileId, writer: Option<SessionId>) -> bool {
-        let logged = self.namespace.uses().sessions(file, UseMode::Map);
-        logged.chain(self.leader.unlogged_mappers.sessions(file)).any(|it| Some(it) != writer)
+        self.namespace.uses().sessions(file, UseMode::Map).any(|it| Some(it) != writer)
     }
 
     /// Waits until the mappers other than `writer` have acknowledged `version`. Meanwhile `blocker` names one.

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use shoal_locks::Purpose;
 use shoal_namespace::{Inode, View};
 use shoal_proto::data::INLINE_BYTES;
-use shoal_proto::level::Level;
 use shoal_proto::lock::{LockKey, UseMode, WHOLE_FILE};
 use shoal_proto::meta::{Answer, Intent, Node, Opened, PAGE_ITEMS};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Rights, SessionId};
@@ -38,7 +37,7 @@ impl Turn<'_, '_> {
                 return Err(Errno::NotPermitted.into());
             }
             self.refuse_if_running(id, &mut reader.holdings, file)??;
-            opened.is_reusable = self.config.level >= Level::FOUR;
+            opened.is_reusable = true;
         }
         Ok(node)
     }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use shoal_proto::level::Level;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, QUOTA_MASTER};
 
@@ -34,7 +33,7 @@ impl Turn<'_, '_> {
         quotas.falls.note(quotas.unlinked.take_fallen());
         let page = std::iter::from_fn(|| quotas.falls.untold.pop_first()).take(PAGE_ITEMS);
         let page = Vec::from_iter(page);
-        if !page.is_empty() && self.config.level >= Level::FIVE {
+        if !page.is_empty() {
             self.send(QUOTA_MASTER, Message::Fallen(page));
         }
     }

@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_namespace::{Count, Record, Round, View};
-use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, Grace, QUOTA_MASTER};
@@ -280,9 +279,9 @@ impl Turn<'_, '_> {
         }));
         limits.retain(|(_, limit)| *limit != Amount::UNLIMITED);
         // The next round tells the times too, but it may wait for a shard that is down.
-        let terms = match self.config.level >= Level::FIVE && !retentions.is_empty() {
-            true => Message::Terms(limits, retentions),
-            false => Message::Limits(limits),
+        let terms = match retentions.is_empty() {
+            true => Message::Limits(limits),
+            false => Message::Terms(limits, retentions),
         };
         for shard in std::mem::take(&mut self.leader.quotas.master.joiners) {
             self.send(shard, terms.clone());

@@ -4,14 +4,13 @@
 //! was behind, would end the time of kept files at once. So a leader adds only what its monotonic clock has
 //! counted to the last reading in the log, and the time without a leader counts for nothing.
 //!
-//! Level 4 dates deletions by wall clocks, and nothing tells whether those were right. So no deletion expires before
+//! Deletions of level 4 are dated by wall clocks, and nothing tells whether those were right. So no deletion expires before
 //! a whole retention time has been [counted](Turn::counted_time).
 
 use std::ops::Range;
 use std::time::Duration;
 
 use shoal_namespace::Record;
-use shoal_proto::level::Level;
 use shoal_proto::{Time, Timestamp};
 
 use crate::leader::Turn;
@@ -19,9 +18,6 @@ use crate::log::Clocks;
 
 /// An idle shard logs a reading this often, so a failover lengthens the time of its kept files by about that much.
 const LOGGING_PERIOD: Duration = Duration::from_secs(10);
-
-/// A wall clock that is so far off the monotonic one has been set.
-const JUMP: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub struct RetentionClock {
@@ -53,28 +49,20 @@ impl Turn<'_, '_> {
         self.read_retention_clock().unwrap_or(self.cx.wall)
     }
 
-    /// For how long the clock that dates deletions is known to have run without a jump.
+    /// For how long the clock that dates deletions has run.
     pub(super) fn counted_time(&self) -> Range<Timestamp> {
-        let trash = &self.leader.trash;
-        let (clock, began) = (trash.clock.or(trash.wall_clock), self.namespace.retention_began());
+        let (clock, began) = (self.leader.trash.clock, self.namespace.retention_began());
         clock.map_or_else(Range::default, |it| began.unwrap_or(it.reading)..it.read(self.cx.now))
     }
 
     /// The retention clock starts after all dates of level 4, so that deletions stay in their order.
-    pub(super) fn wind_clocks(&mut self) {
-        let (now, wall) = (self.cx.now, self.cx.wall);
-        if self.leader.trash.clock.is_some() {
-            return;
-        }
-        if self.config.level >= Level::FIVE
+    pub(super) fn wind_clock(&mut self) {
+        if self.leader.trash.clock.is_none()
             && !self.namespace.ledger().longest_retention().is_zero()
         {
-            let reading = self.view().after_all_deletions(wall);
-            self.leader.trash.clock = Some(RetentionClock::new(reading, now));
+            let reading = self.view().after_all_deletions(self.cx.wall);
+            self.leader.trash.clock = Some(RetentionClock::new(reading, self.cx.now));
         }
-        let watched = &mut self.leader.trash.wall_clock;
-        watched.take_if(|it| !(wall - JUMP..wall + JUMP).contains(&it.read(now)));
-        watched.get_or_insert(RetentionClock::new(wall, now));
     }
 
     /// Any entry carries a reading, so one that does nothing else will do.

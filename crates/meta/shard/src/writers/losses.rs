@@ -2,15 +2,14 @@
 
 use shoal_locks::{Obstacle, Scope};
 use shoal_namespace::{Inode, Record, Registration};
-use shoal_proto::level::Level;
 use shoal_proto::lock::LockKey;
-use shoal_proto::meta::{Answer, LossReport, PAGE_ITEMS, Refusal};
+use shoal_proto::meta::{Answer, LossReport, PAGE_ITEMS};
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Capability, Errno, Rights, SessionId};
 use smallvec::smallvec;
 
 use crate::leader::{Blocked, Turn};
-use crate::query::{Answering, Reader, Unanswered};
+use crate::query::{Answering, Reader};
 use crate::waits::{Event, OpId};
 
 /// An open of a file with more writers probes none. Or a large job's opens would each ask all of its nodes.
@@ -25,8 +24,7 @@ impl Turn<'_, '_> {
         inode: &Inode,
         presumed: &[SessionId],
     ) -> Result<Vec<SessionId>, Blocked> {
-        if self.config.level < Level::FIVE
-            || inode.writers.others > MOST_PROBED_WRITERS
+        if inode.writers.others > MOST_PROBED_WRITERS
             || !self.has_other_writers(inode, reader.asker.session)
         {
             return Ok(Vec::new());
@@ -84,10 +82,6 @@ impl Turn<'_, '_> {
     ) -> Answering {
         let (file, session) = (capability.file, reader.asker.session);
         self.config.capability_key.check(session, capability, Rights(0))?;
-        // The client has heard of the level first, and will ask again.
-        if self.config.level < Level::FIVE {
-            return Err(Unanswered::Refused(Refusal::Overloaded));
-        }
         // The last leader's cache locks cannot be recalled.
         if self.cx.now < self.leader.changes_from {
             return Err(self.block_until(id, self.leader.changes_from).into());

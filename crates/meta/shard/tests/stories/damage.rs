@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shoal_proto::level::Level;
 use shoal_proto::meta::*;
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
@@ -48,26 +47,24 @@ fn unlink(dir: FileId, text: &str) -> Change {
 
 #[test]
 fn names_without_inodes_can_be_moved_replaced_and_removed_and_each_time_the_shard_tells() {
-    for level in [Level::FOUR, Level::FIVE] {
-        let mut world = World::at_level(level, 2, 1);
-        keep_deleted(&mut world, READER_GRACE);
-        let dir = far_dir(&mut world);
-        let old = world.copy_disk(dir.shard());
-        for text in ["a", "b", "c"] {
-            world.make(dir, text, Kind::File);
-            world.change(rename(dir, text, ROOT, text)).unwrap();
-        }
-        world.pass(SETTLING);
-        world.go_back(dir.shard(), old);
-        let unlink_all = Change::UnlinkAll { dir: ROOT, names: vec![name("c")] };
-        for change in [rename(ROOT, "a", ROOT, "b"), unlink(ROOT, "b"), unlink_all] {
-            world.change(change).unwrap();
-            world.pass(SETTLING);
-            assert_eq!(std::mem::take(&mut world.damage_reports), 1);
-        }
-        assert_eq!(["a", "b", "c"].map(|it| world.lookup(ROOT, it)), [None; 3]);
-        world.assert_sound();
+    let mut world = World::new(2, 1);
+    keep_deleted(&mut world, READER_GRACE);
+    let dir = far_dir(&mut world);
+    let old = world.copy_disk(dir.shard());
+    for text in ["a", "b", "c"] {
+        world.make(dir, text, Kind::File);
+        world.change(rename(dir, text, ROOT, text)).unwrap();
     }
+    world.pass(SETTLING);
+    world.go_back(dir.shard(), old);
+    let unlink_all = Change::UnlinkAll { dir: ROOT, names: vec![name("c")] };
+    for change in [rename(ROOT, "a", ROOT, "b"), unlink(ROOT, "b"), unlink_all] {
+        world.change(change).unwrap();
+        world.pass(SETTLING);
+        assert_eq!(std::mem::take(&mut world.damage_reports), 1);
+    }
+    assert_eq!(["a", "b", "c"].map(|it| world.lookup(ROOT, it)), [None; 3]);
+    world.assert_sound();
 }
 
 /// A file of one link, named `final` in the root and `staged` in the returned directory.
@@ -105,14 +102,12 @@ fn a_file_whose_count_was_too_low_outlives_an_unlink_until_the_repair() {
 }
 
 #[test]
-fn a_count_of_no_links_wraps_only_while_a_replica_may_be_of_the_release_before() {
-    for (level, links) in [(Level::FOUR, u32::MAX), (Level::FIVE, 0)] {
-        let mut world = World::at_level(level, 2, 1);
-        let (dir, file) = undo_half_a_rename(&mut world);
-        world.change(unlink(dir, "staged")).and(world.change(unlink(ROOT, "final"))).unwrap();
-        world.pass(SETTLING);
-        assert_eq!(world.view(file.shard()).attr(file).unwrap().links, links);
-    }
+fn a_count_of_no_links_does_not_wrap() {
+    let mut world = World::new(2, 1);
+    let (dir, file) = undo_half_a_rename(&mut world);
+    world.change(unlink(dir, "staged")).and(world.change(unlink(ROOT, "final"))).unwrap();
+    world.pass(SETTLING);
+    assert_eq!(world.view(file.shard()).attr(file).unwrap().links, 0);
 }
 
 #[test]

@@ -539,19 +539,6 @@ fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_on
 }
 
 #[test]
-fn at_level_3_the_room_of_a_silent_sessions_file_waits_for_its_grace_with_few_messages() {
-    let (mut world, dir, _, next) =
-        with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));
-    world.silent = Some(READER);
-    let began = world.now;
-    world.change(unlink(dir, "read")).unwrap();
-    world.peer_messages = 0;
-    world.change(write(&next, 0, 1000)).unwrap();
-    assert!(world.now - began >= timeouts::READER_GRACE);
-    assert!(world.peer_messages < 6000, "{} messages", world.peer_messages);
-}
-
-#[test]
 fn a_silent_session_that_has_only_seen_later_files_holds_up_nothing() {
     let (mut world, dir) = world_with_dir(1, 1);
     limit(&mut world, ALICE, 0, 2);
@@ -610,25 +597,6 @@ fn a_silent_holder_of_a_deleted_file_takes_no_account_over_its_limit() {
             used => Err(format!("the account has {used} of 1000 bytes")),
         }
     });
-}
-
-#[test]
-fn at_level_3_a_change_stops_waiting_for_the_room_of_a_file_that_a_periodic_report_holds() {
-    let (mut world, dir, file, next) =
-        with_opened_file(with_dir(World::at_level(level::Level(3), 4, 1)));
-    world.silent = Some(READER);
-    world.change(unlink(dir, "read")).unwrap();
-    let call = world.begin(write(&next, 0, 600));
-    world.pass(timeouts::OPEN_REPORT_PERIOD);
-    let writer = std::mem::replace(&mut world.session, READER);
-    world.query(file.shard(), Query::Hold { open: vec![file], closed: Vec::new() }).unwrap();
-    world.session = writer;
-    world.pass(Duration::from_secs(3));
-    assert_eq!(world.poll(&call).map(|reply| reply.result), Some(OVER));
-
-    // It tells of no close.
-    world.pass(timeouts::READER_GRACE);
-    world.change(write(&next, 0, 600)).unwrap();
 }
 
 #[test]

@@ -147,27 +147,20 @@ fn a_checkpoints_directory_is_made_and_found_though_a_shard_is_silent() {
     }
 }
 
-fn without_old_clients(shards: u16, seed: u64) -> World {
-    let mut world = World::new(shards, seed);
-    tell_all(&mut world, || Input::OldClients(false));
-    world
-}
-
 /// A directory with so many names on four shards, of a cluster that then grows to eight.
 fn outgrown(seed: u64, names: u64) -> (World, FileId) {
-    let mut world = without_old_clients(4, seed);
+    let mut world = World::new(4, seed);
     let dir = world.split_dir(ROOT, "old");
     fill(&mut world, dir, 0..names, 1);
     (4..8).for_each(|_| _ = world.add_shard());
     world.shards().for_each(|shard| world.tell_of_shards(shard, 8));
-    tell_all(&mut world, || Input::OldClients(false));
     world.pass(2 * timeouts::LEASE);
     (world, dir)
 }
 
 #[test]
 fn a_directory_widens_in_steps_as_it_grows_and_a_crowds_in_one() {
-    let mut world = without_old_clients(128, 1);
+    let mut world = World::new(128, 1);
     let (slow, crowded) = (world.mkdir(ROOT, "slow"), world.mkdir(ROOT, "crowded"));
     let mut widths = Vec::new();
     for first in (0..24_000).step_by(1000) {
@@ -184,14 +177,12 @@ fn a_directory_widens_in_steps_as_it_grows_and_a_crowds_in_one() {
 }
 
 #[test]
-fn a_count_that_a_user_chose_stays_and_nothing_widens_beside_mounts_of_release_0_3() {
-    let (mut world, old) = outgrown(1, 0);
+fn a_count_that_a_user_chose_stays() {
+    let (mut world, _) = outgrown(1, 0);
     let chosen = world.mkdir(ROOT, "chosen");
     world.change(Change::Split { dir: chosen, stripes: 2 }).unwrap();
     fill(&mut world, chosen, 0..2000, 50);
-    tell_all(&mut world, || Input::OldClients(true));
-    fill(&mut world, old, 0..2000, 50);
-    assert_eq!([chosen, old].map(|dir| stripes(&world, dir).count()), [2, 4]);
+    assert_eq!(stripes(&world, chosen).count(), 2);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shoal_proto::level::Level;
 use shoal_proto::meta::*;
 use shoal_proto::*;
 
@@ -50,12 +49,10 @@ fn a_writer_can_neither_name_the_time_nor_turn_it_back() {
 }
 
 #[test]
-fn a_commit_without_an_age_or_below_level_four_has_the_time_of_its_entry() {
-    for (level, last_write) in [(Level::FOUR, None), (Level(3), Some(LastWrite::Ago(AGE)))] {
-        let mut world = World::at_level(level, 1, 1);
-        let file = world.make(ROOT, "file", Kind::File).opened.unwrap().capability;
-        let (call, arrived) = begin(&mut world, file, last_write);
-        let attr = finish(&mut world, &call);
-        assert!(attr.modified == attr.changed && attr.modified > arrived);
-    }
+fn a_commit_without_an_age_has_the_time_of_its_entry() {
+    let mut world = World::new(1, 1);
+    let file = world.make(ROOT, "file", Kind::File).opened.unwrap().capability;
+    let (call, arrived) = begin(&mut world, file, None);
+    let attr = finish(&mut world, &call);
+    assert!(attr.modified == attr.changed && attr.modified > arrived);
 }

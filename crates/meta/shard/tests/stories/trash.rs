@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use shoal_namespace::{Batch, Record, Step};
 use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::full_disks::FullDisks;
-use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::pool::PoolName;
 use shoal_proto::quota::{Account, SetLimit};
@@ -43,7 +43,7 @@ fn a_refused_writer_waits_until_a_file_that_was_just_deleted_is_gone() {
 
     let refusal = (0..TRASH_PATIENCE.div_duration_f64(TRASH_PERIOD) as u32).find_map(|_| {
         world.pass(TRASH_PERIOD);
-        world.query(shard, Query::RoomInTrash { is_refused: true }).err()
+        world.query(shard, Query::RoomInPool(PoolName::default())).err()
     });
     assert_eq!(refusal, Some(Refusal::Errno(Errno::NoSpace)));
     assert!(!is_there(&world, file), "the writer gave up too soon");
@@ -115,7 +115,7 @@ fn fill(world: &mut World, group: u32, is_rebuilt: bool) {
 fn be_refused_for(world: &mut World, span: Duration) -> bool {
     let (end, mut may_wait) = (world.now + span, true);
     while world.now < end {
-        may_wait &= world.query(ShardId(0), Query::RoomInTrash { is_refused: true }).is_ok();
+        may_wait &= world.query(ShardId(0), Query::RoomInPool(PoolName::default())).is_ok();
         world.pass(TRASH_PERIOD);
         world.answer_recalls();
     }
@@ -153,7 +153,7 @@ fn a_full_disk_costs_no_file_until_a_writer_tells_some_shard_that_it_is_refused(
     world.pass(TRASH_PATIENCE);
     assert!(is_there(&world, file));
     for _ in 0..40 {
-        _ = world.query(ShardId(1 - file.shard().0), Query::RoomInTrash { is_refused: true });
+        _ = world.query(ShardId(1 - file.shard().0), Query::RoomInPool(PoolName::default()));
         world.pass(TRASH_PERIOD);
     }
     assert!(!is_there(&world, file));
@@ -190,9 +190,13 @@ fn a_failover_neither_ends_a_writers_wait_nor_doubles_it() {
     assert!(!is_there(&world, file));
 }
 
-fn deletions_in(world: &mut World, dir: FileId, knows_level_5: bool) -> Vec<Deletion> {
-    let find =
-        FindDeletions { dirs: vec![dir], first_serial: 0, since: TRASH_PATIENCE, knows_level_5 };
+fn deletions_in(world: &mut World, dir: FileId) -> Vec<Deletion> {
+    let find = FindDeletions {
+        dirs: vec![dir],
+        first_serial: 0,
+        since: TRASH_PATIENCE,
+        knows_level_5: true,
+    };
     let shards = world.shards();
     let ask = |shard| match world.query(shard, Query::Deletions(find.clone())) {
         Ok(Answer::Deletions { page, next: None }) => page,
@@ -216,11 +220,9 @@ fn the_deletions_of_a_name_rank_as_they_happened_on_whichever_shards() {
             world.change(Change::Split { dir: results, stripes: 0 }).unwrap();
         }
     }
-    let mut deletions = deletions_in(&mut world, results, true);
+    let mut deletions = deletions_in(&mut world, results);
     deletions.sort_by_key(|it| it.filing.unwrap().rank);
     assert_eq!(Vec::from_iter(deletions.iter().map(|it| it.entry.file)), files);
-    let for_old_mount = deletions_in(&mut world, results, false);
-    assert!(for_old_mount.len() == 20 && for_old_mount.iter().all(|it| it.filing.is_none()));
 }
 
 #[test]
@@ -253,7 +255,7 @@ fn a_wrong_wall_clock_neither_shortens_nor_lengthens_the_time_of_kept_files() {
         world.pass(2 * TRASH_PERIOD);
     }
     world.pass(retention / 2);
-    assert_eq!(deletions_in(&mut world, ROOT, true).len(), files.len());
+    assert_eq!(deletions_in(&mut world, ROOT).len(), files.len());
 
     // No leader lasts for a whole retention time, and nobody changes anything.
     world.wall_lead = Duration::ZERO;
@@ -264,32 +266,43 @@ fn a_wrong_wall_clock_neither_shortens_nor_lengthens_the_time_of_kept_files() {
     assert_eq!(world.view(shard).oldest_deletions(0, None, Timestamp::default() + 9 * YEAR, 9), []);
 }
 
+/// Level 4 had no retention clock, and filed no deletion.
+fn to_level_4(batch: &mut Batch) {
+    batch.records.retain(|record| !matches!(record, Record::RetentionClock(_)));
+    for record in &mut batch.records {
+        let Record::Change(change) = record else { continue };
+        for step in &mut change.steps {
+            if let Step::Keep(keep) = step {
+                keep.filing = None;
+            }
+        }
+    }
+}
+
 #[test]
 fn files_that_level_4_has_kept_get_their_whole_time_whatever_the_wall_clock_says() {
     let (shard, retention) = (ShardId(0), Duration::from_secs(120));
     for years in [[0, 1, 1], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, 1, 0]] {
-        for is_switched in [false, true] {
-            let mut world = World::at_level(Level::FOUR, 1, 1);
+        let mut world = World::new(1, 1);
+        let file = world.as_older_release(to_level_4, |world| {
             let hard = SetLimit::hard(Account::Project(0), None, None);
-            let keep = SetLimit { retention: Some(retention), ..hard };
-            world.change(Change::SetLimit(keep)).unwrap();
+            world
+                .change(Change::SetLimit(SetLimit { retention: Some(retention), ..hard }))
+                .unwrap();
             world.wall_lead = years[0] * YEAR;
             world.pass(retention * 2);
-            let file = discard(&mut world, ROOT, "file");
+            let file = discard(world, ROOT, "file");
             world.wall_lead = years[1] * YEAR;
             world.pass(2 * TRASH_PERIOD);
             world.wall_lead = years[2] * YEAR;
-            if is_switched {
-                world.tell_of_shards(shard, 1);
-                world.pass(2 * TRASH_PERIOD);
-            }
-            world.fail_over(shard);
-            world.pass(retention - 10 * TRASH_PERIOD);
-            assert!(is_there(&world, file), "{years:?}, {is_switched}");
-            world.pass(20 * TRASH_PERIOD);
-            let is_dated_ahead = !is_switched && years[0] > years[2];
-            assert_eq!(is_there(&world, file), is_dated_ahead, "{years:?}, {is_switched}");
-        }
+            file
+        });
+        world.pass(2 * TRASH_PERIOD);
+        world.fail_over(shard);
+        world.pass(retention - 10 * TRASH_PERIOD);
+        assert!(is_there(&world, file), "{years:?}");
+        world.pass(20 * TRASH_PERIOD);
+        assert!(!is_there(&world, file), "{years:?}");
     }
 }
 
@@ -309,7 +322,7 @@ fn a_delayed_rename_ranks_after_all_that_has_happened_to_its_name_meanwhile() {
         world.change(rename(ROOT, "aside", ROOT, "result")).unwrap();
         world.deaf = None;
         world.finish(&delayed).0.unwrap();
-        let deletions = deletions_in(&mut world, ROOT, true);
+        let deletions = deletions_in(&mut world, ROOT);
         deletions.iter().max_by_key(|it| it.filing.unwrap().rank).unwrap().entry.file != first
     };
     assert_eq!((0..3).find(misranks), None);
@@ -319,7 +332,7 @@ fn a_delayed_rename_ranks_after_all_that_has_happened_to_its_name_meanwhile() {
 fn a_file_gives_way_though_it_still_had_a_name_when_its_first_deletion_was_judged() {
     let mut world = keeping_world(1);
     let file = discard_in(&mut world, "file", 0, 1);
-    let id = deletions_in(&mut world, ROOT, true)[0].id;
+    let id = deletions_in(&mut world, ROOT)[0].id;
     world.change(Change::Undelete { id, dir: ROOT }).unwrap();
     world.change(Change::Link { dir: ROOT, name: name("link"), file }).unwrap();
     fill(&mut world, 0, false);

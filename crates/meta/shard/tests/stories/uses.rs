@@ -182,14 +182,3 @@ fn a_job_starts_with_one_request_for_each_relay_and_a_writer_asks_few_of_its_nod
     });
     assert!(end.iter().all(|turn| turn.rows < 5000));
 }
-
-#[test]
-fn no_use_is_logged_at_level_3() {
-    let mut world = World::at_level(level::Level(3), 1, 1);
-    let file = world.make(ROOT, "file", Kind::File).attr.file;
-    for query in
-        [Query::BeginUse { file, mode: UseMode::Map }, Query::EndUse { file, mode: UseMode::Map }]
-    {
-        assert_eq!(world.query(SHARD, query), Err(Refusal::Overloaded));
-    }
-}

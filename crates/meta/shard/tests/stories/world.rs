@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use shoal_namespace::Batch;
 use shoal_namespace::View;
 use shoal_proto::lock::{
     CensusId, FencingToken, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock,
@@ -118,6 +119,8 @@ pub struct World {
     challenges: Vec<(ShardId, SessionId, lock::Challenge)>,
     /// That of each turn of a shard, while they are measured.
     costs: Option<Vec<Cost>>,
+    /// What the leaders have proposed, while that is noted.
+    proposed: Option<Vec<Vec<u8>>>,
     servers: Vec<Server>,
     in_flight: VecDeque<(ShardId, Input)>,
     replies: HashMap<RequestSeq, Reply>,
@@ -151,7 +154,6 @@ fn config(id: ShardId, shards: u16, seed: u64) -> Config {
         level: level::Levels::OURS.newest,
         epoch: 1,
         trusts_links: true,
-        may_have_old_clients: true,
         full_disks: Default::default(),
         unavailable: Vec::new(),
         fenced_until: Time(Duration::MAX),
@@ -198,6 +200,7 @@ impl World {
             censuses: Vec::new(),
             challenges: Vec::new(),
             costs: None,
+            proposed: None,
             servers: (0..shards).map(server).collect(),
             in_flight: VecDeque::new(),
             replies: HashMap::default(),
@@ -258,6 +261,31 @@ impl World {
         (server.store, server.log) = (disk, Vec::new());
         server.term.0 += shoal_state_machine::VOUCH_LEAP;
         self.fail_over(id);
+    }
+
+    /// Has the only shard start from the disk that an older release would have left after `act`.
+    /// `backdate` takes out of each entry what that release did not log.
+    pub fn as_older_release<T>(
+        &mut self,
+        backdate: fn(&mut Batch),
+        act: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let (id, disk) = (ShardId(0), self.copy_disk(ShardId(0)));
+        self.proposed = Some(self.servers[0].log.clone());
+        let outcome = act(self);
+        let entries = self.proposed.take().unwrap();
+        self.depose(id);
+        (self.servers[0].store, self.servers[0].log) = (disk, Vec::new());
+        self.turn(id, |shard, cx| {
+            shard.load(cx.store);
+            for entry in entries {
+                let mut batch = codec::decode(&entry).unwrap();
+                backdate(&mut batch);
+                shard.apply(cx, &codec::encode(&batch));
+            }
+        });
+        self.fail_over(id);
+        outcome
     }
 
     pub fn has_applied_all(&self, id: ShardId) -> bool {
@@ -341,6 +369,7 @@ impl World {
         act(&mut server.shard, &mut cx);
         server.shard.flush(&mut cx);
         let logged_bytes = server.log[logged..].iter().map(Vec::len).sum();
+        self.proposed.iter_mut().for_each(|all| all.extend_from_slice(&server.log[logged..]));
         self.costs.iter_mut().for_each(|costs| costs.push(Cost { logged_bytes, ..cost.get() }));
         assert!(server.log.iter().all(|entry| entry.len() < FRAME_BYTES), "no follower gets that");
         for output in outputs {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, Source};
-use shoal_proto::lock::{FencingToken, Generation, LockKey, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{
+    FencingToken, Generation, LockKey, Releases, UseMode, WHOLE_FILE, WriteLock,
+};
 use shoal_proto::meta::*;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE, WRITER_DEADLINE};
 use shoal_proto::*;
@@ -134,96 +136,14 @@ fn a_leader_that_is_full_of_waiters_still_serves_the_writer_that_they_wait_for()
 }
 
 #[test]
-fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_once() {
-    let (mut world, file, _) = shared_file();
-    world.session = CREATOR;
-    let Ok(Answer::Committed(done)) = world.change(commit(file, FencingToken::CREATOR, true))
-    else {
-        panic!()
-    };
-    let version = done.attr.version;
-    let caught_up = |seen| Query::CaughtUp { file: file.file, seen };
-    let announce = Query::Announce { file: file.file, version, waited_ms: 0 };
-    for (answer, wait) in [(Some(Some(version)), None), (Some(None), None), (None, Some(LEASE))] {
-        for session in [CREATOR, OTHER] {
-            world.ask_as(session, caught_up(Some(0)));
-        }
-        world.page_recalls.clear();
-        let sync = world.ask_as(CREATOR, announce.clone());
-        world.ask_as(OTHER, caught_up(Some(version - 1)));
-        assert!(world.poll(&sync).is_none() && world.page_recalls.contains(&OTHER));
-        answer.map(|seen| world.ask_as(OTHER, caught_up(seen)));
-        wait.inspect(|span| world.pass(*span));
-        let next = world.ask_as(CREATOR, announce.clone());
-        assert!(world.poll(&sync).is_some() && world.poll(&next).is_some());
-        assert!(!world.page_recalls.contains(&CREATOR));
-    }
-}
-
-#[test]
-fn a_new_leader_answers_no_writer_before_the_mappers_have_had_time_to_speak() {
-    let changes: [fn(&mut World); 2] = [|it| it.fail_over(SHARD), |it| it.hand_over(SHARD, 1)];
-    for change_leader in changes {
-        let (mut world, file, other) = shared_file();
-        world.session = CREATOR;
-        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
-        world.pass(2 * LEASE);
-        let caught_up = |seen| Query::CaughtUp { file: file.file, seen: Some(seen) };
-        world.ask_as(READER, caught_up(0));
-        change_leader(&mut world);
-        let announce = Query::Announce { file: file.file, version: u64::MAX, waited_ms: 0 };
-        let sync = world.ask_as(CREATOR, announce);
-        let grant = world.ask_as(OTHER, write(other, FIRST, 0..1));
-        world.pass(LEASE / 2);
-        world.ask_as(READER, caught_up(0));
-        world.pass(LEASE);
-        assert!(world.poll(&sync).is_none() && world.page_recalls.contains(&READER));
-        world.ask_as(READER, caught_up(u64::MAX));
-        assert_eq!(world.finish(&sync).0, Ok(Answer::HasMappers(true)));
-        let Ok(Answer::Locked { has_mappers, .. }) = world.finish(&grant).0 else { panic!() };
-        assert!(has_mappers);
-    }
-}
-
-#[test]
-fn a_silent_mapper_is_waited_for_once_however_many_files_it_has() {
-    let mut world = World::new(1, 1);
-    let [first, second, third] = ["first", "second", "third"].map(|name| {
-        world.session = CREATOR;
-        let file = world.make(ROOT, name, Kind::File).opened.unwrap().capability;
-        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
-        file.file
-    });
-    for (session, file) in [(OTHER, first), (OTHER, second), (READER, third)] {
-        world.ask_as(session, Query::CaughtUp { file, seen: Some(0) });
-    }
-    world.pass(LEASE / 4);
-    for (file, waits) in [(first, true), (second, false), (third, true)] {
-        let sync = world.ask_as(CREATOR, Query::Announce { file, version: u64::MAX, waited_ms: 0 });
-        assert_eq!(world.poll(&sync).is_none(), waits);
-        world.pass(LEASE);
-    }
-}
-
-#[test]
-fn a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages() {
-    for (silence, waited_ms, waits) in [(2, 1000, false), (2, 500, true), (1, 1000, true)] {
-        let (mut world, file, _) = shared_file();
-        world.session = CREATOR;
-        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
-        world.ask_as(READER, Query::CaughtUp { file: file.file, seen: Some(0) });
-        world.pass(silence * LEASE);
-        let announce = Query::Announce { file: file.file, version: u64::MAX, waited_ms };
-        let sync = world.ask_as(CREATOR, announce);
-        assert_eq!(world.poll(&sync).is_none(), waits);
-    }
-}
-
-#[test]
 fn a_mapper_is_told_where_others_have_written_unless_a_version_between_is_unknown() {
     let (mut world, file, _) = shared_file();
     let mut write = |mapper: Option<SessionId>| {
-        mapper.map(|it| world.ask_as(it, Query::CaughtUp { file: file.file, seen: Some(0) }));
+        if let Some(mapper) = mapper {
+            let mapping =
+                world.ask_as(mapper, Query::BeginUse { file: file.file, mode: UseMode::Map });
+            world.finish(&mapping).0.unwrap();
+        }
         world.session = CREATOR;
         match world.change(commit(file, FencingToken::CREATOR, false)) {
             Ok(Answer::Committed(done)) => done.attr.version,
@@ -244,7 +164,8 @@ fn a_mapper_is_told_where_others_have_written_unless_a_version_between_is_unknow
 #[test]
 fn no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_of_them() {
     let (mut world, file, other) = shared_file();
-    let pages = world.ask_as(READER, Query::CaughtUp { file: file.file, seen: Some(0) });
+    let pages = world.ask_as(READER, Query::BeginUse { file: file.file, mode: UseMode::Map });
+    world.tick();
     assert!(world.poll(&pages).is_none() && world.recalled() == [CREATOR]);
     world.finish(&pages).0.unwrap();
     let is_told = |world: &mut World, bytes| {
@@ -253,7 +174,8 @@ fn no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_
         has_mappers
     };
     assert!(is_told(&mut world, 0..1));
-    world.ask_as(READER, Query::CaughtUp { file: file.file, seen: None });
+    let end = world.ask_as(READER, Query::EndUse { file: file.file, mode: UseMode::Map });
+    world.finish(&end).0.unwrap();
     assert!(!is_told(&mut world, 1..2));
 }
 
