@@ -95,6 +95,10 @@ impl Effort<'_> {
             let now = Instant::now();
             self.outage.lock().get_or_insert(now..now).end = now;
         }
+        self.has_lasted(limit)
+    }
+
+    fn has_lasted(&self, limit: Duration) -> bool {
         self.spent() > limit || self.is_hopeless(limit)
     }
 

@@ -179,17 +179,16 @@ fn a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs() {
         writer.begin(async move |it| try_save(it, &record, Instant::now()).await)
     };
     let mut refused = begin(record.clone());
-    site.cluster.world.run_for(130_000);
-    assert_eq!(
-        refused.try_recv(),
-        Ok(Err(Errno::Io)),
-        "two disks can have it, and a third has room"
-    );
+    site.cluster.world.run_for(55_000);
+    assert!(refused.is_empty(), "only two disks can have it, and a third may return");
+    site.cluster.world.run_for(15_000);
+    assert_eq!(refused.try_recv(), Ok(Err(Errno::NoSpace)));
     let left_over = |it: &Host| site.cluster.servers[it].drive.fragment_bytes();
     assert!(servers[4..].iter().all(|it| left_over(it) < 200_000), "its attempts fill the disks");
 
     let mut saved = begin(record);
-    site.cluster.world.run_for(10_000);
+    site.cluster.world.run_for(30_000);
+    assert!(saved.is_empty(), "only two disks can have it");
     site.cluster.start(servers[3]);
     assert!(site.cluster.world.run_until(30_000, || saved.try_recv() == Ok(Ok(()))));
     site.assert_survival();

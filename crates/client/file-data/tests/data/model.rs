@@ -81,7 +81,7 @@ async fn run(seed: u64) {
                 file.discard();
                 model.own = model.committed.clone();
             }
-            59 if count > 1 && step > 200 => servers.kill(0),
+            59 if count > 2 && step > 200 => servers.kill(0),
             59..85 => {
                 let read = writer.read(offset, len).await.unwrap();
                 assert!(read == within(&model.own, offset, len), "seed {seed}, step {step}");
@@ -94,6 +94,8 @@ async fn run(seed: u64) {
         }
         assert_eq!(file.size(), model.own.len() as u64, "seed {seed}, step {step}");
     }
+    // A pool of two takes no writes without either, but must serve all reads.
+    (count == 2).then(|| servers.kill(0));
     writer.assert_holds(&model.own).await;
     reader.assert_holds(&model.committed).await;
     // Those two may have had it from their caches.

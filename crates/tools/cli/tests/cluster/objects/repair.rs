@@ -51,15 +51,24 @@ fn a_server_with_an_old_disk_catches_up_before_it_counts_as_healthy() {
 }
 
 #[test]
-fn what_was_written_while_servers_were_paused_regains_its_copies() {
-    // Only with two servers does a writer leave a copy out, rather than narrow its code or wait.
-    let cluster = cluster!(object: 2);
+fn what_was_written_while_servers_were_paused_has_all_its_copies() {
+    let cluster = cluster!(object: 6);
     let servers = cluster.names(Role::Object);
-    let (left, paused) = servers.split_at(1);
+    let (left, paused) = servers.split_at(2);
     paused.iter().for_each(|server| cluster.pause(server));
-    write_files(&cluster, 0..6);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| write_files(&cluster, 0..6));
+        eventually("missed", TIMEOUT, || !is_healthy(&cluster));
+        assert!(!writer.is_finished(), "two servers cannot keep what must survive two losses");
+        cluster.resume(&paused[0]);
+    });
     assert!(!is_healthy(&cluster));
-    paused.iter().for_each(|server| cluster.resume(server));
+    // Repair has had no other server to copy to.
+    left.iter().for_each(|server| cluster.kill(server));
+    check_files(&cluster, 0..6);
+
+    left.iter().for_each(|server| cluster.restart(server));
+    paused[1..].iter().for_each(|server| cluster.resume(server));
     assert_whole_once_healthy(&cluster);
     left.iter().for_each(|server| cluster.kill(server));
     check_files(&cluster, 0..6);
