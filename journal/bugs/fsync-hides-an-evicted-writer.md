@@ -18,3 +18,5 @@ The first form of that rule forgave too much, [after a stall](pause-at-the-open-
 The judges of the simulator and of `shoal-check` took any `EIO` on a sound client for a fault. They now accept it from a sync if another client made or wrote the same file and was then struck. Each such fault excuses one failure of a descriptor. The simulator asks a shard whether the session has ended; `shoal-check` requires that the fault began a session's lease earlier. An independent tester (a model) found their first form looser still.
 
 **Cost,** by counting. No request. The shard cannot know whether a dead holder had anything unflushed, so the `EIO` also comes if that holder had synced and kept the file open.
+
+**Since 0.6** [a descriptor that is opened before an eviction excuses no silent writer](../whom-to-tell.md), and a write-only open probes nobody.

@@ -6,10 +6,10 @@ Rank 3. Breaks P7. Fixed.
 
 **Cause.** A writable descriptor that was open at a loss fails until it is closed. Ganesha's `vfs_commit2` syncs through one descriptor for all clients, which no client's close ends.
 
-**Fix.** A descriptor that was opened by handle and has never written has lost nothing. Its sync goes on as that of one which is opened now, and [fails only for clients that may not know of the loss](gateway-tells-only-one-client.md).
+**Fix.** A descriptor that was opened by handle and has never written has lost nothing. Its sync goes on as that of one which is opened now, and fails once for a loss that is on record.
 
 **What is left.** By reading, Ganesha also writes through that descriptor for NFSv3, so that it still fails until it is closed.
 
-**Test.** `a_gateways_syncs_fail_until_all_clients_that_have_lost_writes_have_closed_the_file`.
+**Test.** `a_gateways_idle_descriptor_tells_of_a_loss_once_and_then_syncs_again`.
 
 **Cost,** by counting. The mount must know how each writable descriptor was opened. That is one read of `/proc/PID/syscall` for each such open of an existing file.

@@ -10,7 +10,7 @@ and `filemap_check_errors` clears that bit for the first caller that looks. Linu
 
 **Fix.** `syncfs` gives each descriptor the errors of the mount's own pages, and neither `sync` nor a remount takes those away. So before the daemon answers the write, it dirties a page of a nameless file of the mount, and fails that page's write-back. Only five kinds of request know of that file.
 
-**What is left.** The daemon reaches that file through the mount's root. If that takes over 10 s, as it may without a metadata server, one caller is told as before, and the log says so.
+The daemon reaches that file through the mount's root, which may take a metadata server. Release 0.5 waited 10 s for that, and then told only one caller. Release 0.6 has no such limit, so `syncfs` then waits as a `stat` of the root would. No test covers that wait.
 
 **Test.** `each_of_many_calls_of_syncfs_at_once_fails_if_a_file_cannot_be_saved`, which was an expected failure on those kernels.
 

@@ -10,6 +10,8 @@ Rank 1. Breaks P96. Fixed. No release had it.
 
 **Not chosen.** To remember the silent sessions is not enough, as the same session may wake, write and die. To forgive nobody would fail every job that restarts within 30 s of a node's death.
 
-**Test.** `a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_later`, whose first case was the expected failure. Against false alarms, `a_failover_does_not_make_a_successors_sync_tell_of_its_predecessor`.
+**Test.** `a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_later`, whose first case was the expected failure.
 
 **Cost,** by counting. One waiting request for each shard on which a client opens a silent writer's files to write.
+
+**Since 0.6** [a descriptor that is opened before an eviction excuses no silent writer](../whom-to-tell.md), and a write-only open probes nobody.

@@ -8,6 +8,8 @@ Rank 2. Breaks P11. Fixed. No release had it.
 
 **Fix.** Counting them after the wait cured it. The whole question was then taken out.
 
-**Test.** `a_successors_sync_tells_of_no_writer_that_was_dead_before_its_open`, which failed without the fix.
+**Test.** `a_successor_that_empties_its_file_is_told_of_no_dead_writer` has taken the place of the test that failed without the fix.
 
 **Cost.** None.
+
+**Since 0.6** [a descriptor that is opened before an eviction excuses no silent writer](../whom-to-tell.md), and a write-only open probes nobody.

@@ -8,6 +8,6 @@ Rank 3. Breaks P7. Fixed. No release had it.
 
 **Fix.** That cure was taken out.
 
-**Test.** `a_write_only_open_tells_a_live_writer_from_a_dead_one_and_has_neither_commit` shows that the open asks for no commit. Commit 11774ebb has one that showed the wait.
+**Test.** `a_write_only_open_has_no_writer_commit_and_its_sync_tells_of_their_death` shows that the open asks for no commit. Commit 11774ebb has one that showed the wait.
 
 **Cost.** None. The other bug has since got another cure.

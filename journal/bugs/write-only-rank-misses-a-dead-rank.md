@@ -16,6 +16,8 @@ Also `another_writer_misses_nothing_when_a_metadata_server_dies_silently` took 5
 
 **What is left.** A writer that is cut off from its shard from before the open until its eviction passes for a dead predecessor. Its own descriptors report the loss.
 
-**Test.** `a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_open`, which was the expected failure, and `a_write_only_open_tells_a_live_writer_from_a_dead_one_and_has_neither_commit`.
+**Test.** `a_write_only_descriptors_sync_tells_of_a_writer_that_was_evicted_after_its_open`, which was the expected failure, and `a_write_only_open_has_no_writer_commit_and_its_sync_tells_of_their_death`.
 
 **Cost,** by counting. A write-only open of a file on which others hold write locks takes one more round trip, and two messages for each holder. Behind a silent holder it waits 1.5 s, as other opens do.
+
+**Since 0.6** [a descriptor that is opened before an eviction excuses no silent writer](../whom-to-tell.md), and a write-only open probes nobody.

@@ -386,10 +386,12 @@ fn a_silence_outlasts_the_managers_elections_and_they_cost_a_live_client_nothing
 }
 
 /// The victim leaves a write unflushed and stops, and the other client appends to that file.
+/// That client's first sync must give `told`.
 pub fn append_behind(
     cluster: &mut Cluster,
     victim: &User,
     other: &User,
+    told: Result<(), Errno>,
 ) -> (Rc<File>, impl FnMut() -> bool + use<>) {
     let unflushed = victim.run(cluster, async |client| {
         let file = open(client, "/log").await;
@@ -398,15 +400,15 @@ pub fn append_behind(
     cluster.world.set_paused(victim.host, true);
     let mut appended = other.begin(async |client| {
         let file = open(client, "/log").await;
-        file.append(b"other").await.and(file.sync().await)
+        [file.append(b"other").await.map(drop), file.sync().await, file.sync().await]
     });
-    (unflushed, move || appended.try_recv().is_ok_and(|it| it.is_ok()))
+    (unflushed, move || appended.try_recv() == Ok([Ok(()), told, Ok(())]))
 }
 
 #[test]
 fn a_shard_evicts_a_silent_writer_through_its_own_elections_while_the_managers_are_away() {
     tell(|cluster, victim, other| {
-        let (unflushed, is_appended) = append_behind(cluster, victim, other);
+        let (unflushed, is_appended) = append_behind(cluster, victim, other, Err(Errno::Io));
         let began = cluster.world.now();
         kill_managers(cluster);
         let servers = cluster.hosts_of(Some(Role::Meta));
@@ -425,7 +427,7 @@ fn a_shard_holds_no_silence_against_a_writer_that_has_spoken_since() {
     tell(|cluster, victim, other| {
         kill_managers(cluster);
         for _ in 0..3 {
-            let (unflushed, is_appended) = append_behind(cluster, victim, other);
+            let (unflushed, is_appended) = append_behind(cluster, victim, other, Ok(()));
             cluster.world.run_for(25_000);
             cluster.world.set_paused(victim.host, false);
             assert!(cluster.world.run_until(5000, is_appended));

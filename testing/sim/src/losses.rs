@@ -215,30 +215,6 @@ fn a_refused_commit_spares_a_reader_of_saved_bytes_that_it_has_not_touched() {
     });
 }
 
-/// As Ganesha does for NFSv3, whose clients open nothing.
-#[test]
-fn a_gateway_tells_both_clients_whose_writes_it_has_lost_through_one_descriptor() {
-    tell(|cluster, gateway, _| {
-        let shared = gateway.run(cluster, async |client| {
-            let shared = open(client, "/file").await;
-            shared.write(0, b"one").await.and(shared.write(3, b"two").await).unwrap();
-            shared
-        });
-        evict(cluster, gateway);
-        let [first, second] = gateway.run(cluster, async move |client| {
-            let mut next = client.open(&Caller::root(), shared.id(), WRITE).await.unwrap();
-            next.serve_gateway();
-            drop(shared);
-            assert_eq!(committed_size(client, next.id()).await, 0);
-            [next.sync().await, next.sync().await]
-        });
-        assert_eq!(first, Err(Errno::Io));
-        known_bug::always("gateway-tells-one-client-of-a-descriptor", || {
-            second.err().map(drop).ok_or("the second client's commit succeeds".into())
-        });
-    });
-}
-
 #[test]
 fn a_refused_commit_spares_truncations_and_later_handles() {
     tell(|cluster, owner, _| {
@@ -452,7 +428,7 @@ fn a_rename_that_has_timed_out_does_not_land_later() {
 fn a_client_that_one_shard_has_evicted_frees_its_locks_as_it_wakes() {
     tell(|cluster, victim, other| {
         let _held = victim.run(cluster, take_flock).unwrap();
-        let (unflushed, is_appended) = append_behind(cluster, victim, other);
+        let (unflushed, is_appended) = append_behind(cluster, victim, other, Err(Errno::Io));
         let managers = cluster.hosts_of(Some(Role::Manager));
         managers.iter().for_each(|host| cluster.kill(*host));
         assert!(cluster.world.run_until(60_000, is_appended));

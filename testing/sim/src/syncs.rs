@@ -11,7 +11,6 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno};
-use shoal_testkit::known_bug;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
@@ -212,7 +211,7 @@ fn a_flock_that_only_its_dead_holder_knew_of_fails_the_next_holders_first_sync()
 }
 
 #[test]
-fn a_job_that_restarts_behind_a_dead_holder_of_its_flock_saves_without_an_error() {
+fn a_job_that_restarts_behind_a_dead_holder_of_its_flock_is_told_once_and_saves() {
     tell(|cluster, writer, other| {
         let theirs = write(cluster, writer);
         let _theirs = writer
@@ -221,10 +220,12 @@ fn a_job_that_restarts_behind_a_dead_holder_of_its_flock_saves_without_an_error(
         let mut saved = other.begin(async |client| {
             let ours = open(client, "/file").await;
             ours.lock(FLOCK, std::future::pending()).await?;
-            ours.write(0, b"new").await.and(ours.sync().await)
+            ours.write(0, b"new").await.and(Ok([ours.sync().await, ours.sync().await]))
         });
         cluster.world.run_for(45_000);
-        assert_eq!(saved.try_recv(), Ok(Ok(())));
+        assert_eq!(saved.try_recv(), Ok(Ok([Err(Errno::Io), Ok(())])));
+        let read = other.run(cluster, async |client| open_to_read(client).await.read(0, 9).await);
+        assert_eq!(read, Ok("new".into()));
     });
 }
 
@@ -291,16 +292,30 @@ async fn open_to_write(client: &Client) -> Rc<File> {
     client.paths(&Caller::root()).open("/file", OpenFlags::WRITE).await.unwrap().into()
 }
 
+#[test]
+fn a_successors_sync_tells_of_a_dead_writer_only_if_its_open_came_before_the_eviction() {
+    for (seconds, told) in [(20, Err(Errno::Io)), (40, Ok(()))] {
+        tell(|cluster, writer, other| {
+            let _theirs = write(cluster, writer);
+            cluster.world.set_paused(writer.host, true);
+            cluster.world.run_for(seconds * 1000);
+            let ours = other.run(cluster, open_to_write);
+            assert_eq!(write_and_sync_twice(cluster, other, ours), [told, Ok(())]);
+        });
+    }
+}
+
 /// One of these opens is under way at the eviction.
 #[test]
-fn a_successors_sync_tells_of_no_writer_that_was_dead_before_its_open() {
+fn a_successor_that_empties_its_file_is_told_of_no_dead_writer() {
     for seconds in 27..34 {
         tell(|cluster, writer, other| {
             let _theirs = write(cluster, writer);
             cluster.world.set_paused(writer.host, true);
             cluster.world.run_for(seconds * 1000);
             other.run(cluster, async |client| {
-                let ours = open_to_write(client).await;
+                let flags = OpenFlags { truncate: true, ..OpenFlags::WRITE };
+                let ours = client.paths(&Caller::root()).open("/file", flags).await.unwrap();
                 ours.write(0, b"new").await.and(ours.sync().await).unwrap();
             });
         });
@@ -349,7 +364,7 @@ fn a_sync_tells_of_a_writer_that_stalled_at_its_open_and_died_later() {
 }
 
 #[test]
-fn a_write_only_open_tells_a_live_writer_from_a_dead_one_and_has_neither_commit() {
+fn a_write_only_open_has_no_writer_commit_and_its_sync_tells_of_their_death() {
     tell(|cluster, writer, other| {
         let _open = write(cluster, writer);
         let ours = other.run(cluster, async |client| {
@@ -374,21 +389,19 @@ fn a_sync_tells_of_a_writer_that_was_cut_off_before_its_open_and_wrote_after_it(
         let [synced, _] = write_and_sync_twice(cluster, other, ours);
         let read = other.run(cluster, async |client| open_to_read(client).await.read(0, 1).await);
         assert_eq!(read, Ok("\0".into()));
-        known_bug::always("fsync-hides-a-cut-off-writer", || {
-            synced.err().map(drop).ok_or("the sync succeeds without the writer's byte".into())
-        });
+        assert_eq!(synced, Err(Errno::Io));
     });
 }
 
 #[test]
-fn a_failover_does_not_make_a_successors_sync_tell_of_its_predecessor() {
+fn a_sync_tells_once_of_a_writer_that_was_silent_at_its_open_though_the_shard_fails_over() {
     tell(|cluster, writer, other| {
         let _theirs = write(cluster, writer);
         cluster.world.set_paused(writer.host, true);
         let ours = other.run(cluster, open_to_write);
         cluster.world.run_for(2000);
         restart_metadata_servers(cluster);
-        assert_eq!(write_and_sync_twice(cluster, other, ours), [Ok(()); 2]);
+        assert_eq!(write_and_sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
     });
 }
 
@@ -492,15 +505,10 @@ fn later_syncs(cluster: &mut Cluster, victim: &User, hints: Hints) -> Vec<Result
 }
 
 #[test]
-fn a_loss_fails_the_sync_of_only_one_later_descriptor_also_outside_the_daemons_container() {
+fn a_loss_fails_the_sync_of_only_one_later_descriptor_also_if_those_are_taken_for_a_gateways() {
     let once = [Err(Errno::Io), Ok(()), Ok(())];
     tell(|cluster, victim, _| assert_eq!(later_syncs(cluster, victim, Hints::Known), once));
-    tell(|cluster, victim, _| {
-        let synced = later_syncs(cluster, victim, Hints::Unknown);
-        known_bug::always("contained-daemon-fails-later-syncs", || {
-            (synced == once).then_some(()).ok_or(format!("they give {synced:?}"))
-        });
-    });
+    tell(|cluster, victim, _| assert_eq!(later_syncs(cluster, victim, Hints::Unknown), once));
 }
 
 #[test]

@@ -55,8 +55,6 @@ pub enum Obstacle {
     Holder(FileId, SessionId),
     Earlier(DemandId),
     Barrier(FileId),
-    /// It has been probed, and has neither spoken, nor fallen silent, nor ended.
-    Unheard(SessionId),
 }
 
 /// What the table wants done.
@@ -148,8 +146,7 @@ impl WriteLocks {
         let (holding, idle) =
             ended.iter().copied().partition(|(file, session)| self.files[file].is_holder(*session));
         ended.iter().for_each(|(file, session)| self.remove_writer(*file, *session));
-        let forgotten = self.recalls.forget(has_ended);
-        self.effects.cleared.extend(forgotten.into_iter().map(Obstacle::Unheard));
+        self.recalls.forget(has_ended);
         EndedWriters { holding, idle }
     }
 
@@ -275,9 +272,6 @@ impl WriteLocks {
 
     /// To be called for every message of a session.
     pub fn hear(&mut self, session: SessionId) {
-        if self.recalls.is_probed(session) {
-            self.effects.cleared.push(Obstacle::Unheard(session));
-        }
         self.recalls.hear(session);
     }
 
@@ -289,20 +283,6 @@ impl WriteLocks {
 
     pub fn is_silent(&self, session: SessionId) -> bool {
         self.recalls.is_silent(session)
-    }
-
-    /// Whether it was asked for anything by `then`, and has not spoken since.
-    pub fn is_unheard_since(&self, session: SessionId, then: Time) -> bool {
-        self.recalls.is_unheard_since(session, then)
-    }
-
-    pub fn is_probed(&self, session: SessionId) -> bool {
-        self.recalls.is_probed(session)
-    }
-
-    /// Whether it has let a deadline pass, under any leader, and has not spoken since.
-    pub fn has_strikes(&self, session: SessionId) -> bool {
-        self.recalls.has_strikes(session)
     }
 
     /// The holders that have left recalls unanswered for the eviction timeout.
@@ -318,8 +298,7 @@ impl WriteLocks {
             if self.recalls.is_silent(session) {
                 let passed =
                     self.recalls.files(session).map(|file| Obstacle::Holder(file, session));
-                let probed = self.recalls.is_probed(session).then_some(Obstacle::Unheard(session));
-                self.effects.cleared.extend(passed.chain(probed));
+                self.effects.cleared.extend(passed);
             }
         }
         self.effects.strikes = std::mem::take(&mut self.recalls.unlogged);

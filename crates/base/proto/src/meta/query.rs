@@ -183,7 +183,7 @@ pub enum Query {
     RoomInPool(PoolName),
     /// From level 5 on. Answer: `Done`, once it is logged.
     ReportLoss { capability: Capability, report: LossReport },
-    /// From level 5 on, about silent writers. Answer: `Done` once all have ended, or `EAGAIN` once one has spoken.
+    /// Only mounts of 0.5 ask this, about silent writers. Answer: `EAGAIN`, so that their syncs excuse none of those.
     AwaitEvictions(Vec<SessionId>),
     /// From level 5 on. Answer: `Done` if `holder` is known to have ended with a lock that stood in the way of
     /// this one, or else `ENOENT`.

@@ -14,9 +14,8 @@ use shoal_proto::meta::Intent;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId, Time};
 
 use super::driver::OpenInode;
-use super::loss::{Authorship, Loss, LossCount};
+use super::loss::{Loss, LossCount};
 use super::pattern::Pattern;
-use super::predecessors::Predecessors;
 use super::table::Binding;
 use crate::Client;
 use crate::budget::Budget;
@@ -80,9 +79,8 @@ pub struct File {
     pub(super) flags: OpenFlags,
     pub(super) attr: Attr,
     pub(super) is_new: bool,
-    /// Whether its syncs speak for programs that have written through other handles.
+    /// Whether it serves programs on other machines, which sync through other handles than they write through.
     is_gateways: bool,
-    pub(super) predecessors: Option<Box<Predecessors>>,
     /// Since when it has held some lock, if it holds any.
     pub(super) locked_at: Mutex<Time>,
     pub(super) lock_budget: Option<Budget>,
@@ -102,9 +100,7 @@ struct HandleState {
     /// has read under the lock may be out of date, and what it would write is the second half of
     /// something whose first half is gone.
     is_evicted: bool,
-    /// From its first write on.
-    author: Option<Authorship>,
-    _counted: Arc<()>,
+    has_written: bool,
     /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
     write_backs: usize,
 }
@@ -130,12 +126,11 @@ impl File {
         let (earlier, binding) = (binding.inode.losses.count(), Arc::new(binding));
         let lost_writers = binding.inode.losses.foreign.lock().known_at_open(&attr);
         let state = Mutex::new(HandleState {
-            _counted: binding.inode.losses.handles.clone(),
             binding,
             earlier,
             lost_writers,
             is_evicted: false,
-            author: None,
+            has_written: false,
             write_backs: 0,
         });
         let (is_gateways, lock_budget, pattern) = Default::default();
@@ -145,7 +140,6 @@ impl File {
             attr,
             is_new,
             is_gateways,
-            predecessors: None,
             locked_at: Mutex::default(),
             lock_budget,
             pattern,

@@ -12,7 +12,6 @@
 //! until a call on some client has reported them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -35,9 +34,7 @@ pub struct Losses {
 #[derive(Clone, Copy)]
 struct Unsynced {
     errno: Errno,
-    /// How many of a gateway's syncs must still fail.
-    owed_to_gateway: usize,
-    /// By a close, or by a gateway's sync.
+    /// By a close.
     is_told: bool,
     is_told_by_syncfs: bool,
 }
@@ -93,27 +90,21 @@ impl ForeignLosses {
         self.emptied = self.emptied.max(attr.lost_writers.as_ref().map_or(0, |it| it.count));
     }
 
-    pub fn heard(&self) -> u64 {
-        self.heard
-    }
-
     /// Another client's loss, if there is just one beyond those that a handle `knows` of.
     pub fn only_one_since(&self, knows: u64) -> Option<LostWriters> {
         Some(self.foreign).filter(|it| it.count.checked_sub(1) == Some(knows.max(self.emptied)))
     }
 
-    /// The rise of the count, if it is to be reported to one who `knows` of that many lost writers.
-    pub fn tell(&self, knows: &mut u64) -> Option<Range<u64>> {
+    /// Whether a loss is to be reported to one who `knows` of that many lost writers.
+    pub fn tell(&self, knows: &mut u64) -> bool {
         let knew = std::mem::replace(knows, self.heard);
-        (self.foreign.count > knew.max(self.emptied)).then_some(knew..self.heard)
+        self.foreign.count > knew.max(self.emptied)
     }
 }
 
 pub struct LossHistory {
     count: Mutex<LossCount>,
     pub foreign: Mutex<ForeignLosses>,
-    /// Each open handle has a clone.
-    pub handles: Arc<()>,
     file: FileId,
     all: Arc<Losses>,
 }
@@ -131,49 +122,14 @@ pub struct LossCount {
     pub evictions: u64,
     failures: u64,
     latest_failure: Option<Errno>,
-    /// How many [`Authorship`]s have met no loss.
-    intact_authors: usize,
-    /// How many have, and have not been told by a call of their own.
-    stricken_authors: usize,
-    /// The total of losses when all of those were last known to have been told.
-    all_told_at: u64,
-}
-
-/// Counts an open handle among those that have written to its file.
-pub struct Authorship {
-    history: Arc<LossHistory>,
-    /// The total of losses at the handle's open, for as long as it counts.
-    since: Option<u64>,
-}
-
-impl Authorship {
-    /// The handle's own sync or close has failed.
-    pub fn note_told(&mut self) {
-        let mut count = self.history.count.lock();
-        if self.since.take_if(|since| *since < count.total()) >= Some(count.all_told_at) {
-            count.stricken_authors -= 1;
-        }
-    }
-}
-
-impl Drop for Authorship {
-    fn drop(&mut self) {
-        let mut count = self.history.count.lock();
-        match self.since.filter(|since| *since >= count.all_told_at) {
-            Some(since) if since < count.total() => count.stricken_authors -= 1,
-            Some(_) => count.intact_authors -= 1,
-            None => {}
-        }
-    }
 }
 
 impl Losses {
     pub fn of(self: &Arc<Self>, file: FileId) -> Arc<LossHistory> {
         let mut files = self.files.lock();
         files.get(&file).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (count, foreign, handles) = Default::default();
-            let history =
-                Arc::new(LossHistory { count, foreign, handles, file, all: self.clone() });
+            let (count, foreign) = Default::default();
+            let history = Arc::new(LossHistory { count, foreign, file, all: self.clone() });
             files.insert(file, Arc::downgrade(&history));
             history
         })
@@ -193,7 +149,7 @@ impl Losses {
         }
     }
 
-    fn keep(&self, file: FileId, errno: Errno, authors: usize) {
+    fn keep(&self, file: FileId, errno: Errno) {
         let mut unsynced = self.unsynced.lock();
         if unsynced.len() >= MOST_UNSYNCED {
             unsynced.retain(|_, it| !it.is_told);
@@ -203,12 +159,7 @@ impl Losses {
                 });
             }
         }
-        let owed_to_gateway =
-            (authors + unsynced.get(&file).map_or(0, |it| it.owed_to_gateway)).max(1);
-        unsynced.insert(
-            file,
-            Unsynced { errno, owed_to_gateway, is_told: false, is_told_by_syncfs: false },
-        );
+        unsynced.insert(file, Unsynced { errno, is_told: false, is_told_by_syncfs: false });
     }
 }
 
@@ -229,53 +180,27 @@ impl LossHistory {
                 errno
             }
         };
-        let authors = std::mem::take(&mut count.intact_authors);
-        count.stricken_authors += authors;
-        self.all.keep(self.file, errno, authors);
+        self.all.keep(self.file, errno);
         self.all.noted.notify_waiters();
     }
 
-    /// A handle that has met a loss since its open does not count: its write is refused.
-    pub fn add_author(self: &Arc<Self>, at_open: &LossCount) -> Authorship {
-        let mut count = self.count.lock();
-        let since = Some(count.total()).filter(|it| *it == at_open.total());
-        count.intact_authors += usize::from(since.is_some());
-        Authorship { history: self.clone(), since }
+    fn record(&self) -> Option<Unsynced> {
+        self.all.unsynced.lock().get(&self.file).copied()
     }
 
-    fn unsynced(&self) -> Option<Unsynced> {
-        self.all.unsynced.lock().get(&self.file).copied()
+    /// A loss that no sync has reported.
+    pub fn unsynced(&self) -> Option<Errno> {
+        self.record().map(|it| it.errno)
     }
 
     /// A loss that no sync or close has reported.
     pub fn untold(&self) -> Option<Errno> {
-        self.unsynced().filter(|it| !it.is_told).map(|it| it.errno)
-    }
-
-    /// A loss of which one of a gateway's clients may not know.
-    pub fn due_to_gateway(&self) -> Option<Errno> {
-        let count = self.count();
-        let open = (count.stricken_authors > 0).then(|| count.latest_failure.unwrap_or(Errno::Io));
-        self.unsynced().map(|it| it.errno).or(open)
+        self.record().filter(|it| !it.is_told).map(|it| it.errno)
     }
 
     /// Returns whether that was the first call to tell of a loss, as does the next.
-    pub fn note_told_by_sync(&self, is_gateways: bool) -> bool {
-        let mut unsynced = self.all.unsynced.lock();
-        let Some(loss) = unsynced.remove(&self.file) else { return false };
-        if is_gateways && let owed_to_gateway @ 1.. = loss.owed_to_gateway - 1 {
-            unsynced.insert(self.file, Unsynced { owed_to_gateway, is_told: true, ..loss });
-        }
-        !loss.is_told
-    }
-
-    /// A gateway's sync has failed through a handle that has not written. If just one other is open, it was
-    /// that one's client who asked.
-    pub fn note_told_by_proxy(&self) {
-        let mut count = self.count.lock();
-        if Arc::strong_count(&self.handles) - 1 == 2 && self.unsynced().is_none() {
-            (count.stricken_authors, count.all_told_at) = (0, count.total());
-        }
+    pub fn note_told_by_sync(&self) -> bool {
+        self.all.unsynced.lock().remove(&self.file).is_some_and(|it| !it.is_told)
     }
 
     pub fn note_told_by_close(&self) -> bool {

@@ -18,7 +18,6 @@ use super::driver::{Common, OpenInode, ShardLink};
 use super::held::HandleId;
 use super::loss::Losses;
 use super::permit::Permit;
-use super::predecessors::Verdicts;
 use super::sightings::Sightings;
 use super::write_lock::HeldBytes;
 use crate::connection::Connection;
@@ -29,7 +28,6 @@ const COMMIT_PERIOD: Duration = Duration::from_secs(30);
 
 pub struct OpenFiles {
     pub(super) sightings: Sightings,
-    pub(super) verdicts: Verdicts,
     common: Arc<Common>,
     losses: Arc<Losses>,
     table: Mutex<Table>,
@@ -72,8 +70,8 @@ pub struct Binding {
 
 impl OpenFiles {
     pub fn new(connection: Arc<Connection>, losses: Arc<Losses>) -> Arc<Self> {
-        let (sightings, verdicts, table) = Default::default();
-        Arc::new(Self { sightings, verdicts, common: Common::new(connection), losses, table })
+        let (sightings, table) = Default::default();
+        Arc::new(Self { sightings, common: Common::new(connection), losses, table })
     }
 
     pub fn all(&self) -> Vec<Arc<OpenInode>> {

@@ -190,10 +190,7 @@ impl File {
             true => None,
             false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
         };
-        let has_lost = match (self.learn_of_lost_writers(attr.as_ref()), &self.predecessors) {
-            (Some(rise), Some(predecessors)) => !Box::pin(predecessors.account_for(rise)).await,
-            (rise, _) => rise.is_some(),
-        };
+        let has_lost = self.learn_of_lost_writers(attr.as_ref());
         let is_untold = self.bound().inode.losses.foreign.lock().take_untold();
         if is_untold {
             Box::pin(self.report_told()).await;
@@ -340,9 +337,6 @@ impl File {
             if binding.has_ended() {
                 self.note_eviction();
                 return Err(Errno::Io);
-            }
-            if let Some(predecessors) = &self.predecessors {
-                predecessors.note_write(inode.losses.foreign.lock().heard());
             }
             return Ok(start);
         }

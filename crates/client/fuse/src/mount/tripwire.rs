@@ -25,15 +25,12 @@ use shoal_process::machine::kernel_is_at_least;
 use shoal_proto::Kind;
 use shoal_vfs::{Ino, Stat};
 use tokio::runtime::Handle;
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::dispatch::Slot;
 use crate::{connection, convert, failing_file};
 
 const FILE: INodeNo = INodeNo(2);
-/// The way to the failing file leads through the mount's root, and so may need a metadata server.
-const FAILING_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Tripwire(Arc<Wire>);
 
@@ -103,14 +100,13 @@ impl Wire {
         is_armed_again && saved == Some(Ok(()))
     }
 
+    /// The way to the failing file leads through the mount's root, and so may wait for a metadata server.
     fn fail_all_callers(&self) -> io::Result<()> {
         let Some(metadata) = self.device.lock().as_ref().map(File::metadata) else { return Ok(()) };
         let number = metadata?.rdev();
         let fail = move || failing_file::fail_write_back((major(number), minor(number)));
         let failed = self.disarmed.run_until_cancelled(self.runtime.spawn_blocking(fail));
-        self.runtime
-            .block_on(async { timeout(FAILING_LIMIT, failed).await })?
-            .unwrap_or(Ok(Ok(())))?
+        self.runtime.block_on(failed).unwrap_or(Ok(Ok(())))?
     }
 }
 

@@ -36,8 +36,6 @@ struct Debtor {
     due: Time,
     /// How many whole periods it has been quiet for. `None` if it has spoken in this one.
     quiet: Option<u32>,
-    /// When it was first asked since it last spoke.
-    asked_at: Option<Time>,
     /// After how many of those it is silent.
     patience: u32,
 }
@@ -64,11 +62,9 @@ impl Recalls {
                 is_probed: false,
                 due,
                 quiet: Some(0),
-                asked_at: None,
                 patience: SILENT_AFTER,
             }
         });
-        debtor.asked_at.get_or_insert(now);
         debtor.files.extend(file);
     }
 
@@ -94,13 +90,9 @@ impl Recalls {
         was_owed
     }
 
-    pub fn is_probed(&self, session: SessionId) -> bool {
-        self.debtors.get(&session).is_some_and(|it| it.is_probed)
-    }
-
     pub fn hear(&mut self, session: SessionId) {
         if let Some(debtor) = self.debtors.get_mut(&session) {
-            (debtor.quiet, debtor.asked_at, debtor.patience) = (None, None, SILENT_AFTER);
+            (debtor.quiet, debtor.patience) = (None, SILENT_AFTER);
             // Or its next deadline would begin only with the next period.
             if std::mem::take(&mut debtor.is_probed) && debtor.files.is_empty() {
                 self.debtors.remove(&session);
@@ -116,12 +108,10 @@ impl Recalls {
         }
     }
 
-    /// Returns those of them that were being probed.
-    pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) -> Vec<SessionId> {
+    pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) {
         let ended = self.strikes.extract_if(.., |session, _| has_ended(*session));
         self.unlogged.extend(ended.map(|(session, _)| (session, 0)));
-        let debtors = self.debtors.extract_if(.., |session, _| has_ended(*session));
-        debtors.filter(|(_, it)| it.is_probed).map(|(session, _)| session).collect()
+        self.debtors.retain(|session, _| !has_ended(*session));
     }
 
     /// Those with all their strikes, of which this leader has seen at least the last.
@@ -131,15 +121,6 @@ impl Recalls {
         struck_out
             .map(|(session, _)| *session)
             .filter(move |it| self.debtors.get(it).is_some_and(is_quiet))
-    }
-
-    /// Whether it was asked by `then`, and has not spoken since.
-    pub fn is_unheard_since(&self, session: SessionId, then: Time) -> bool {
-        self.debtors.get(&session).and_then(|it| it.asked_at).is_some_and(|at| at <= then)
-    }
-
-    pub fn has_strikes(&self, session: SessionId) -> bool {
-        self.strikes.contains_key(&session)
     }
 
     pub fn is_silent(&self, session: SessionId) -> bool {

@@ -108,9 +108,9 @@ impl Turn<'_, '_> {
             Intent::Read { start, end } => shown_by_read(within_file(&(start..end))?, &attr),
             _ => WHOLE_FILE,
         };
-        // `sendfile` stops at the size that an open has brought, so only one that cannot read has nobody commit.
+        // `sendfile` stops at the size that an open has brought, so only one that cannot read asks nobody.
         let passed_over = match rights {
-            Some(Rights::WRITE) => self.silent_writers(id, reader, &inode, silent)?,
+            Some(Rights::WRITE) => Vec::new(),
             _ => self.await_writes(id, reader, &inode, bytes, Purpose::Inquire(silent))?,
         };
         let opened = rights.map(|rights| {

@@ -1,10 +1,8 @@
 //! Which losses a handle's sync or close reports, beyond those that the handle has had itself.
 //!
-//! An NFS gateway writes through one descriptor for each of its clients, and syncs through another for all of them.
-//! With several clients, nothing tells whose sync it is. So it fails while any handle is open that has lost writes,
-//! and at least once for each such handle.
+//! An NFS gateway syncs through one descriptor for all of its clients, and nothing tells whose sync it is. So each
+//! write of a gateway is saved before it is answered, and no client depends on its sync to hear of a loss.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use shoal_proto::lock::FileLock;
@@ -14,7 +12,6 @@ use shoal_proto::{Attr, Errno, LostWriters};
 use tokio::time::timeout;
 
 use super::{File, HandleState};
-use crate::file::loss::Authorship;
 
 /// Long enough for a shard to wait out a silent client's cache lock.
 const REPORT_WAIT: Duration = LEASE.saturating_mul(2);
@@ -22,7 +19,7 @@ const REPORT_WAIT: Duration = LEASE.saturating_mul(2);
 impl File {
     /// Whether a gateway's sync would fail now.
     pub fn has_unsynced_loss(&self) -> bool {
-        self.bound().inode.losses.due_to_gateway().is_some()
+        self.bound().inode.losses.unsynced().is_some()
     }
 
     /// Its syncs are those of a gateway, whose clients hear of no close.
@@ -30,9 +27,13 @@ impl File {
         self.is_gateways = true;
     }
 
+    /// Whether its caller must save each write before it answers.
+    pub fn is_gateways(&self) -> bool {
+        self.is_gateways
+    }
+
     pub(in crate::file) fn note_write(&self) {
-        let HandleState { binding, author, earlier, .. } = &mut *self.state.lock();
-        author.get_or_insert_with(|| binding.inode.losses.add_author(earlier));
+        self.state.lock().has_written = true;
     }
 
     /// Before a sync. A gateway may never close the handle through which it syncs. If that has not written, it has
@@ -46,7 +47,7 @@ impl File {
         // The file may have been mapped meanwhile.
         if !may_have_stores() {
             let state = &mut *self.state.lock();
-            if state.author.is_none() {
+            if !state.has_written {
                 // `bound` finds a lost lock again.
                 (state.earlier, state.is_evicted) = (state.binding.inode.losses.count(), false);
             }
@@ -61,19 +62,11 @@ impl File {
         let inode = self.latest_inode();
         Box::pin(inode.write_off()).await;
         let due = match self.is_gateways {
-            true => inode.losses.due_to_gateway(),
+            true => inode.losses.unsynced(),
             false => inode.losses.untold(),
         };
         let outcome = outcome.and(due.map_or(Ok(()), Err));
-        if outcome.is_ok() {
-            return outcome;
-        }
-        self.state.lock().author.iter_mut().for_each(Authorship::note_told);
-        let is_first = inode.losses.note_told_by_sync(self.is_gateways);
-        if self.is_gateways && self.state.lock().author.is_none() {
-            inode.losses.note_told_by_proxy();
-        }
-        if is_first {
+        if outcome.is_err() && inode.losses.note_told_by_sync() {
             Box::pin(self.report_told()).await;
         }
         outcome
@@ -86,9 +79,8 @@ impl File {
         let _else_told_twice = timeout(REPORT_WAIT, self.client.0.runtime.spawn(report)).await;
     }
 
-    /// By how much the count of lost writers has risen, if `attr` or earlier attributes tell of another client's
-    /// loss of which this handle did not know.
-    pub(in crate::file) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> Option<Range<u64>> {
+    /// Whether `attr` or earlier attributes tell of another client's loss of which this handle did not know.
+    pub(in crate::file) fn learn_of_lost_writers(&self, attr: Option<&Attr>) -> bool {
         let HandleState { binding, lost_writers, .. } = &mut *self.state.lock();
         let mut losses = binding.inode.losses.foreign.lock();
         attr.inspect(|it| _ = losses.hear(it));
@@ -119,7 +111,6 @@ impl File {
             let inode = self.latest_inode();
             // Or the loss would be noted only later, and pass for another.
             Box::pin(inode.write_off()).await;
-            self.state.lock().author.iter_mut().for_each(Authorship::note_told);
             if inode.losses.note_told_by_close() {
                 Box::pin(self.report_told()).await;
             }

@@ -60,7 +60,7 @@ fn what_was_written_while_servers_were_paused_has_all_its_copies() {
         let writer = scope.spawn(|| write_files(&cluster, 0..6));
         eventually("missed", TIMEOUT, || !is_healthy(&cluster));
         assert!(!writer.is_finished(), "two servers cannot keep what must survive two losses");
-        cluster.resume(&paused[0]);
+        cluster.resume(paused[0]);
     });
     assert!(!is_healthy(&cluster));
     // Repair has had no other server to copy to.

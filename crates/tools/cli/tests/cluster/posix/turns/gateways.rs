@@ -1,6 +1,7 @@
 //! An NFS gateway confirms no lost write to any of its clients, and saves the file again afterwards.
 //!
-//! As Ganesha does, these tests write through one descriptor for each client, and sync through another.
+//! As Ganesha does, these tests write through one descriptor and sync through another. Only a descriptor that was
+//! opened by name has unsaved writes to lose.
 
 use std::ffi::CString;
 use std::fs::{self, File};
@@ -9,11 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use libc::EIO;
+use rustix::fs::FallocateFlags;
 use shoal_testkit::{cluster, open};
 
 use crate::posix::eviction::with_eviction;
 use crate::posix::mappings::map;
-use crate::posix::{PAGE, can_map_shared, errno, on_both};
+use crate::posix::{PAGE, can_map_shared, errno, on_both, remount, with_own_descriptors};
 
 /// As an NFS gateway opens a file for each request.
 fn open_by_handle(path: &Path) -> File {
@@ -65,37 +67,54 @@ fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
 }
 
 #[test]
-fn a_gateways_syncs_fail_until_all_clients_that_have_lost_writes_have_closed_the_file() {
+fn what_a_gateway_has_answered_outlasts_its_mount_with_no_sync() {
     let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "file");
-    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
-        let (clients, kept) = ([open(&here), open_by_handle(&here)], open_by_handle(&here));
-        clients.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
-        await_eviction();
-        let later = open_by_handle(&here);
-        for client in clients {
-            assert_eq!([&kept, &later, &later].map(|it| it.sync_all().is_err()), [true; 3]);
-            drop(client);
-        }
-        let next = open_by_handle(&here);
-        next.write_all_at(b"saved", 0).unwrap();
-        kept.sync_all().and(later.sync_all()).unwrap();
+    let names = ["short", "long", "punched"];
+    let long = vec![7; 5 << 20];
+    names.iter().for_each(|name| fs::write(cluster.mount(1).join(name), b"old").unwrap());
+    with_own_descriptors(|| {
+        let files = names.map(|name| open_by_handle(&cluster.mount(0).join(name)));
+        // Under NFSv3 all clients write through one descriptor.
+        files[0].write_all_at(b"one", 0).and(files[0].write_all_at(b"two", 3)).unwrap();
+        files[1].write_all_at(&long, 0).unwrap();
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&files[2], punch, 0, 2).unwrap();
         cluster.kill("mount0");
     });
-    assert_eq!(fs::read(there).unwrap(), b"saved");
+    let found = names.map(|name| fs::read(cluster.mount(1).join(name)).unwrap());
+    assert_eq!([&found[0][..], &found[2]], [&b"onetwo"[..], b"\0\0d"]);
+    assert!(found[1] == long);
+}
+
+/// Ganesha creates a file by its name, and keeps that descriptor.
+#[test]
+fn a_gateway_that_is_mounted_with_sync_saves_each_write_to_a_file_that_it_has_created() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let mut daemon = remount(&cluster, "single_user,sync");
+    with_own_descriptors(|| {
+        let file = File::create_new(&here).unwrap();
+        file.write_all_at(b"one", 0).and(file.write_all_at(b"two", 3)).unwrap();
+        daemon.0.kill().unwrap();
+    });
+    assert_eq!(fs::read(there).unwrap(), b"onetwo");
 }
 
 #[test]
-fn a_gateway_that_has_closed_its_clients_descriptors_fails_one_sync_for_each() {
+fn a_gateways_idle_descriptor_tells_of_a_loss_once_and_then_syncs_again() {
     let cluster = cluster!(mounts: 2);
-    let path = cluster.mount(0).join("file");
+    let [here, there] = on_both(&cluster, "file");
     with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
-        let (clients, kept) = ([open(&path), open_by_handle(&path)], open_by_handle(&path));
-        clients.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+        let (local, kept) = (open(&here), open_by_handle(&here));
+        local.write_all_at(b"lost", 0).unwrap();
         await_eviction();
-        drop(clients);
-        assert_eq!([(); 3].map(|()| kept.sync_all().is_err()), [true, true, false]);
+        assert_eq!([&kept, &kept, &local].map(|it| it.sync_all().is_err()), [true, false, true]);
+        let next = open_by_handle(&here);
+        next.write_all_at(b"saved", 0).unwrap();
+        kept.sync_all().unwrap();
+        cluster.kill("mount0");
     });
+    assert_eq!(fs::read(there).unwrap(), b"saved");
 }
 
 /// `cp` has the kernel fetch pages too, but nothing can be stored into those.
@@ -105,7 +124,7 @@ fn a_gateway_saves_a_file_again_that_was_spliced_on_its_node() {
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, b"old").unwrap();
     with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
-        let (client, kept) = (open_by_handle(&here), open_by_handle(&here));
+        let (client, kept) = (open(&here), open_by_handle(&here));
         let ((_reader, pipe), source) = (std::io::pipe().unwrap(), File::open(&here).unwrap());
         assert_eq!(rustix::fs::sendfile(&pipe, &source, None, 3), Ok(3));
         drop(source);
