@@ -24,15 +24,15 @@ Loses confirmed data, or is a serious security hole.
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
-| [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | **not reached** | yes |
+| [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
 | [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | **not reached**; needs a mount of 0.4 | yes |
-| [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | **given up** | yes |
+| [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |  |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
 | [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | **not reached**; a part is fixed | yes |
-| [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | **not reached** | yes |
+| [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | fixed in 0.6 |  |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
@@ -55,7 +55,7 @@ Loses confirmed data, or is a serious security hole.
 | [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
 | [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
 | [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
-| [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed; its page names a case that is left |  |
+| [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed in 0.6 |  |
 | [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
 | [write-beside-full-disks-keeps-one-parity](write-beside-full-disks-keeps-one-parity.md) | new | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
@@ -223,7 +223,7 @@ A crash, a hang, or a stall beyond a promise.
 | [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | yes |
-| [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | **not reached** | yes |
+| [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |  |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
 | [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
 | [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | yes |
@@ -298,7 +298,7 @@ A wrong error, or another broken promise.
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
-| [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | **given up** | yes |
+| [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
