@@ -6,6 +6,9 @@
 //! Clients end their runs and their registrations as writers lazily. So the log only names the *rivals* of
 //! an operation, which asks them. A rival that is done ends its record, and the operation goes on.
 //! A mapper's record lasts while it has the file open at all, so one that can store no more just says so.
+//!
+//! One session may run a file, map it and write it. So an answer counts only for a check that has asked that
+//! session about that [`Role`], and only if the answer's stamp is no older than the check's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +34,16 @@ const RELEASE_DELAY: Duration = RESEND_PERIOD;
 /// The outcome of a check that may have to wait.
 type Checking = Result<Result<(), Errno>, Blocked>;
 
+/// What the log says that a rival does with the file. Each has its own recall, and its own answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Runner,
+    Writer,
+    Mapper,
+}
+
+pub type Rival = (SessionId, Role);
+
 #[derive(Default)]
 pub struct Programs {
     /// The log position after the latest record that begins a run of each file, until that has applied.
@@ -44,19 +57,29 @@ struct Check {
     /// That of its recalls. An answer with an earlier stamp may tell of a use that is over.
     stamp: Stamp,
     /// Those who have been sent a recall since the last resend.
-    asked: BTreeSet<SessionId>,
+    asked: BTreeSet<Rival>,
     resend_at: Time,
     /// The mappers who have said that they cannot store.
-    cleared: BTreeSet<SessionId>,
+    cleared: BTreeSet<Rival>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Asking,
     /// This rival has said that it uses the file, and is to be asked again at `resend_at`.
-    Waiting(SessionId),
-    Confirming(SessionId),
+    Waiting(Rival),
+    Confirming(Rival),
     InUse,
+}
+
+impl Role {
+    fn recall(self, file: FileId, stamp: Stamp) -> Recall {
+        match self {
+            Self::Runner => Recall::Program(file, stamp),
+            Self::Writer => Recall::WriteLocks(vec![WriteLock { file, bytes: WHOLE_FILE, stamp }]),
+            Self::Mapper => Recall::Mapping(file, stamp),
+        }
+    }
 }
 
 impl Programs {
@@ -72,14 +95,16 @@ impl Programs {
         holdings.rival_check.take().map(|key| self.checks.remove(&key));
     }
 
-    /// The checks for which an answer with this stamp is recent enough.
+    /// The checks that have asked `rival`, and for which an answer with this stamp is recent enough.
     fn answered_by(
         &mut self,
+        rival: Rival,
         file: FileId,
         stamp: Stamp,
     ) -> impl Iterator<Item = (OpId, &mut Check)> {
         let checks = self.checks.range_mut((file, OpId(0))..=(file, OpId(u64::MAX)));
-        checks.filter(move |(_, check)| check.stamp <= stamp).map(|(&(_, id), check)| (id, check))
+        let checks = checks.map(|(&(_, id), check)| (id, check));
+        checks.filter(move |(_, check)| check.asked.contains(&rival) && check.stamp <= stamp)
     }
 }
 
@@ -92,8 +117,8 @@ impl Turn<'_, '_> {
         file: FileId,
     ) -> Checking {
         let runners = self.namespace.uses().sessions(file, UseMode::Run);
-        let recall = |_, stamp| Recall::Program(file, stamp);
-        let outcome = self.check_rivals(id, holdings, file, runners, recall)?;
+        let outcome =
+            self.check_rivals(id, holdings, file, runners.map(|it| (it, Role::Runner)))?;
         // A truncation that was logged now would land after that run has been allowed.
         if outcome.is_ok() && self.leader.programs.starting.contains_key(&file) {
             return Err(self.block_on(id, Event::Applied));
@@ -111,33 +136,30 @@ impl Turn<'_, '_> {
     ) -> Checking {
         let (file, fences) = (inode.attr.file, self.namespace.fences());
         let writers = self.view().writers(inode).into_iter().filter(|it| !fences.has_ended(*it));
-        let writers = BTreeSet::from_iter(writers);
         let mappers = self.namespace.uses().sessions(file, UseMode::Map);
-        let recall = |rival, stamp| match writers.contains(&rival) {
-            true => Recall::WriteLocks(vec![WriteLock { file, bytes: WHOLE_FILE, stamp }]),
-            false => Recall::Mapping(file, stamp),
-        };
-        self.check_rivals(id, holdings, file, writers.iter().copied().chain(mappers), recall)
+        let writers = writers.map(|it| (it, Role::Writer));
+        self.check_rivals(id, holdings, file, writers.chain(mappers.map(|it| (it, Role::Mapper))))
     }
 
     /// A mapper has answered the recall with this stamp, and no longer has the file open to write.
     pub fn on_no_rival(&mut self, session: SessionId, file: FileId, stamp: Stamp) {
         let Leader { programs, waits, .. } = &mut *self.leader;
-        for (id, check) in programs.answered_by(file, stamp) {
-            if check.asked.contains(&session) && check.cleared.insert(session) {
+        let rival = (session, Role::Mapper);
+        for (id, check) in programs.answered_by(rival, file, stamp) {
+            if check.cleared.insert(rival) {
                 waits.wake(id);
             }
         }
     }
 
-    /// A session has answered the recall with this stamp, and still runs the file or has it open to write.
-    pub fn on_still_used(&mut self, session: SessionId, file: FileId, stamp: Stamp) {
+    /// A rival has answered the recall with this stamp, and still runs the file or has it open to write.
+    pub fn on_still_used(&mut self, rival: Rival, file: FileId, stamp: Stamp) {
         let (Leader { programs, waits, .. }, now) = (&mut *self.leader, self.cx.now);
-        for (id, check) in programs.answered_by(file, stamp) {
+        for (id, check) in programs.answered_by(rival, file, stamp) {
             if check.stage == Stage::Asking {
-                (check.stage, check.resend_at) = (Stage::Waiting(session), now + RELEASE_DELAY);
+                (check.stage, check.resend_at) = (Stage::Waiting(rival), now + RELEASE_DELAY);
                 waits.wake_at(id, check.resend_at);
-            } else if check.stage == Stage::Confirming(session) {
+            } else if check.stage == Stage::Confirming(rival) {
                 check.stage = Stage::InUse;
                 waits.wake(id);
             }
@@ -150,8 +172,7 @@ impl Turn<'_, '_> {
         id: OpId,
         holdings: &mut Holdings,
         file: FileId,
-        rivals: impl Iterator<Item = SessionId>,
-        recall: impl Fn(SessionId, Stamp) -> Recall,
+        rivals: impl Iterator<Item = Rival>,
     ) -> Checking {
         let (programs, locks) = (&mut self.leader.programs, &self.leader.write_locks);
         let key = (file, id);
@@ -163,7 +184,7 @@ impl Turn<'_, '_> {
             return Ok(Ok(()));
         }
         let is_in_use = check.is_some_and(|it| it.stage == Stage::InUse);
-        if is_in_use || rivals.iter().any(|rival| locks.is_silent(*rival)) {
+        if is_in_use || rivals.iter().any(|rival| locks.is_silent(rival.0)) {
             programs.end_check(holdings);
             return Ok(Err(Errno::TextBusy));
         }
@@ -172,16 +193,11 @@ impl Turn<'_, '_> {
             programs.end_check(holdings);
             holdings.rival_check = Some(key);
         }
-        self.ask_rivals(key, &rivals, recall);
+        self.ask_rivals(key, &rivals);
         Err(self.block_on(id, Event::Applied))
     }
 
-    fn ask_rivals(
-        &mut self,
-        key @ (_, id): (FileId, OpId),
-        rivals: &[SessionId],
-        recall: impl Fn(SessionId, Stamp) -> Recall,
-    ) {
+    fn ask_rivals(&mut self, key @ (file, id): (FileId, OpId), rivals: &[Rival]) {
         let (leader, now) = (&mut *self.leader, self.cx.now);
         let check = leader.programs.checks.entry(key).or_insert_with(|| Check {
             stage: Stage::Asking,
@@ -204,13 +220,12 @@ impl Turn<'_, '_> {
             check.resend_at = now + RESEND_PERIOD;
             leader.waits.wake_at(id, check.resend_at);
         }
-        for &rival in rivals.iter().filter(|rival| check.asked.insert(**rival)) {
-            leader.write_locks.expect_word(now, rival);
-            self.cx
-                .outputs
-                .push(Output::Client(rival, FromShard::Recall(recall(rival, check.stamp))));
+        for &(session, role) in rivals.iter().filter(|rival| check.asked.insert(**rival)) {
+            leader.write_locks.expect_word(now, session);
+            let recall = FromShard::Recall(role.recall(file, check.stamp));
+            self.cx.outputs.push(Output::Client(session, recall));
         }
         // A probe finds a rival that has moved to another relay, or shows that it is silent.
-        rivals.iter().filter(|it| asked_before.contains(it)).for_each(|it| self.probe(*it));
+        rivals.iter().filter(|it| asked_before.contains(it)).for_each(|it| self.probe(it.0));
     }
 }

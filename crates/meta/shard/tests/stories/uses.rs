@@ -1,6 +1,6 @@
 //! Sessions that map or run a file, and what its writers then meet.
 
-use shoal_proto::lock::{FencingToken, Generation, Releases, UseMode};
+use shoal_proto::lock::{FencingToken, Generation, Releases, Stamp, UseMode, WriteLock};
 use shoal_proto::meta::*;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE, STUCK_CLIENT_LIMIT};
 use shoal_proto::*;
@@ -117,6 +117,64 @@ fn a_program_whose_exit_reaches_its_mount_just_after_the_writer_has_asked_refuse
     world.answer_still_running(file.file);
     world.ask_as(READER, Query::EndUse { file: file.file, mode: UseMode::Run });
     assert!(calls.iter().all(|it| world.finish(it).0.is_ok()));
+}
+
+#[test]
+fn a_runner_that_says_it_cannot_store_lets_another_start_in_and_no_writer() {
+    let (mut world, opened @ Capability { file, .. }) = used_file(UseMode::Run);
+    world.query(SHARD, Query::BeginUse { file, mode: UseMode::Map }).unwrap();
+    let calls = world.begin_writes(opened);
+    let start = world.ask_as(CREATOR, Query::BeginUse { file, mode: UseMode::Run });
+    for _ in 0..20 {
+        // A late copy of either answer may bear any stamp.
+        for (session, stamp) in world.program_recalls.clone() {
+            world.release(SHARD, session, Releases::Mapping { file, stamp, can_store: false });
+        }
+        world.answer_still_running(file);
+        world.pass(LEASE / 10);
+    }
+    assert_eq!(calls.map(|it| world.poll(&it).unwrap().result), [BUSY; 3]);
+    assert_eq!(world.finish(&start).0, Ok(Answer::Done));
+}
+
+#[test]
+fn only_a_runners_word_that_it_runs_refuses_a_writer() {
+    let others: [fn(FileId, Stamp) -> _; 3] = [
+        |file, stamp| (READER, Releases::Mapping { file, stamp, can_store: true }),
+        |file, stamp| (READER, Releases::WriteLock(WriteLock { file, bytes: 0..1, stamp })),
+        |file, stamp| (CREATOR, Releases::StillRunning(file, stamp)),
+    ];
+    for other in others {
+        let (mut world, opened @ Capability { file, .. }) = used_file(UseMode::Run);
+        let calls = world.begin_writes(opened);
+        for _ in 0..6 {
+            for (_, stamp) in std::mem::take(&mut world.program_recalls) {
+                let (session, answer) = other(file, stamp);
+                world.release(SHARD, session, answer);
+            }
+            world.pass(LEASE / 10);
+        }
+        world.ask_as(READER, Query::EndUse { file, mode: UseMode::Run });
+        assert!(calls.iter().all(|it| world.finish(it).0.is_ok()));
+    }
+}
+
+#[test]
+fn a_mapper_that_could_not_store_and_then_writes_keeps_a_waiting_start_out() {
+    let (mut world, opened @ Capability { file, .. }) = used_file(UseMode::Map);
+    world.session = OTHER;
+    world.query(SHARD, Query::BeginUse { file, mode: UseMode::Map }).unwrap();
+    let start = world.ask_as(CREATOR, Query::BeginUse { file, mode: UseMode::Run });
+    let stamp = world.program_recalls[0].1;
+    let cannot_store = Releases::Mapping { file, stamp, can_store: false };
+    world.release(SHARD, OTHER, cannot_store.clone());
+    let grant = world.ask_as(OTHER, write(opened, FIRST, 0..1));
+    world.finish(&grant).0.unwrap();
+    world.release(SHARD, READER, cannot_store);
+    // A run in the log would refuse the writer's next write.
+    let grant = world.ask_as(OTHER, write(opened, FIRST, 1..2));
+    assert!(world.finish(&grant).0.is_ok());
+    assert_eq!(world.finish(&start).0, BUSY);
 }
 
 #[test]
