@@ -1,10 +1,14 @@
-//! A lock that has been granted can still fail, since it refreshes every file that its node has pages of.
+//! A lock that has been granted can still fail, since it refreshes every file that its node has pages of. And it can
+//! be lost.
+
+use std::time::Duration;
 
 use shoal_kernel_model::ModelMount;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::{Caller, Errno};
+use tokio::time::sleep;
 
-use crate::eviction::{FLOCK, directory_on, majority_of_another_shard, open, tell};
+use crate::eviction::{FLOCK, directory_on, majority_of_another_shard, open, pause, tell};
 
 #[test]
 fn a_flock_that_fails_for_another_files_shard_is_not_held() {
@@ -31,6 +35,32 @@ fn a_flock_that_fails_for_another_files_shard_is_not_held() {
         let take = async |client: &_| open(client, "/locked").await.try_lock(FLOCK).await;
         assert_eq!(rival.run(cluster, take), Ok(()));
         locker.run(cluster, async move |_| drop(mount));
+    });
+}
+
+/// The `close` comes while the mount waits for a release that might be on its way.
+#[test]
+fn a_change_that_waits_as_a_lost_lock_is_let_go_is_not_made() {
+    tell(|cluster, locker, _| {
+        let (mount, lock) = locker.run(cluster, async |client| {
+            let mount = ModelMount::new(client.clone(), Caller::root());
+            let lock = mount.open("/locked", libc::O_CREAT | libc::O_RDWR, 0o644).await.unwrap();
+            mount.try_flock(&lock).await.unwrap();
+            (mount, lock)
+        });
+        pause(cluster, locker, 40_000);
+        cluster.world.run_for(5000);
+        locker.run(cluster, async move |_| {
+            assert_eq!(mount.mkdir("/early", 0o755).await, Err(Errno::Io));
+            let other_thread = mount.for_caller(Caller::root());
+            let close = async {
+                sleep(Duration::from_millis(150)).await;
+                other_thread.close(lock).await
+            };
+            assert_eq!(tokio::join!(mount.mkdir("/waiting", 0o755), close).0, Err(Errno::Io));
+            assert_eq!(mount.lstat("/waiting").await, Err(Errno::NotFound));
+            mount.mkdir("/late", 0o755).await.unwrap();
+        });
     });
 }
 

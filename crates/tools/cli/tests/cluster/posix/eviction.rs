@@ -2,10 +2,12 @@
 
 mod holders;
 mod orphans;
+mod restarts;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
@@ -17,12 +19,17 @@ use memmap2::Advice;
 use nix::errno::Errno;
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::fcntl;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, open, run};
 
 use super::locks::range;
 use super::mappings::map;
 use super::readers::Reader;
 use super::{errno, on_both, with_own_descriptors};
+
+const USER: u32 = 1000;
+const STRANGER: u32 = 1001;
+/// A user of whom no story tells.
+const WITNESS: u32 = 1099;
 
 /// A program that reads commands, and that has run the first ones.
 struct Program(Child);
@@ -39,7 +46,19 @@ impl Program {
     }
 
     fn shell(dir: &Path, commands: &str) -> Self {
-        Self::start(Command::new("sh").current_dir(dir), &format!("{commands}; echo"))
+        Self::shell_of(0, dir, commands)
+    }
+
+    fn shell_of(user: u32, dir: &Path, commands: &str) -> Self {
+        let mut shell = Command::new("sh");
+        Self::start(shell.uid(user).current_dir(dir), &format!("umask 0; {commands}; echo"))
+    }
+
+    /// Runs `commands`, and returns the words that they print.
+    fn ask(&mut self, commands: &str) -> String {
+        self.send(&format!("{commands}; echo ."));
+        let lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        Vec::from_iter(lines.take_while(|it| it != ".")).join(" ")
     }
 
     fn send(&mut self, commands: &str) {
@@ -52,7 +71,18 @@ impl Program {
     }
 }
 
-/// Pauses mount 0, evicts it, and wakes it after `meanwhile`.
+/// A cluster of two mounts, in whose root any user may write.
+fn open_to_all(cluster: TestCluster) -> TestCluster {
+    chmod(&cluster.mount(0), 0o777);
+    cluster
+}
+
+/// Commands that print "changed" if they can make a file in `dir`.
+fn change(dir: &Path) -> String {
+    format!("touch {}/new-$$ && echo changed", dir.display())
+}
+
+/// Pauses mount 0, evicts it, and wakes it after `meanwhile`. It may not have heard of that when this returns.
 fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
     evict_between(
         cluster,
@@ -66,8 +96,9 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
 
 fn evict_between(cluster: &TestCluster, pause: impl FnOnce(), resume: impl FnOnce()) {
     // No process may exit with the locked file open, since that would save the mount's stores.
+    fs::write(cluster.mount(1).join("witness"), "").unwrap();
     let mut witness = Command::new("flock");
-    witness.args(["--no-fork", "witness", "sh"]).current_dir(cluster.mount(0));
+    witness.args(["--no-fork", "witness", "sh"]).uid(WITNESS).current_dir(cluster.mount(0));
     let witness = Program::start(&mut witness, "echo");
     let mut waiter = Command::new("flock");
     let mut waiter = waiter.arg(cluster.mount(1).join("witness")).arg("true").spawn().unwrap();
@@ -81,8 +112,6 @@ fn evict_between(cluster: &TestCluster, pause: impl FnOnce(), resume: impl FnOnc
     assert!(waiter.wait().unwrap().success());
     resume();
     witness.finish();
-    // The witness's exit waits for no server. From a change the mount surely learns of its eviction.
-    let _may_be_refused = std::os::unix::fs::chown(cluster.mount(0).join("witness"), Some(0), None);
 }
 
 /// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.
@@ -107,6 +136,11 @@ pub fn with_eviction_during(
     });
 }
 
+/// For reading and writing, so that it can be mapped for writing.
+pub fn try_open(path: &Path) -> std::io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
 #[test]
 fn a_lost_lock_is_not_passed_over_by_taking_another() {
     let cluster = cluster!(mounts: 2);
@@ -117,11 +151,13 @@ fn a_lost_lock_is_not_passed_over_by_taking_another() {
         set(&holder, F_RDLCK, 0).unwrap();
         await_eviction();
 
-        let reopened = open(&here);
-        for file in [&holder, &second, &reopened] {
+        let reopened = File::options().write(true).open(&here).unwrap();
+        for file in [&holder, &second] {
             assert_eq!([set(file, F_WRLCK, 0), set(file, F_RDLCK, 9)], [Err(Errno::EIO); 2]);
             assert_eq!(errno(file.write_at(b"older", 0)), EIO);
         }
+        assert_eq!(set(&reopened, F_WRLCK, 0), Err(Errno::EIO));
+        assert_eq!([errno(reopened.write_at(b"older", 0)), errno(try_open(&here))], [EIO; 2]);
         assert_eq!(set(&holder, F_UNLCK, 0), Err(Errno::EIO));
         assert_eq!(errno(holder.read_at(&mut [0], 0)), EIO);
         assert_eq!(fs::read(&there).unwrap(), b"newer");
@@ -163,12 +199,13 @@ fn a_readers_pages_go_with_its_lock_and_with_its_mounts_unflushed_writes() {
 
 #[test]
 fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_spared() {
-    let cluster = cluster!(mounts: 2);
+    let cluster = open_to_all(cluster!(mounts: 2));
     let dir = cluster.mount(0);
     // Its creator's mount may keep the write lock, and would then take a write without asking.
     fs::write(cluster.mount(1).join("file"), "").unwrap();
-    let mut holder = Program::shell(&dir, "mkdir dir; exec 3>lock 4>>file; flock 3");
-    let mut bystander = Program::shell(&dir, "exec 3<>lock");
+    std::os::unix::fs::chown(cluster.mount(1).join("file"), Some(USER), None).unwrap();
+    let mut holder = Program::shell_of(USER, &dir, "mkdir dir; exec 3>lock 4>>file; flock 3");
+    let mut bystander = Program::shell_of(STRANGER, &dir, "exec 3<>lock");
     let changes = "touch new && echo create; mkdir made && echo mkdir; rmdir dir && echo rmdir
         chmod 600 file && echo chmod; ln file link && echo link; mv file moved && echo rename
         rm -f file moved && echo unlink";
@@ -187,10 +224,10 @@ fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_
 
 #[test]
 fn a_lock_that_is_asked_for_before_the_mount_has_heard_of_its_eviction_goes_only_to_the_innocent() {
-    let cluster = cluster!(mounts: 2);
+    let cluster = open_to_all(cluster!(mounts: 2));
     let dir = cluster.mount(0);
-    let holder = Program::shell(&dir, "exec 3>lost 4>other; flock 3");
-    let mut programs = [holder, Program::shell(&dir, "exec 4>free")];
+    let holder = Program::shell_of(USER, &dir, "exec 3>lost 4>other; flock 3");
+    let mut programs = [holder, Program::shell_of(STRANGER, &dir, "exec 4>free")];
     evict(&cluster, || {
         programs.iter_mut().for_each(|it| it.send("flock 4 && echo locked"));
         thread::sleep(Duration::from_millis(200));
@@ -305,13 +342,14 @@ fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, "older").unwrap();
     with_eviction(&cluster, &there, |await_eviction| {
-        let holder = open(&here);
+        let (holder, sound) = (open(&here), open(&here));
         holder.lock().unwrap();
         let mut old = map(&holder);
         assert_eq!(old[0], b'o');
         await_eviction();
 
-        let new = map(&open(here));
+        assert_eq!(errno(try_open(&here)), EIO);
+        let new = map(&sound);
         assert_eq!(new[0], b'n');
         old[0] = b'X';
         assert_eq!(errno(old.flush()), EIO);
@@ -340,45 +378,12 @@ fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
         fcntl(&lock, F_SETLK(&range(F_WRLCK, 0, 1))).unwrap();
         await_eviction();
 
-        assert_eq!([before, open(&since)].map(|it| errno(store(&it).flush())), [EIO; 2]);
+        assert_eq!([errno(store(&before).flush()), errno(try_open(&since))], [EIO; 2]);
         let mapping = store(&unlocked);
         drop(lock);
         assert_eq!(errno(mapping.flush()), EIO);
         paths.iter().for_each(|[_, there]| assert_eq!(fs::read(there).unwrap(), b"newer"));
 
-        let is_saved = || store(&open(&since)).flush().is_ok();
-        eventually("it may start afresh", Duration::from_secs(60), is_saved);
-    });
-}
-
-#[test]
-fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() {
-    let cluster = cluster!(mounts: 1);
-    let dir = cluster.mount(0);
-    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
-    let mut bystander = Program::shell(&dir, "exec 3>free 4>log; flock 3; flock -u 3");
-    cluster.kill("mount0");
-    cluster.up();
-
-    let change = format!("touch {}/new && echo changed", dir.display());
-    holder.send(&format!("{change}; echo closing; exec 3>&-; {change}"));
-    bystander.send(&change);
-    assert_eq!([bystander.finish(), holder.finish()], ["changed\n", "closing\nchanged\n"]);
-}
-
-#[test]
-fn a_lost_lock_stops_no_other_users_thread_of_a_gateway() {
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "database");
-    chmod(&cluster.mount(0), 0o777);
-    with_eviction(&cluster, &there, |await_eviction| {
-        let holder = open(&here);
-        fcntl(&holder, F_SETLK(&range(F_WRLCK, 0, 1))).unwrap();
-        await_eviction();
-        known_bug::always("one-lost-lock-fails-a-whole-gateway", || {
-            let made = super::users::as_user(1000, || fs::write(here.with_file_name("new"), ""));
-            made.inspect_err(|it| assert_eq!(it.raw_os_error(), Some(EIO)))
-                .map_err(|it| it.to_string())
-        });
+        store(&open(&since)).flush().expect("it may start afresh");
     });
 }

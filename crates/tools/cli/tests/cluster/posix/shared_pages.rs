@@ -1,19 +1,20 @@
 //! All mappings of a file on one node share their pages, and neither a load nor a store asks the daemon.
 
 use std::fs;
-use std::io::{IoSlice, Read, Write};
+use std::io::{IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::process::{Command, Stdio};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
 use memmap2::Advice;
-use shoal_testkit::{cluster, known_bug, open};
+use shoal_testkit::{chmod, cluster, known_bug, open};
 
-use super::eviction::with_eviction;
+use super::eviction::{try_open, with_eviction};
 use super::mappings::map;
-use super::{PAGE, can_map_shared, on_both, spawn_until_in, with_own_descriptors};
+use super::users::as_user;
+use super::{PAGE, can_map_shared, errno, on_both, spawn_until_in, with_own_descriptors};
 
 fn load(byte: &u8) -> u8 {
     // SAFETY: it is a reference.
@@ -42,32 +43,34 @@ fn a_mapping_shows_other_mounts_writes_beside_a_descriptor_that_has_lost_its_loc
 }
 
 #[test]
-fn a_bystanders_store_is_kept_beside_a_descriptor_that_has_lost_its_lock() {
+fn an_open_for_mapping_fails_beside_a_descriptor_that_has_lost_its_lock() {
     if !can_map_shared() {
         return;
     }
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, "older").unwrap();
+    chmod(&there, 0o666);
     with_eviction(&cluster, &there, |await_eviction| {
-        let mut holder = Command::new("sh");
-        holder.args(["-c", "exec 3<>file; flock 3; echo; read end"]).current_dir(cluster.mount(0));
-        let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let holder = as_user(1000, || Some(open(&here)).filter(|it| it.lock().is_ok()).unwrap());
         await_eviction();
-        let store = || {
-            let mut mapping = map(&open(&here));
-            mapping[0] = b'N';
-            mapping.flush().map_err(|error| format!("msync gives {error}"))
-        };
-        fs::write(cluster.mount(0).join("unfenced"), "!").unwrap();
-        known_bug::always("innocent-stores-fail", store);
-        holder.wait().unwrap();
+        assert_eq!(errno(holder.sync_all()), libc::EIO);
+        assert_eq!(errno(as_user(1001, || try_open(&here))), libc::EIO);
+        as_user(1001, || fs::write(&here, "newest")).unwrap();
+        drop(holder);
+        as_user(1001, || store_first_byte(&here));
+        assert_eq!(fs::read(&there).unwrap(), b"Newest");
     });
 }
 
+fn store_first_byte(path: &Path) {
+    let mut mapping = map(&open(path));
+    mapping[0] = b'N';
+    mapping.flush().unwrap();
+}
+
 #[test]
-fn a_store_is_kept_beside_an_idle_descriptor_whose_file_was_mapped_before_an_eviction() {
+fn an_open_for_mapping_fails_beside_a_descriptor_that_was_mapped_before_an_eviction() {
     if !can_map_shared() {
         return;
     }
@@ -78,11 +81,10 @@ fn a_store_is_kept_beside_an_idle_descriptor_whose_file_was_mapped_before_an_evi
         let idle = open(&here);
         assert_eq!(map(&idle)[0], b'o');
         await_eviction();
-        let mut mapping = map(&open(&here));
-        mapping[0] = b'N';
-        known_bug::always("idle-descriptor-fails-later-mappings", || {
-            mapping.flush().map_err(|error| format!("msync gives {error}"))
-        });
+        assert_eq!(errno(try_open(&here)), libc::EIO);
+        drop(idle);
+        store_first_byte(&here);
+        assert_eq!(fs::read(&there).unwrap(), b"Newer");
     });
 }
 

@@ -1,9 +1,9 @@
-//! A job that has outlived its script no longer descends from the one who gave it its lock.
+//! A job that has outlived its script stays fenced, wherever the descriptor of its lock is.
 
 use std::fs;
 use std::process::Command;
 
-use shoal_testkit::{TestCluster, cluster, known_bug, run};
+use shoal_testkit::{TestCluster, cluster, run};
 
 use super::{Program, evict};
 
@@ -60,28 +60,13 @@ fn a_job_is_fenced_whose_lost_lock_is_on_its_own_program() {
 
 #[test]
 fn a_job_is_fenced_that_keeps_opening_and_closing_the_locked_file() {
-    assert_eq!(output_of("poll(); changes(300); os.close(lock); print(change())"), "0\n1\n");
+    assert_eq!(output_of("poll(); changes(10); os.close(lock); print(change())"), "0\n1\n");
 }
 
 #[test]
 fn a_job_is_fenced_that_has_passed_on_and_closed_a_descriptor_of_its_own() {
     let job = "own = reopen(); socket.send_fds(sender, [b'.'], [own]); os.close(own); changes(1)";
     assert_eq!(output_of(job), "0\n");
-}
-
-#[test]
-fn a_job_that_polls_the_locked_file_is_spared_until_it_is_sent_the_lost_lock() {
-    let job = "socket.send_fds(sender, [b'.'], [lock]); os.close(lock)
-own = reopen(); path = os.open('lock', os.O_PATH); poll(); changes(300)
-socket.recv_fds(receiver, 1, 1); print(change())";
-    assert_eq!(output_of(job), "300\n0\n");
-}
-
-#[test]
-fn a_job_is_spared_whose_sound_descriptor_has_outlived_its_opener() {
-    let job = "socket.send_fds(sender, [b'.'], [lock]); os.close(lock); own = reopen()
-os.fork() or changes(1)";
-    assert_eq!(output_of(job), "1\n");
 }
 
 #[test]
@@ -95,16 +80,23 @@ changes(1); libc.munmap(pages, 4096); print(change())";
 }
 
 #[test]
+fn a_job_is_fenced_while_the_lost_lock_is_on_its_way_through_a_socket() {
+    let job = "socket.send_fds(sender, [b'.'], [lock]); os.close(lock); poll(); changes(10)
+_, [lock], _, _ = socket.recv_fds(receiver, 1, 1); print(change()); os.close(lock); print(change())";
+    assert_eq!(output_of(job), "0\n0\n1\n");
+}
+
+#[test]
+fn a_job_is_spared_whose_sound_descriptor_has_outlived_its_opener() {
+    assert_eq!(output_of("os.close(lock); own = reopen(); os.fork() or changes(1)"), "1\n");
+}
+
+#[test]
 fn a_job_that_only_maps_the_lost_lock_is_fenced_while_another_has_its_descriptor() {
     if !crate::posix::can_map_shared() {
         return;
     }
     let job = "pages = map(lock); socket.send_fds(sender, [b'.'], [lock]); os.close(lock)
 changes(1); own = reopen(); print(change())";
-    let output = output_of(job);
-    known_bug::always("mapped-lock-is-not-fenced", || match &*output {
-        "0\n0\n" => Ok(()),
-        "0\n1\n" => Err("a sound handle of the file ends the fence".into()),
-        _ => panic!("{output}"),
-    });
+    assert_eq!(output_of(job), "0\n0\n");
 }

@@ -1,0 +1,154 @@
+//! Which users have file locks on this mount, and which of those locks an eviction has taken.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use shoal_proto::{FileId, SessionId};
+
+use crate::open::OpenFile;
+use crate::ports::Processes;
+use crate::types::{Handle, Thread};
+
+const ROOT: u32 = 0;
+
+type Key = (FileId, Handle);
+
+/// Whether a lock that `holder` has lost keeps `user` from changing anything. Root can become any user, and can
+/// have been one.
+pub(super) fn fences(holder: u32, user: u32) -> bool {
+    holder == user || holder == ROOT || user == ROOT
+}
+
+/// Counts the calls that have shown a lock's descriptor to be open.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Moment(u64);
+
+/// The mount's session, and whether that has ended.
+pub(super) type Epoch = (SessionId, bool);
+
+#[derive(Default)]
+pub(super) struct Holders {
+    holds: BTreeMap<Key, Hold>,
+    all: ByUser,
+    lost: ByUser,
+    /// When `lost` was last made anew.
+    epoch: Epoch,
+    now: Moment,
+    /// When each user last closed or unlocked a descriptor with a lock, and the session of that lock.
+    last_seen: BTreeMap<u32, (Moment, SessionId)>,
+}
+
+/// A handle that has locks.
+struct Hold {
+    open: Arc<OpenFile>,
+    /// Its opener's, and those of all who have locked through it.
+    users: BTreeSet<u32>,
+    /// The thread that locked last.
+    locker: u32,
+    is_logged: bool,
+}
+
+#[derive(Default)]
+struct ByUser(BTreeMap<u32, BTreeSet<Key>>);
+
+impl ByUser {
+    /// Returns whether that is the user's first.
+    fn insert(&mut self, user: u32, key: Key) -> bool {
+        let keys = self.0.entry(user).or_default();
+        keys.insert(key) && keys.len() == 1
+    }
+
+    /// Returns whether that was the user's last.
+    fn remove(&mut self, user: u32, key: Key) -> bool {
+        self.0.get_mut(&user).is_some_and(|keys| keys.remove(&key) && keys.is_empty())
+            && self.0.remove(&user).is_some()
+    }
+}
+
+impl Holders {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    pub fn grant(&mut self, open: &Arc<OpenFile>, locker: Thread, records: &dyn Processes) {
+        let (key, users) = (key_of(open), BTreeSet::from([open.user()]));
+        let new = || Hold { open: open.clone(), users, locker: 0, is_logged: false };
+        let hold = self.holds.entry(key).or_insert_with(new);
+        hold.locker = locker.id;
+        hold.users.insert(locker.uid);
+        for &user in &hold.users {
+            if self.all.insert(user, key) {
+                records.record_locks(user, true);
+            }
+            if open.file().holds_lost_lock() {
+                self.lost.insert(user, key);
+            }
+        }
+    }
+
+    /// After a call on `open` that may have ended locks. An `fcntl` lock ends through any handle of its file.
+    pub fn review(&mut self, open: &OpenFile, records: &dyn Processes) {
+        let (file, handle) = key_of(open);
+        self.now.0 += 1;
+        let mut ended = Vec::new();
+        for (&key, hold) in self.holds.range((file, Handle(0))..=(file, Handle(u64::MAX))) {
+            let has_ended = !hold.open.file().holds_lock();
+            if has_ended || key.1 == handle {
+                let seen = (self.now, hold.open.file().session());
+                self.last_seen.extend(hold.users.iter().map(|&user| (user, seen)));
+            }
+            ended.extend(has_ended.then_some(key));
+        }
+        ended.into_iter().for_each(|key| self.remove(key, records));
+    }
+
+    pub fn release(&mut self, open: &OpenFile, records: &dyn Processes) {
+        self.remove(key_of(open), records);
+    }
+
+    /// The users who have a lost lock.
+    pub fn losers(&mut self, epoch: Epoch) -> impl Iterator<Item = u32> {
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            for (&key, hold) in self.holds.iter().filter(|it| it.1.open.file().holds_lost_lock()) {
+                hold.users.iter().for_each(|&user| _ = self.lost.insert(user, key));
+            }
+        }
+        self.lost.0.keys().copied()
+    }
+
+    /// The users who have closed or unlocked a descriptor since `moment`, whose lock was of a session that has ended.
+    pub fn losers_since(&self, moment: Moment, epoch: Epoch) -> impl Iterator<Item = u32> {
+        let seen = self.last_seen.iter().filter(move |_| moment < self.now);
+        let is_lost = move |&(seen, session)| moment < seen && (session, true) <= epoch;
+        seen.filter(move |it| is_lost(it.1)).map(|it| *it.0)
+    }
+
+    /// Names a process that has a lost lock of `user`'s, unless the log already has it.
+    pub fn log(&mut self, user: u32) {
+        let first = self.lost.0.get(&user).and_then(|keys| self.holds.get_mut(keys.first()?));
+        if let Some(hold) = first.filter(|it| !it.is_logged) {
+            hold.is_logged = true;
+            let (inode, opener) = (hold.open.file().id().0, hold.open.opener());
+            tracing::warn!(
+                user,
+                inode,
+                opener,
+                locker = hold.locker,
+                "a lost lock fences its user: end the process that opened the file, and any that has inherited it"
+            );
+        }
+    }
+
+    fn remove(&mut self, key: Key, records: &dyn Processes) {
+        for user in self.holds.remove(&key).into_iter().flat_map(|it| it.users) {
+            self.lost.remove(user, key);
+            if self.all.remove(user, key) {
+                records.record_locks(user, false);
+            }
+        }
+    }
+}
+
+fn key_of(open: &OpenFile) -> Key {
+    (open.file().id(), open.handle())
+}

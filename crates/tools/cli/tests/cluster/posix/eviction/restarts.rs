@@ -1,0 +1,255 @@
+//! A mount fences the users who had locks on the one before it, for as long as that one is in use.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_config::ClientConfig;
+use shoal_testkit::{Shape, TestCluster, chmod, cluster, eventually, run};
+
+use super::{Program, STRANGER, USER, change, evict_between, open_to_all};
+use crate::posix::{Daemon, can_map_shared};
+
+/// Leaves the working directory, which would keep the mount.
+fn holder(user: u32, dir: &Path) -> Program {
+    Program::shell_of(user, dir, "exec 3>lock; flock 3; cd /")
+}
+
+fn changes(user: u32, dir: &Path) -> bool {
+    !Command::new("sh").args(["-c", &change(dir)]).uid(user).output().unwrap().stdout.is_empty()
+}
+
+fn restart(cluster: &TestCluster) {
+    cluster.kill("mount0");
+    cluster.up();
+}
+
+/// Replaces mount 0, and leaves its daemon running. Returns both daemons.
+fn mount_again(cluster: &TestCluster) -> (Pid, Daemon) {
+    let (dir, node) = (cluster.mount(0), cluster.node("mount0"));
+    let (old, path) = (Pid::from_raw(cluster.local().pid(node).unwrap() as i32), &node.config);
+    // The old daemon still has that port.
+    ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
+    run(Command::new("umount").arg("-l").arg(&dir));
+    let next = Daemon(cluster.tool("mount --config").arg(path).arg(&dir).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || dir.join("lock").exists());
+    (old, next)
+}
+
+fn kill_replaced_daemon(cluster: &TestCluster, old: Pid) {
+    kill(old, Signal::SIGKILL).unwrap();
+    let threads = || fs::read_dir(format!("/proc/{old}/task")).map_or(0, Iterator::count);
+    let is_dead = || cluster.local().pid(cluster.node("mount0")).is_none() && threads() <= 1;
+    eventually("the old daemon is dead", Duration::from_secs(60), is_dead);
+}
+
+#[test]
+fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() {
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    let mut holder = holder(USER, &dir);
+    let locked_earlier = "exec 3>free 4<lock; flock 3; flock -u 3; cd /";
+    let mut bystander = Program::shell_of(STRANGER, &dir, locked_earlier);
+    restart(&cluster);
+    // A second restart forgets nothing.
+    restart(&cluster);
+
+    assert_eq!([holder.ask(&change(&dir)), bystander.ask(&change(&dir))], ["", "changed"]);
+    assert_eq!([0, USER].map(|user| changes(user, &dir)), [false; 2]);
+    let names_holder =
+        |it: &str| it.contains("are fenced") && it.contains(&holder.0.id().to_string());
+    eventually("the log names the holder", Duration::from_secs(60), || {
+        fs::read_to_string(&cluster.node("mount0").log).unwrap().lines().any(names_holder)
+    });
+    bystander.finish();
+    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    holder.finish();
+}
+
+#[test]
+fn a_holder_is_fenced_whose_flock_went_with_a_daemon_of_the_previous_release() {
+    let shape = Shape { mounts: 1, ..Shape::SMALLEST };
+    let cluster = open_to_all(TestCluster::start(&crate::previous_release(), shape));
+    let (dir, config) = (cluster.mount(0), &cluster.node("mount0").config);
+    let mut holder = holder(USER, &dir);
+    cluster.kill("mount0");
+    run(Command::new("umount").arg("-l").arg(&dir));
+    let mut mount = Command::new(env!("CARGO_BIN_EXE_shoal"));
+    let _next = Daemon(mount.args(["mount", "--config"]).arg(config).arg(&dir).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || dir.join("lock").exists());
+    assert_eq!(holder.ask(&change(&dir)), "");
+    assert!(changes(STRANGER, &dir));
+    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    holder.finish();
+}
+
+#[test]
+fn a_daemons_restart_fences_nobody_whose_locks_had_ended() {
+    const SCRIPT: &str = "
+import fcntl, os
+first, second, third = (os.open('lock', os.O_CREAT | os.O_RDWR) for _ in range(3))
+fcntl.flock(first, fcntl.LOCK_EX); fcntl.flock(first, fcntl.LOCK_UN)
+fcntl.lockf(second, fcntl.LOCK_EX); os.close(third)
+input(); input('ready\\n')";
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let mut former =
+        Program::start(Command::new("python3").args(["-Ic", SCRIPT]).current_dir(&dir), "");
+    restart(&cluster);
+    assert!(changes(0, &dir));
+    former.send("");
+    former.finish();
+}
+
+#[test]
+fn a_holder_is_fenced_whose_replaced_daemon_is_evicted_and_not_killed() {
+    let cluster = open_to_all(cluster!(mounts: 2));
+    let (dir, mut daemons) = (cluster.mount(0), None);
+    let mut holder = holder(USER, &dir);
+    let old = Pid::from_raw(cluster.local().pid(cluster.node("mount0")).unwrap() as i32);
+    let replace = || {
+        daemons = Some(mount_again(&cluster));
+        kill(old, Signal::SIGSTOP).unwrap();
+    };
+    evict_between(&cluster, replace, || kill(old, Signal::SIGCONT).unwrap());
+    assert_eq!(holder.ask(&change(&dir)), "");
+    assert!(changes(STRANGER, &dir));
+    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    holder.finish();
+}
+
+#[test]
+fn a_replaced_daemon_grants_no_lock_and_its_holders_are_fenced_before_and_after_its_death() {
+    let cluster = open_to_all(cluster!(mounts: 2));
+    let dir = cluster.mount(0);
+    let mut holder = holder(USER, &dir);
+    let mut latecomer = Program::shell_of(STRANGER, &dir, "exec 3>free");
+    let (old, _next) = mount_again(&cluster);
+    assert_eq!(latecomer.ask("flock 3 && echo locked; echo >&3 && echo wrote"), "wrote");
+    run(Command::new("flock").arg("-n").arg(cluster.mount(1).join("free")).arg("true"));
+    assert_eq!([holder.ask(&change(&dir)), latecomer.ask(&change(&dir))], ["", "changed"]);
+    latecomer.finish();
+    kill_replaced_daemon(&cluster, old);
+
+    assert_eq!(holder.ask(&change(&dir)), "");
+    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    holder.finish();
+}
+
+#[test]
+fn a_second_mount_beside_the_first_fences_its_holders_only_once_it_is_dead() {
+    let cluster = cluster!(mounts: 1);
+    let (dir, beside, path) =
+        (cluster.mount(0), cluster.scratch("beside"), &cluster.node("mount0").config);
+    let mut holder = holder(0, &dir);
+    ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
+    fs::create_dir(&beside).unwrap();
+    let _second = Daemon(cluster.tool("mount --config").arg(path).arg(&beside).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || beside.join("lock").exists());
+    assert_eq!(holder.ask(&format!("flock {}/more {}", dir.display(), change(&beside))), "changed");
+    let first = cluster.local().pid(cluster.node("mount0")).unwrap();
+    kill_replaced_daemon(&cluster, Pid::from_raw(first as i32));
+    assert_eq!(holder.ask(&change(&beside)), "");
+    holder.finish();
+    run(Command::new("umount").arg(&beside));
+}
+
+#[test]
+fn a_holder_on_a_replaced_mount_cannot_open_a_file_for_mapping_on_the_next() {
+    const SCRIPT: &str = "
+import errno, fcntl, mmap, os, sys
+if input(): fcntl.flock(os.open(sys.argv[1] + '/lock', os.O_CREAT), fcntl.LOCK_EX)
+path = input('ready\\n')
+try: page = mmap.mmap(os.open(path, os.O_RDWR), 1); page[0] += 1; page.flush(); print('stored')
+except OSError as error: print(errno.errorcode[error.errno])";
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = open_to_all(cluster!(mounts: 2));
+    let programs = [(USER, "lock"), (STRANGER, "")].map(|(user, locking)| {
+        let mut python = Command::new("python3");
+        Program::start(python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)).uid(user), locking)
+    });
+    let counter = cluster.mount(1).join("counter");
+    fs::write(&counter, "0").unwrap();
+    chmod(&counter, 0o666);
+    let _daemons = mount_again(&cluster);
+    let [holder, bystander] = programs;
+    let outputs = [bystander, holder].map(|mut program| {
+        program.send(cluster.mount(0).join("counter").to_str().unwrap());
+        program.finish()
+    });
+    assert_eq!(outputs, ["stored\n", "EIO\n"]);
+    assert_eq!(fs::read_to_string(counter).unwrap(), "1");
+}
+
+/// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change, and another
+/// after the `munmap`.
+fn mapper(dir: &Path, uid: u32, name: &str, locking: &str) -> Program {
+    const MAPS: &str = "
+import ctypes, errno, fcntl, mmap, os, sys
+def change():
+    try: os.mkdir(sys.argv[1] + '/' + os.urandom(8).hex()); print('changed')
+    except OSError as error: print(errno.errorcode[error.errno])
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+lock = os.open(sys.argv[2], os.O_RDWR)
+exec(input())
+pages = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, lock, ctypes.c_long(0))
+os.close(lock)
+input('locked\\n')
+change()
+assert libc.munmap(ctypes.c_void_p(pages), 4096) == 0
+change()";
+    let mut python = Command::new("python3");
+    Program::start(python.args(["-Ic", MAPS]).arg(dir).arg(dir.join(name)).uid(uid), locking)
+}
+
+#[test]
+fn a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    for (uid, then) in [(0, ""), (USER, ""), (0, "os.setuid(1001)")] {
+        let name = format!("lock-{uid}{then}");
+        fs::write(dir.join(&name), "0").unwrap();
+        chmod(&dir.join(&name), 0o777);
+        let holder = mapper(&dir, uid, &name, &format!("fcntl.flock(lock, fcntl.LOCK_EX); {then}"));
+        let other_user = (uid == USER).then(|| mapper(&dir, STRANGER, &name, ""));
+        restart(&cluster);
+        let finish = |mut program: Program| {
+            program.send("");
+            program.finish()
+        };
+        other_user.map(finish).inspect(|it| assert_eq!(it, "changed\nchanged\n"));
+        assert_eq!(finish(holder), "EIO\nchanged\n");
+    }
+}
+
+#[test]
+fn a_holder_whose_first_thread_has_ended_stays_fenced_after_its_daemons_restart() {
+    const SCRIPT: &str = "
+import ctypes, errno, fcntl, os, sys, threading
+def change():
+    try: os.utime(sys.argv[1]); print('changed', flush=True)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)
+def work():
+    input(); input('ready\\n')
+    change(); ctypes.CDLL(None).close(lock); change(); os._exit(0)
+lock = os.open(sys.argv[1] + '/lock', os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(0)";
+    let cluster = cluster!(mounts: 1);
+    let mut python = Command::new("python3");
+    let mut holder = Program::start(python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)), "");
+    restart(&cluster);
+    holder.send("");
+    assert_eq!(holder.finish(), "EIO\nchanged\n");
+}
