@@ -44,7 +44,7 @@ use shoal_proto::lock::{Release, Releases};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Change, Query, Refusal};
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
+use shoal_proto::{Caller, Errno, NodeId, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
@@ -345,6 +345,11 @@ impl Session {
     /// How many messages have gone to metadata servers: requests, repeats, releases, heartbeats.
     pub fn sent(&self) -> u64 {
         self.0.shared.sent.load(Relaxed)
+    }
+
+    /// The metadata server that the session sends through, until it ends.
+    pub fn relay(&self) -> Option<NodeId> {
+        self.0.shared.with(|retrier, _| retrier.relay())
     }
 
     /// Ends the session, and with it every call that is still unanswered.

@@ -6,8 +6,10 @@ use std::rc::Rc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use shoal_proto::FileId;
 use tokio::task::{JoinSet, unconstrained};
 
+use crate::checkpoint::Trace;
 use crate::crew::{Cast, Gate};
 use crate::door::Door;
 use crate::op::{Op, Seen};
@@ -116,6 +118,8 @@ pub struct Batch {
     pub clients: u32,
     /// Each client stands in for the one this many after it, and so meets files it has not seen.
     pub shift: u32,
+    /// Whether the tally tells who served each rank.
+    pub is_traced: bool,
 }
 
 impl Batch {
@@ -127,6 +131,7 @@ impl Batch {
             count: files.count,
             clients: u32::MAX,
             shift: 0,
+            is_traced: false,
         }
     }
 
@@ -169,6 +174,14 @@ impl Batch {
                         let mut tally = tally.borrow_mut();
                         due = tally.count(Some(index), due, &seen, expected);
                         tally.span = due - origin;
+                        if batch.is_traced
+                            && let Some((opened, ino)) = seen.opened.zip(seen.ino)
+                        {
+                            let relay = door.library().and_then(|it| it.client.session().relay());
+                            let (created, closed) = (opened - origin, due - origin);
+                            let shard = FileId(ino).shard();
+                            tally.traces.push(Trace { client, relay, shard, created, closed });
+                        }
                     }
                 }
             };

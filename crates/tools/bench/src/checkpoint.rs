@@ -1,14 +1,17 @@
 //! The main job: at a barrier, every rank creates, writes and closes a file in one directory.
 
 mod report;
+mod tail;
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
 
-pub use self::report::{Report, Round};
+pub use self::report::{PartReport, Report, Round};
+use self::tail::Traces;
+pub use self::tail::{Group, Trace};
 use crate::analysis::{Lap, Overload};
 use crate::batch::{Batch, Files, Verb};
-use crate::crew::Task;
+use crate::crew::{Count, Task};
 use crate::door::Calls;
 use crate::program::Program;
 use crate::servers::{Census, Meter};
@@ -131,15 +134,17 @@ impl Options {
             let batch = Batch { clients: self.cleaners, ..Batch::new(old, Verb::Unlink) };
             crew.prepare(Task::Batch(batch)).await?;
         }
-        crew.prepare(Task::Batch(self.creates(files))).await?;
+        crew.prepare(Task::Batch(Batch { is_traced: true, ..self.creates(files) })).await?;
 
         let (before, cpu) = (Census::take(&crew.outsider).await, self.meter.start());
         let release = crew.release().await?;
         tracing::debug!(directory = files.root, "releasing the barrier");
         let barrier = SystemTime::now() + (release.instant - Instant::now());
-        let written = crew.finish("checkpoint", files.count).await?;
+        let mut written = crew.finish("checkpoint", files.count).await?;
         crew.lap().await?;
-        let requests_per_rank = crew.messages_per_rank().await?;
+        let counts = crew.count().await?;
+        let sum = |field: fn(&Count) -> u64| counts.iter().map(field).sum::<u64>() as f64;
+        let requests_per_rank = sum(|it| it.messages) / sum(|it| it.ranks).max(1.0);
         let server_cpu_us_per_create = cpu.micros_each(files.count).await;
         let servers = before.work_since(&crew.outsider).await;
 
@@ -149,7 +154,12 @@ impl Options {
             delete_s = Some(deleted.span.as_secs_f64());
             untimed = untimed.merge(deleted.labelled("delete"));
         }
+        let traces = Traces::new(std::mem::take(&mut written.traces));
+        let map = crew.outsider.client.session().map();
         let mut round = Round {
+            parts: parts(crew.parts, &traces, &counts),
+            relays: traces.group_by(|it| Some(map.nodes.get(&it.relay?)?.name.clone())),
+            shards: traces.group_by(|it| Some(it.shard)),
             directory: files.root.clone(),
             barrier_unix_s: barrier
                 .duration_since(SystemTime::UNIX_EPOCH)
@@ -185,6 +195,15 @@ impl Options {
         }
         Ok(round)
     }
+}
+
+fn parts(count: u32, traces: &Traces, counts: &[Count]) -> Vec<PartReport> {
+    let mut groups = traces.group_by(|trace| Some(trace.client % count));
+    let part = |part| PartReport {
+        ranks: groups.remove(&part).unwrap_or_default(),
+        cores: counts.iter().find(|it| it.part == part).map(|it| it.cores).unwrap_or_default(),
+    };
+    (0..count).map(part).collect()
 }
 
 /// Has every file read by a client that did not write it, and the directory listed by another.

@@ -23,7 +23,7 @@ pub(crate) use self::barrier::Gate;
 use self::barrier::{Barrier, Probe, Reading};
 use self::muster::Workers;
 use self::progress::Progress;
-pub(crate) use self::wire::Task;
+pub(crate) use self::wire::{Count, Task};
 use self::wire::{Hello, Order, Reply, Wire, out_of_turn};
 pub(crate) use self::worker::Cast;
 pub use self::worker::{Assignment, MOST_THREADS, SESSIONS_AT_ONCE, work};
@@ -147,7 +147,7 @@ impl Plan {
             gathered = muster::gather(listener, self, own.count()) => gathered?,
             failure = own.failure() => return Err(failure),
         };
-        let mut crew = Crew::new(self.shape, outsider, workers).await?;
+        let mut crew = Crew::new(self.shape, self.part.count, outsider, workers).await?;
         let result = conduct(&mut crew).await?;
         crew.dismiss().await?;
         for mut part in parts {
@@ -177,6 +177,7 @@ impl Plan {
 /// The conductor's hold on all the workers.
 pub struct Crew {
     pub(crate) shape: Shape,
+    pub(crate) parts: u32,
     /// A client with no ranks, which makes directories, lists them and questions the servers.
     pub(crate) outsider: Library,
     workers: Vec<Wire>,
@@ -197,7 +198,12 @@ pub(crate) struct Release {
 }
 
 impl Crew {
-    async fn new(shape: Shape, outsider: Library, all: Vec<(Role, Wire)>) -> io::Result<Self> {
+    async fn new(
+        shape: Shape,
+        parts: u32,
+        outsider: Library,
+        all: Vec<(Role, Wire)>,
+    ) -> io::Result<Self> {
         let (mut workers, mut analysts) = (Vec::new(), Vec::new());
         for (role, mut wire) in all {
             if role == Role::Analysis {
@@ -207,7 +213,7 @@ impl Crew {
                 workers.push(wire);
             }
         }
-        Ok(Self { shape, outsider, workers, analysts, last_barrier: Instant::now(), lap: 0 })
+        Ok(Self { shape, parts, outsider, workers, analysts, last_barrier: Instant::now(), lap: 0 })
     }
 
     /// Runs a batch from a barrier of its own.
@@ -266,15 +272,13 @@ impl Crew {
         Ok(tally)
     }
 
-    /// All that the clients other than mounts have sent since the last barrier, for each of their ranks.
-    pub(crate) async fn messages_per_rank(&mut self) -> Result<f64, Error> {
-        let (mut all_messages, mut all_ranks) = (0, 0);
-        for reply in self.ask_all(Order::Count).await? {
-            let Reply::Sent { messages, ranks } = reply else { return Err(out_of_turn().into()) };
-            all_messages += messages;
-            all_ranks += ranks;
-        }
-        Ok(all_messages as f64 / all_ranks.max(1) as f64)
+    /// What has happened at each worker since the last barrier.
+    pub(crate) async fn count(&mut self) -> Result<Vec<Count>, Error> {
+        let count = |reply| match reply {
+            Reply::Counted(count) => Ok(count),
+            _ => Err(out_of_turn().into()),
+        };
+        self.ask_all(Order::Count).await?.into_iter().map(count).collect()
     }
 
     /// Starts the analysis, and with it lap 0.

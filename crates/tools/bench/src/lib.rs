@@ -8,6 +8,7 @@ pub mod analysis;
 pub mod bandwidth;
 mod batch;
 pub mod checkpoint;
+mod cores;
 pub mod crew;
 pub mod door;
 pub mod echo;

@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::Trace;
 use crate::op::Seen;
 use crate::{GeneratorLoad, pattern};
 
@@ -60,6 +61,8 @@ pub struct Tally {
     /// From the barrier to the end of the last.
     pub span: Duration,
     pub generator: GeneratorLoad,
+    /// Of each file that a traced batch has opened.
+    pub traces: Vec<Trace>,
 }
 
 impl Tally {
@@ -120,6 +123,7 @@ impl Tally {
         }
         self.span = self.span.max(other.span);
         self.generator = self.generator.merge(other.generator);
+        self.traces.extend(other.traces);
         self.opened.merge(other.opened);
         self.ended.merge(other.ended);
         self

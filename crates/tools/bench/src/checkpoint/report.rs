@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use shoal_proto::ShardId;
 
 use super::Options;
+use super::tail::{Group, culprits};
+use crate::cores::Cores;
 use crate::crew::Shape;
 use crate::program::Program;
 use crate::servers::Work;
@@ -52,6 +55,12 @@ pub struct Round {
     pub total_s: f64,
     pub create: Percentiles,
     pub close: Percentiles,
+    /// By their numbers.
+    pub parts: Vec<PartReport>,
+    /// By the server that each rank's client sent through. Real mounts' ranks are left out.
+    pub relays: BTreeMap<String, Group>,
+    /// By the shard of each rank's file.
+    pub shards: BTreeMap<ShardId, Group>,
     pub series_step_ms: u64,
     pub creates_over_time: Vec<u64>,
     pub closes_over_time: Vec<u64>,
@@ -78,7 +87,30 @@ pub struct Round {
     pub analysis_during: Option<analysis::Report>,
 }
 
+/// One machine of clients in a round.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PartReport {
+    #[serde(flatten)]
+    pub ranks: Group,
+    /// From the barrier to the last close of any part.
+    #[serde(flatten)]
+    pub cores: Cores,
+}
+
 impl Round {
+    fn write_slowest(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = self.parts.iter().enumerate().map(|(index, PartReport { ranks, cores })| {
+            (format!("{index} ({:.0}% stolen)", 100.0 * cores.stolen), ranks)
+        });
+        let shards = self.shards.iter().map(|(shard, ranks)| {
+            let leader = self.servers.leaders.get(shard).map_or("no server", String::as_str);
+            (format!("{shard} on {leader}"), ranks)
+        });
+        writeln!(f, "  slowest 1% by part  {}", culprits(parts))?;
+        writeln!(f, "             by relay {}", culprits(self.relays.iter()))?;
+        writeln!(f, "             by shard {}", culprits(shards))
+    }
+
     pub(super) fn add_failures(&mut self, tally: Tally) {
         self.failed.extend(tally.wrong);
         self.failed_ranks.extend(tally.culprits);
@@ -139,6 +171,7 @@ impl fmt::Display for Round {
                 "  {name:10} p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, slowest {max_ms:.0} ms"
             )?;
         }
+        self.write_slowest(f)?;
         writeln!(f, "  read back  {:.3} s, listed in {:.3} s", self.read_s, self.list_s)?;
         writeln!(f, "  requests   {:.2} a rank", self.requests_per_rank)?;
         writeln!(f, "  generator  {}", self.generator)?;

@@ -46,6 +46,7 @@ impl Workers {
                 let assignment = Assignment {
                     config: plan.config.clone(),
                     conductor: conductor.into(),
+                    part: plan.part.index,
                     role,
                     shape: plan.shape,
                     clients: clients.iter().skip(worker).step_by(count).cloned().collect(),

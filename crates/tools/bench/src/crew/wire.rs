@@ -13,6 +13,7 @@ use super::{Part, Role, Shape};
 use crate::GeneratorLoad;
 use crate::analysis::{Analysis, Lap};
 use crate::batch::Batch;
+use crate::cores::Cores;
 use crate::program::Program;
 use crate::tally::Tally;
 
@@ -37,7 +38,7 @@ pub enum Order {
     Release(Barrier),
     /// Waits for the latest unfinished task. Replies: any number of `Progress`, then `Done`.
     Finish,
-    /// Reply: `Sent`.
+    /// Reply: `Counted`.
     Count,
     /// No reply.
     Analyse(Analysis),
@@ -65,12 +66,18 @@ pub enum Reply {
     /// How many of the task's operations have ended, and what has been used since its barrier.
     Progress(u64, GeneratorLoad),
     Done(Box<Tally>),
-    /// The messages sent since the last barrier, and the ranks of the clients that counted them.
-    Sent {
-        messages: u64,
-        ranks: u64,
-    },
+    Counted(Count),
     Laps(Vec<Lap>),
+}
+
+/// What has happened at one worker since the last barrier.
+#[derive(Serialize, Deserialize)]
+pub struct Count {
+    pub part: u32,
+    pub cores: Cores,
+    pub messages: u64,
+    /// Of the clients that count their messages, which real mounts do not.
+    pub ranks: u64,
 }
 
 /// Messages, each after its length.

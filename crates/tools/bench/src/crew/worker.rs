@@ -14,10 +14,11 @@ use tokio::task::{JoinSet, spawn_local};
 use tokio::time::timeout;
 
 use super::barrier::{Gate, Reading};
-use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
+use super::wire::{Count, Hello, Order, Reply, Task, Wire, out_of_turn};
 use super::{Like, Role, Shape, muster};
 use crate::analysis::Running;
 use crate::batch::Verb;
+use crate::cores::Ticks;
 use crate::door::{Door, Library, LikeMount, Mount};
 use crate::generator::TURN_BYTES;
 use crate::generator::Usage;
@@ -43,6 +44,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 pub struct Assignment {
     pub(super) config: PathBuf,
     pub(super) conductor: String,
+    pub(super) part: u32,
     pub(super) role: Role,
     pub(super) shape: Shape,
     /// The numbers of its clients, each with its mount point if it is a mount.
@@ -87,18 +89,20 @@ impl Cast {
 
 struct Worker {
     wire: Wire,
+    part: u32,
     cast: Cast,
     script: Option<Script>,
     gate: Gate,
     unfinished: Vec<(JoinSet<()>, Rc<RefCell<Tally>>)>,
     sent_at_barrier: u64,
     used_at_barrier: Usage,
+    ticks_at_barrier: Ticks,
     analysis: Option<Running>,
 }
 
 /// Serves the conductor until it dismisses us or goes away.
 pub async fn work(assignment: Assignment) -> Result<(), Error> {
-    let Assignment { config, conductor, role, shape, clients, like, replay } = assignment;
+    let Assignment { config, conductor, part, role, shape, clients, like, replay } = assignment;
     let mut wire = muster::dial(&conductor).await?;
     // A large workload takes so long to read that open sessions would be evicted meanwhile.
     let numbers = clients.iter().map(|&(client, _)| client).collect();
@@ -118,10 +122,21 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     wire.send(&Hello::Worker(role)).await?;
 
     let (gate, unfinished, sent_at_barrier, analysis) = Default::default();
-    let used_at_barrier = Usage::now();
-    Worker { wire, cast, script, gate, unfinished, sent_at_barrier, used_at_barrier, analysis }
-        .serve()
-        .await
+    let (used_at_barrier, ticks_at_barrier) = (Usage::now(), Ticks::now()?);
+    Worker {
+        wire,
+        part,
+        cast,
+        script,
+        gate,
+        unfinished,
+        sent_at_barrier,
+        used_at_barrier,
+        ticks_at_barrier,
+        analysis,
+    }
+    .serve()
+    .await
 }
 
 impl Worker {
@@ -133,13 +148,16 @@ impl Worker {
                 Order::Release(barrier) => {
                     self.sent_at_barrier = self.cast.sent().0;
                     self.used_at_barrier = Usage::now();
+                    self.ticks_at_barrier = Ticks::now()?;
                     spawn_local(std::mem::take(&mut self.gate).open(barrier));
                     continue;
                 }
                 Order::Finish => self.finish().await?,
                 Order::Count => {
                     let (sent, ranks) = self.cast.sent();
-                    Reply::Sent { messages: sent - self.sent_at_barrier, ranks }
+                    let (messages, cores) =
+                        (sent - self.sent_at_barrier, self.ticks_at_barrier.until(Ticks::now()?));
+                    Reply::Counted(Count { part: self.part, cores, messages, ranks })
                 }
                 Order::Analyse(analysis) => {
                     self.analysis = Some(analysis.start(&self.cast));

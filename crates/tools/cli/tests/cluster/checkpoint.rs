@@ -10,6 +10,7 @@ use std::{fs, io, thread};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+use shoal_bench::checkpoint::Round;
 use shoal_bench::door::Library;
 use shoal_bench::pattern;
 use shoal_bench::program::Program;
@@ -126,6 +127,15 @@ fn two_parts_and_a_mount_share_rounds_beside_analysis_and_cleaning() {
     assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(600)));
     assert!(report["rounds"][2]["analysis_before"]["operations"].as_u64() > Some(100), "{report}");
     assert_stored(&cluster, 200 + 500);
+
+    // Part 0 has five clients, with 22 or 23 ranks each. The real mount's 22 ranks have no known relay.
+    let round: Round = serde_json::from_value(report["rounds"][2].clone()).unwrap();
+    assert_eq!(Vec::from_iter(round.parts.iter().map(|part| part.ranks.ranks)), [112, 88]);
+    assert_eq!(round.relays.values().map(|relay| relay.ranks).sum::<u64>(), 200 - 22);
+    assert_eq!(round.shards.values().map(|shard| shard.slowest_ranks).sum::<u64>(), 2);
+    let last = round.parts.iter().map(|part| part.ranks.total_s).fold(0.0, f64::max);
+    assert!((last..last * 1.002 + 1e-6).contains(&round.total_s), "{round:?}");
+    assert!(report["rounds"][2]["parts"][1]["stolen"].is_f64(), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
