@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use shoal_client::OpenFlags;
+use shoal_client::{File, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{SetAttr, SetTime};
-use shoal_proto::{FileId, Timestamp};
+use shoal_proto::{Caller, FileId, ShardId, Timestamp};
 
 use crate::cluster::Cluster;
+use crate::eviction::directory_on;
 use crate::opener::Opener;
 use crate::starving::leaders;
-use crate::user::{tell_of, users};
-use crate::world::Millis;
+use crate::user::{User, tell_of, users};
+use crate::world::{Host, Millis};
 
 /// More than a request's way to its shard, and the drift of two clocks in a few pauses.
 const TOLERANCE: Duration = Duration::from_millis(500);
@@ -162,4 +163,72 @@ fn a_commits_wait_for_a_leader_does_not_move_the_time() {
             assert_modified_at(cluster, other, written[leader.unwrap()]);
         });
     }
+}
+
+fn create(cluster: &mut Cluster, user: &User, path: String) -> File {
+    user.run(cluster, async move |client| {
+        client.paths(&Caller::root()).open(path, OpenFlags::WRITE.create(0o644)).await.unwrap()
+    })
+}
+
+/// Writes two files in turn, and closes the later one first. The other's commit then lies in a paused server's socket.
+fn assert_dated_in_turn(cluster: &mut Cluster, files: [(&User, File); 2], pause: Millis) {
+    let [(first, data), (second, index)] = files.map(|(user, file)| {
+        cluster.world.run_for(pause);
+        (user, user.run(cluster, async move |_| file.write(0, b"x").await.map(|()| file).unwrap()))
+    });
+    let ids = [data.id(), index.id()];
+    second.run(cluster, async move |_| index.close().await.unwrap());
+    let servers = cluster.hosts_of(Some(Role::Meta));
+    servers.iter().for_each(|it| cluster.world.set_paused(*it, true));
+    let closed = first.begin(async move |_| data.close().await.unwrap());
+    cluster.world.run_for(300);
+    servers.iter().for_each(|it| cluster.world.set_paused(*it, false));
+    assert!(cluster.world.run_until(PAUSE, || !closed.is_empty()));
+    let [data, index] = ids.map(|file| {
+        second.run(cluster, async move |it| it.stat(&Caller::root(), file).await.unwrap().modified)
+    });
+    assert!(data < index, "the data has {data:?}, and its index {index:?}");
+}
+
+#[test]
+fn one_programs_files_on_two_shards_are_dated_in_the_order_of_their_writes() {
+    for is_reversed in [false, true] {
+        tell_of(0..3, |cluster| {
+            cluster.world.run_for(15_000);
+            let [user] = users(cluster);
+            let led = leaders(cluster, &user).into_iter().map(|it| Host(it.unwrap().0 as usize));
+            let led = Vec::from_iter(led);
+            let other = led.iter().position(|it| *it != led[0]).unwrap();
+            let far =
+                user.run(cluster, async move |it| directory_on(it, ShardId(other as u16)).await);
+            let mut dirs = [String::new(), far];
+            // The two leaders' clocks drift until they can be set within 0.1 s. The client's is a day off.
+            let lag = |cluster: &Cluster| {
+                let [ours, theirs] =
+                    [0, other].map(|it| cluster.world.wall_clock(led[it]).millis());
+                ours as i64 - theirs as i64 + 100
+            };
+            while lag(cluster).rem_euclid(1000) > 200 {
+                cluster.world.run_for(100);
+            }
+            cluster.world.step_wall_clock(led[other], lag(cluster).div_euclid(1000));
+            cluster.world.step_wall_clock(user.host, DAY.as_secs() as i64);
+            dirs.rotate_left(is_reversed.into());
+            let files = dirs.map(|dir| (&user, create(cluster, &user, format!("{dir}/file"))));
+            assert_dated_in_turn(cluster, files, 0);
+        });
+    }
+}
+
+#[test]
+fn two_clients_files_are_dated_in_the_order_of_their_writes() {
+    tell_of(0..3, |cluster| {
+        cluster.world.run_for(15_000);
+        let [one, other] = users(cluster);
+        let files = [(&one, "/data"), (&other, "/index")]
+            .map(|(user, path)| (user, create(cluster, user, path.into())));
+        // More than a reply's way, and the drift of the simulated clocks.
+        assert_dated_in_turn(cluster, files, 100);
+    });
 }

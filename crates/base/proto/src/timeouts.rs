@@ -230,3 +230,8 @@ pub const TRASH_PERIOD: Duration = scale(RESEND_PERIOD, 2, 1);
 pub const TRASH_PATIENCE: Duration = scale(FAILOVER_LIMIT, 4, 3);
 const _: () = assert!(fit(&[READER_GRACE, RETRY_PERIOD], TRASH_PATIENCE));
 const _: () = assert!(fit(&[TRASH_PATIENCE, TRASH_PERIOD], CHANGE_LIFETIME));
+
+/// By how much the metadata servers' wall clocks may differ, for the modification times of files to be in order.
+pub const MOST_SKEW: Duration = scale(LEASE, 1, 4);
+/// The same for how long one copy of a commit may be on its way.
+pub const LONGEST_WAY: Duration = scale(CONNECTION_TIMEOUT, 3, 1);

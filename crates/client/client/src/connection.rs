@@ -126,7 +126,7 @@ impl Connection {
     ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
         let topic = Topic::of_query(&query);
         let released = self.with_cache(|cache, _| cache.take_releases(shard));
-        self.learn(shard, topic, self.session.query(shard, caller.clone(), released, query))
+        self.learn(shard, topic, false, self.session.query(shard, caller.clone(), released, query))
     }
 
     /// Once sent, the change goes on if the future is dropped.
@@ -152,7 +152,7 @@ impl Connection {
             cache.take_releases(shard)
         });
         let outcome = self.session.change(shard, caller.clone(), released, change.clone());
-        let result = self.learn(shard, topic, outcome).await;
+        let result = self.learn(shard, topic, true, outcome).await;
         self.changes_answered.fetch_add(1, Relaxed);
         result
     }
@@ -178,9 +178,13 @@ impl Connection {
         &self,
         shard: ShardId,
         topic: Topic,
+        is_change: bool,
         outcome: impl Future<Output = Outcome>,
     ) -> Result<Answer, Refusal> {
         let Outcome { result, grant, sent } = outcome.await;
+        if let Some(told) = result.as_ref().ok().and_then(|it| it.time_of_open(is_change)) {
+            self.data.hear_time(told, sent);
+        }
         let grant = grant.map(|grant| (grant, sent));
         self.with_cache(|cache, now| {
             // A lock may guard files on a shard that has not heard of its last holder's eviction.

@@ -16,7 +16,9 @@ use crate::quota::{BytesLeft, Policy, Usage};
 use crate::recovery::SnapshotPage;
 use crate::scan::StripePage;
 use crate::undelete::{Deletion, DeletionId};
-use crate::{Access, Attr, Capability, Entry, Errno, FileId, Name, SessionId, ShardId, Stripes};
+use crate::{
+    Access, Attr, Capability, Entry, Errno, FileId, Name, SessionId, ShardId, Stripes, Timestamp,
+};
 
 /// Each [`Query`] and [`Change`] says which of these it gets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +121,16 @@ pub enum Answer {
     Files(Vec<FileId>),
 }
 
+impl Answer {
+    /// What the shard's clock read while it served the request, if this lets the session write a file.
+    pub fn time_of_open(&self, is_create: bool) -> Option<Timestamp> {
+        let (Self::Node(node) | Self::Found(Found { node: Some(node), .. })) = self else {
+            return None;
+        };
+        node.opened.as_ref()?.now.or(is_create.then_some(node.attr.changed))
+    }
+}
+
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -192,9 +204,12 @@ pub struct Opened {
     /// It came with a [`Intent::Preview`]. The first open that it serves sends `Releases::Accessed`.
     #[serde(skip)]
     pub owes_atime: bool,
+    /// The shard's clock, if the file is opened to write. A create tells it by the file's change time.
+    #[serde(skip)]
+    pub now: Option<Timestamp>,
 }
 
-crate::optional_fields!(Opened { bytes_left, is_reusable, owes_atime });
+crate::optional_fields!(Opened { bytes_left, is_reusable, owes_atime, now });
 
 /// The file, just after a commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Body, Change, Request};
 use crate::data::Extent;
 use crate::lock::Generation;
+use crate::timeouts::{LONGEST_WAY, MOST_SKEW};
 use crate::{Timestamp, codec};
 
 /// Makes a session's writes to one file visible, all or none.
@@ -33,20 +34,40 @@ pub struct Commit {
     /// From level 4 on. Its success also returns this delegation.
     #[serde(skip)]
     pub returns: Option<Generation>,
+    /// From level 6 on. The time of the last write, by the client's reading of the shards' clocks. It is not logged.
+    #[serde(skip)]
+    pub written_at: Option<Timestamp>,
 }
 
-crate::optional_fields!(Commit { last_write, returns });
+crate::optional_fields!(Commit { last_write, returns, written_at });
 
 /// When the last of a commit's writes was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LastWrite {
-    /// So long before this copy of the request was sent. Clients tell this, so that no client's clock is stored.
+    /// So long before this copy of the request was sent. Clients tell this, and the leader checks [`Commit::written_at`] by it.
     Ago(Duration),
     /// By the leader's clock. The leader logs this, so that its own waits do not count.
     At(Timestamp),
 }
 
 impl Commit {
+    /// Puts the time of the last write in the form that is logged, for a leader that gets the commit `now`.
+    ///
+    /// Its age gives a time that is late by the commit's way, so two files could change places. The client's own
+    /// date counts instead, unless it is further from that time than such a way and the clocks' skew explain.
+    pub fn date(&mut self, now: Timestamp) {
+        let told = self.written_at.take();
+        self.last_write = match self.last_write {
+            Some(LastWrite::Ago(age)) => {
+                let latest = now - age;
+                let likely = latest - LONGEST_WAY..=latest + MOST_SKEW;
+                Some(LastWrite::At(told.filter(|it| likely.contains(it)).unwrap_or(latest)))
+            }
+            // Only a file's owner may name its time.
+            Some(LastWrite::At(_)) | None => None,
+        };
+    }
+
     /// The encoded `request`, to be sent after it has `waited` so long. If it is a commit, its last write is older by that.
     pub fn after_wait(request: &Bytes, waited: Duration) -> Bytes {
         if !waited.is_zero()

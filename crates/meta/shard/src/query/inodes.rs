@@ -131,6 +131,7 @@ impl Turn<'_, '_> {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
                 is_reusable: false,
+                now: rights.contains(Rights::WRITE).then_some(self.cx.wall),
                 owes_atime: is_preview && atimes::is_due(&attr, self.cx.wall),
                 room: self.namespace.ledger().room(&attr.access),
                 bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),

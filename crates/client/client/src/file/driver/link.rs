@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shoal_file_data::{Link, SegmentPage};
+use shoal_proto::level::Level;
 use shoal_proto::lock::Generation;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Node, Query};
 use shoal_proto::quota::BytesLeft;
@@ -96,8 +97,10 @@ impl Link for ShardLink<'_> {
         // A compaction may come before the writes, to make room for them.
         let (writes, closing) = (commit.writes(), self.closing.filter(|_| commit.writes()));
         commit.returns = closing.and_then(|it| it.returns);
+        commit.written_at.take_if(|_| !connection.session.map().has_level(Level::SIX));
         let change = Change::Commit { capability, commit, token, is_last: closing.is_some() };
         let caller = &author.as_ref().unwrap_or(self.permit).caller;
+        let sent = connection.now();
         let answer = connection.change(capability.file.shard(), caller, &change).await;
         let (left, committed) = match answer.map_err(errno)? {
             Answer::CommittedUnderQuota(committed, left) => (left, committed),
@@ -106,6 +109,7 @@ impl Link for ShardLink<'_> {
         };
         self.common.latest.lock().note(connection.now(), committed.attr.clone());
         if let Some(inode) = self.inode.filter(|_| writes) {
+            connection.data.hear_time(committed.attr.changed, sent);
             inode.state.lock().on_committed(committed.attr.version, left, settled);
             // At once, since the close may be cancelled while it compacts.
             if let Some(closing) = closing {

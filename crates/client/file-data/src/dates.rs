@@ -1,0 +1,84 @@
+//! The clock by which a client dates its writes. Nothing here waits or sends.
+//!
+//! It starts as the node's wall clock, and is set whenever a shard's answer shows it to be wrong. So where all clocks
+//! agree all clients have one time, and elsewhere a client is off by no more than a message's way.
+//!
+//! Invariant: a date is later than every date and every shard's time that the client has had, as long as the shards'
+//! clocks are within [`MOST_SKEW`] of each other.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use shoal_proto::timeouts::MOST_SKEW;
+use shoal_proto::{Time, Timestamp};
+
+pub struct Dates {
+    /// What it read at some time.
+    set: (Time, Timestamp),
+    latest: Timestamp,
+}
+
+impl Dates {
+    pub fn new(wall: Timestamp, now: Time) -> Self {
+        Self { set: (now, wall), latest: Timestamp::default() }
+    }
+
+    /// A shard's clock read `told` at some time `during` a request, which has ended just now.
+    pub fn hear(&mut self, told: Timestamp, during: RangeInclusive<Time>) {
+        let (sent, now) = during.into_inner();
+        let read = self.read(now);
+        if !(read - (now - sent)..=read).contains(&told) {
+            self.set = (now, told);
+        }
+        self.advance(told);
+    }
+
+    /// For a write that is made `now`.
+    pub fn next(&mut self, now: Time) -> Timestamp {
+        self.advance(self.read(now))
+    }
+
+    fn read(&self, now: Time) -> Timestamp {
+        self.set.1 + (now - self.set.0)
+    }
+
+    fn advance(&mut self, to: Timestamp) -> Timestamp {
+        let stays = (to..to + MOST_SKEW).contains(&self.latest);
+        self.latest = if stays { self.latest + Duration::from_nanos(1) } else { to };
+        self.latest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time(Duration::from_millis(millis))
+    }
+
+    fn wall(millis: u64) -> Timestamp {
+        Timestamp::default() + at(millis).0
+    }
+
+    #[test]
+    fn a_clock_that_agrees_with_the_shards_stays_and_another_is_set() {
+        for (start, date) in [(5000, 5030), (4000, 5025), (9000, 5025)] {
+            let mut dates = Dates::new(wall(start), at(0));
+            dates.hear(wall(5015), at(10)..=at(20));
+            assert_eq!(dates.next(at(30)), wall(date));
+        }
+    }
+
+    #[test]
+    fn dates_go_back_only_for_a_shard_whose_clock_is_far_behind() {
+        for (told, is_in_order) in [(4800, true), (1000, false)] {
+            let mut dates = Dates::new(wall(5000), at(0));
+            let first = dates.next(at(0));
+            dates.hear(wall(told), at(0)..=at(0));
+            let second = dates.next(at(0));
+            assert_eq!(first < second, is_in_order);
+            assert!(second < dates.next(at(0)));
+        }
+    }
+}
