@@ -19,6 +19,7 @@ TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2 cargo-nextest@0.9.128
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
 # for clippy. They link the release build's instead, unless you point them at your own.
 ROCKSDB_ONCE := ROCKSDB_STATIC=1 ROCKSDB_LIB_DIR=$(or $(ROCKSDB_LIB_DIR),$(TARGET)/rocksdb)
+ROCKSDB := $(if $(ROCKSDB_LIB_DIR),,rocksdb)
 EACH_TEST := $(ROCKSDB_ONCE) $(TARGET)/tools/bin/cargo-nextest nextest run --workspace --locked
 
 # Installs those of the Debian packages $(1) that are missing.
@@ -32,9 +33,9 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb rpm demo test test-kernel quick lint lint-scripts rocksdb test-tools previous
+.PHONY: build deb rpm demo test test-programs test-processes test-simulator test-kernel quick lint lint-scripts rocksdb test-tools previous
 
-build:
+build: $(ROCKSDB)
 	$(call install-packages,$(BUILD_PACKAGES))
 	cargo build --release --locked
 
@@ -68,20 +69,33 @@ demo: build
 	echo "$$outcome"; \
 	echo "Stop it with: $$sudo$(SHOAL) local down --dir $(DEMO_DIR)"
 
-# The tests mount file systems and act as other users, so they need root.
-# Clusters mostly wait, so even two cores run two. They run apart from the simulator, which takes every core.
-test: lint test-tools previous
+# The tests mount file systems and act as other users, so they need root. All is built side by side,
+# and then all is run side by side.
+test:
+	$(call install-packages,$(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES))
 	for bug in testing/sim/bugs/*.patch; do git apply --check $$bug || exit; done
-	$(EACH_TEST) -E 'binary(cluster)' --test-threads $$(($(CORES) + 4))
-	$(EACH_TEST) -E 'not binary(cluster)'
+	$(MAKE) -j build lint test-programs previous
+	$(MAKE) -j --keep-going test-processes test-simulator
+
+test-programs: test-tools $(ROCKSDB)
+	$(EACH_TEST) --no-run
+
+# Clusters mostly wait, so even two cores run two.
+test-processes:
+	$(EACH_TEST) -E 'not package(shoal-sim)' --test-threads $$(($(CORES) + 4))
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --doc
 
+# The simulator has a clock of its own, so it can do with the cores that the clusters leave idle.
+test-simulator:
+	chrt --idle 0 env $(EACH_TEST) -E 'package(shoal-sim)' --profile simulator
+
 # The release before this one, for the test of upgrades.
-previous: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+previous: $(ROCKSDB)
+	$(call install-packages,git rsync)
 	$(ROCKSDB_ONCE) testing/encodings/build-previous $(TARGET)/previous
 
 # For work in progress: all but the clusters of real processes and the long searches.
-quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+quick: $(ROCKSDB)
 	cargo fmt --all --check
 	$(ROCKSDB_ONCE) cargo test --workspace --exclude shoal-sim --locked --lib --bins \
 		--test layers --test stories --test routing --test data
@@ -95,14 +109,11 @@ KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cach
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
 	posix::stopping posix::powers held_by_its empty_chown outside_the_daemons
 # The loads of promises::remapped_files write more than the emulated memory holds, which is also their disk.
-test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+test-kernel: test-tools $(ROCKSDB)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \
 		--config 'target."cfg(unix)".runner = ["$(CURDIR)/testing/kernel/test-each", "$(TARGET)/kernels", "$(KERNEL)"]' \
 		-- --skip=promises::remapped_files $(KERNEL_TESTS)
-
-$(TARGET)/rocksdb:
-	$(MAKE) rocksdb
 
 lint-scripts:
 	$(call install-packages,$(LINT_PACKAGES))
@@ -110,17 +121,17 @@ lint-scripts:
 	pyflakes3 $(PYTHON_SCRIPTS)
 	/usr/bin/mypy $(PYTHON_SCRIPTS)
 
-lint: lint-scripts rocksdb
+lint: lint-scripts $(ROCKSDB)
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 \
 		|| rustup component add rustfmt clippy
 	cargo fmt --all --check
 	$(ROCKSDB_ONCE) cargo clippy --workspace --all-targets --locked -- -D warnings
 
-rocksdb: build
-ifndef ROCKSDB_LIB_DIR
+rocksdb:
+	$(call install-packages,$(BUILD_PACKAGES))
+	cargo build --release --locked --package librocksdb-sys
 	@mkdir -p $(TARGET)/rocksdb
 	@cp -u $$(ls -t $(TARGET)/release/build/librocksdb-sys-*/out/librocksdb.a | head -n 1) $(TARGET)/rocksdb
-endif
 
 test-tools:
 	$(call install-packages,$(TEST_PACKAGES))

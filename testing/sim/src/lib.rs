@@ -159,6 +159,8 @@ const AUDIT_LIMIT: Millis = 400_000;
 pub enum Failure {
     #[error("not linearizable: {call}, where the model has {expected}")]
     Unexplained { call: String, expected: String },
+    #[error("no verdict: the search for an order of the calls has used up its {0} steps")]
+    Undecided(u64),
     #[error("an inode number was given out twice: {0}, and {1}")]
     IdReused(String, String),
     #[error("an exclusive lock had two holders: {0}, and {1}")]

@@ -6,7 +6,7 @@
 //!
 //! Writes that overlap, and that nobody reads for long, multiply the explanations, though one is
 //! enough. So the search keeps only the most promising, and widens if those run out. Only a search
-//! that has left nothing out can fail a history.
+//! that has left nothing out can fail a history. One that runs out of steps fails too, but with no verdict.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,8 @@ use crate::history::{Event, Fill, History, Op, Seen};
 use crate::model::{Model, Rule};
 
 const FIRST_WIDTH: usize = 256;
+/// How many explanations the searches of one history may look at. That takes some minutes.
+const MOST_STEPS: u64 = 50_000_000;
 
 /// A state, and which of the calls in progress have taken effect to reach it.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -37,16 +39,24 @@ struct Search<'a> {
     /// The most explanations that it keeps.
     width: usize,
     has_left_out: bool,
+    steps: u64,
+    most_steps: u64,
 }
 
 pub fn check(history: &History) -> Result<(), Failure> {
-    let (foundlings, mut width) = (&foundlings(history)?, FIRST_WIDTH);
+    check_within(history, MOST_STEPS)
+}
+
+fn check_within(history: &History, most_steps: u64) -> Result<(), Failure> {
+    let foundlings = &foundlings(history)?;
+    let mut search = Search { most_steps, ..Search::new(history, foundlings, FIRST_WIDTH) };
     loop {
-        let mut search = Search::new(history, foundlings, width);
         match explain(&mut search) {
-            Err(failure) if search.has_left_out => {
-                tracing::warn!(width, %failure, "the search begins again, and wider");
-                width *= 4;
+            Err(failure @ Failure::Unexplained { .. }) if search.has_left_out => {
+                let Search { width, steps, .. } = search;
+                tracing::warn!(width, steps, %failure, "the search begins again, and wider");
+                search =
+                    Search { steps, most_steps, ..Search::new(history, foundlings, 4 * width) };
             }
             verdict => return verdict,
         }
@@ -65,7 +75,7 @@ fn explain(search: &mut Search<'_>) -> Result<(), Failure> {
             }
             Event::Begin(id) if !history.calls[id].op.is_query() => search.unknown.push(id),
             Event::End(id) if search.running.contains(&id) => {
-                let next = search.place(id, &explanations);
+                let next = search.place(id, &explanations)?;
                 if next.is_empty() {
                     let call = &history.calls[id];
                     let expected = format!("{:?}", explanations[0].model.rule(&call.op));
@@ -88,15 +98,32 @@ fn explain(search: &mut Search<'_>) -> Result<(), Failure> {
 
 impl<'a> Search<'a> {
     fn new(history: &'a History, foundlings: &'a BTreeSet<FileId>, width: usize) -> Self {
-        let (running, unknown, has_left_out) = Default::default();
-        Self { history, running, unknown, foundlings, width, has_left_out }
+        let (running, unknown, has_left_out, steps) = Default::default();
+        Self {
+            history,
+            running,
+            unknown,
+            foundlings,
+            width,
+            has_left_out,
+            steps,
+            most_steps: MOST_STEPS,
+        }
     }
 
     /// Every way to go on from `explanations` until call `id` has taken effect.
-    fn place(&self, id: usize, explanations: &[Explanation]) -> Vec<Explanation> {
+    fn place(
+        &mut self,
+        id: usize,
+        explanations: &[Explanation],
+    ) -> Result<Vec<Explanation>, Failure> {
         let (mut frontier, mut seen, mut done) =
             (explanations.to_vec(), HashSet::default(), Vec::new());
         while let Some(mut explanation) = frontier.pop() {
+            self.steps += 1;
+            if self.steps > self.most_steps {
+                return Err(Failure::Undecided(self.most_steps));
+            }
             let mut changes = Vec::new();
             for other in &self.running - &explanation.placed {
                 let call = &self.history.calls[other];
@@ -125,7 +152,7 @@ impl<'a> Search<'a> {
                 self.suppose_unknown(&explanation, &mut frontier);
             }
         }
-        done
+        Ok(done)
     }
 
     /// Keeps those that still have the most of the blocks which calls after `id` will read, and of the
@@ -293,6 +320,14 @@ mod tests {
     #[test]
     fn one_order_is_found_among_a_trillion() {
         assert!(check(&races(&[winners(40)])).is_ok());
+    }
+
+    #[test]
+    fn a_search_that_would_widen_without_end_fails_with_no_verdict() {
+        let mut changed = winners(40);
+        changed[0] += 1;
+        let verdict = check_within(&races(&[winners(40), changed]), 100_000);
+        assert!(matches!(verdict, Err(Failure::Undecided(100_000))), "{verdict:?}");
     }
 
     /// Nobody reads what the first races have left. Then an append races with a write beyond the end.

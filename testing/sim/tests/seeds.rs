@@ -1,7 +1,5 @@
 //! A slice of the seeds. `cargo run --release -p shoal-sim -- 0 10000` runs more.
 
-use std::sync::LazyLock;
-
 use parking_lot::Mutex;
 use shoal_sim::{
     BACKUP_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
@@ -9,21 +7,6 @@ use shoal_sim::{
     FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS,
     SHARED_FILE_SEEDS, SLIP_SEEDS, Summary, WIDENING_SEEDS,
 };
-
-// Each is run once, for its own test and for that of the marks.
-static PLAIN: LazyLock<Summary> = LazyLock::new(|| pass(0..120));
-static LOST_TABLES: LazyLock<Summary> =
-    LazyLock::new(|| pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30));
-static STRAINED: LazyLock<Summary> =
-    LazyLock::new(|| pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30));
-static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS.start + 80));
-static PACKS: LazyLock<Summary> = LazyLock::new(|| pass(PACK_SEEDS.start..PACK_SEEDS.start + 80));
-static SHARED_FILES: LazyLock<Summary> =
-    LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
-static FULL_DISKS: LazyLock<Summary> =
-    LazyLock::new(|| pass(FULL_DISK_SEEDS.start..FULL_DISK_SEEDS.start + 40));
-static WIDENING: LazyLock<Summary> =
-    LazyLock::new(|| pass(WIDENING_SEEDS.start..WIDENING_SEEDS.start + 40));
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -40,32 +23,6 @@ fn pass(seeds: std::ops::Range<u64>) -> Summary {
 }
 
 #[test]
-fn every_promise_is_kept_under_random_faults() {
-    let total = &*PLAIN;
-    assert!(total.changes > 5000 && total.unknown > 0, "it did too little: {total:?}");
-    assert_eq!(total.faults.len(), Fault::BASIC.len(), "{total:?}");
-}
-
-#[test]
-fn every_promise_is_kept_when_tables_are_lost_too() {
-    let total = &*LOST_TABLES;
-    assert!(total.faults[&Fault::LostTable] >= 10, "{total:?}");
-}
-
-#[test]
-fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() {
-    let total = &*STRAINED;
-    assert!(total.changes > 1000, "it did too little: {total:?}");
-}
-
-#[test]
-fn every_promise_is_kept_when_metadata_disks_are_nearly_full() {
-    let total = &*FULL_DISKS;
-    assert!(total.faults[&Fault::FullDisks] >= 10, "{total:?}");
-    assert!(total.faults[&Fault::CrampedDisk] >= 10, "{total:?}");
-}
-
-#[test]
 fn every_promise_is_kept_when_two_of_five_replicas_are_lost() {
     let total = pass(FIVE_REPLICA_SEEDS.start..FIVE_REPLICA_SEEDS.start + 24);
     assert!(total.faults[&Fault::DoubleLoss] >= 8, "{total:?}");
@@ -78,31 +35,9 @@ fn every_promise_is_kept_while_the_count_of_replicas_changes() {
 }
 
 #[test]
-fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
-    let total = &*JOB;
-    assert!(total.checkpointed > 20_000, "it did too little: {total:?}");
-}
-
-#[test]
-fn every_promise_is_kept_while_directories_widen() {
-    let widened = WIDENING.marks.iter().find(|(mark, _)| mark.0 == "a directory widened");
-    assert!(widened.is_some_and(|(_, runs)| *runs >= 30), "it did too little: {:?}", *WIDENING);
-}
-
-#[test]
 fn a_backup_that_is_taken_amid_faults_is_a_sound_tree_and_a_repair_does_no_harm() {
     let total = pass(BACKUP_SEEDS.start..BACKUP_SEEDS.start + 24);
     assert!(total.changes > 1000 && total.checkpointed > 1000, "it did too little: {total:?}");
-}
-
-#[test]
-fn packs_survive_faults_while_they_are_written_and_emptied() {
-    let total = &*PACKS;
-    let runs_with =
-        |what| total.marks.iter().find(|(mark, _)| mark.0 == what).map(|(_, runs)| *runs);
-    assert!(runs_with("files shared a pack") >= Some(60), "it did too little: {total:?}");
-    // Twenty seeds begin with a sparse pack, and fail unless it is emptied. A keeper may die before its mark.
-    assert!(runs_with("a file was moved out of a sparse pack") >= Some(15), "{total:?}");
 }
 
 #[test]
@@ -143,26 +78,84 @@ fn no_cache_is_stale_after_its_leader_was_cut_off() {
 }
 
 #[test]
-fn clients_share_open_files_as_on_one_machine() {
-    let total = &*SHARED_FILES;
-    assert!(
-        total.reads_of_unsynced > 10_000 && total.unconfirmed > 20,
-        "it did too little: {total:?}"
-    );
-}
-
-#[test]
 fn an_unlock_makes_writes_as_safe_as_a_sync_does() {
     let total = pass(FIRST_SEED_TO_UNLOCK..FIRST_SEED_TO_UNLOCK + 20);
     assert!(total.reads_of_unsynced > 3000, "it did too little: {total:?}");
 }
 
+fn every_promise_is_kept_under_random_faults() -> Summary {
+    let total = pass(0..120);
+    assert!(total.changes > 5000 && total.unknown > 0, "it did too little: {total:?}");
+    assert_eq!(total.faults.len(), Fault::BASIC.len(), "{total:?}");
+    total
+}
+
+fn every_promise_is_kept_when_tables_are_lost_too() -> Summary {
+    let total = pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30);
+    assert!(total.faults[&Fault::LostTable] >= 10, "{total:?}");
+    total
+}
+
+fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() -> Summary {
+    let total = pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30);
+    assert!(total.changes > 1000, "it did too little: {total:?}");
+    total
+}
+
+fn every_promise_is_kept_when_metadata_disks_are_nearly_full() -> Summary {
+    let total = pass(FULL_DISK_SEEDS.start..FULL_DISK_SEEDS.start + 40);
+    assert!(total.faults[&Fault::FullDisks] >= 10, "{total:?}");
+    assert!(total.faults[&Fault::CrampedDisk] >= 10, "{total:?}");
+    total
+}
+
+fn checkpoints_survive_faults_while_directories_split_and_queues_fill() -> Summary {
+    let total = pass(JOB_SEEDS.start..JOB_SEEDS.start + 80);
+    assert!(total.checkpointed > 20_000, "it did too little: {total:?}");
+    total
+}
+
+fn every_promise_is_kept_while_directories_widen() -> Summary {
+    let total = pass(WIDENING_SEEDS.start..WIDENING_SEEDS.start + 40);
+    let widened = total.marks.iter().find(|(mark, _)| mark.0 == "a directory widened");
+    assert!(widened.is_some_and(|(_, runs)| *runs >= 30), "it did too little: {total:?}");
+    total
+}
+
+fn packs_survive_faults_while_they_are_written_and_emptied() -> Summary {
+    let total = pass(PACK_SEEDS.start..PACK_SEEDS.start + 80);
+    let runs_with =
+        |what| total.marks.iter().find(|(mark, _)| mark.0 == what).map(|(_, runs)| *runs);
+    assert!(runs_with("files shared a pack") >= Some(60), "it did too little: {total:?}");
+    // Twenty seeds begin with a sparse pack, and fail unless it is emptied. A keeper may die before its mark.
+    assert!(runs_with("a file was moved out of a sparse pack") >= Some(15), "{total:?}");
+    total
+}
+
+fn clients_share_open_files_as_on_one_machine() -> Summary {
+    let total = pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60);
+    assert!(
+        total.reads_of_unsynced > 10_000 && total.unconfirmed > 20,
+        "it did too little: {total:?}"
+    );
+    total
+}
+
+/// These families are one test, since each test has a process of its own, and the marks need them all.
 #[test]
-fn these_seeds_reach_every_mark() {
+fn the_main_families_keep_every_promise_and_reach_every_mark() {
+    let families = [
+        every_promise_is_kept_under_random_faults,
+        every_promise_is_kept_when_tables_are_lost_too,
+        every_promise_is_kept_in_bursts_and_when_locks_are_scarce,
+        every_promise_is_kept_when_metadata_disks_are_nearly_full,
+        checkpoints_survive_faults_while_directories_split_and_queues_fill,
+        every_promise_is_kept_while_directories_widen,
+        packs_survive_faults_while_they_are_written_and_emptied,
+        clients_share_open_files_as_on_one_machine,
+    ];
     let mut total = Summary::default();
-    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES, &FULL_DISKS, &WIDENING]
-        .into_iter()
-        .for_each(|family| total.add(family));
+    families.iter().for_each(|family| total.add(&family()));
     // Only two seeds in 500 reach this one. A story in `launches` stages it, and requires it.
     let staged = "a reader went back to the owner of a hot fragment";
     assert_eq!(Vec::from_iter(total.unreached_marks().into_iter().filter(|it| it.0 != staged)), []);
