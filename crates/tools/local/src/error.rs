@@ -16,6 +16,10 @@ pub enum Error {
         "{0} is another user's, or others share it; use a new --dir, or `chmod go-w` it if you trust it"
     )]
     Foreign(PathBuf),
+    #[error(
+        "others may write to {0}, and so exchange the cluster's folder; `chmod go-w` it, or use another --dir"
+    )]
+    OpenParent(PathBuf),
     #[error("there is no node {0}; `shoal local status` lists them")]
     NoNode(String),
     #[error("{0} is already running")]

@@ -16,6 +16,8 @@ use crate::error::At;
 const PARTS: [&str; 7] = ["plan.toml", "client.toml", "config", "data", "log", "mnt", "run"];
 /// These must stay open, whatever is in them.
 const EVERYBODYS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+/// In a directory with this bit, nobody else can move a name of ours.
+const STICKY: u32 = 0o1000;
 
 /// Makes a directory that others may pass through and not change, whatever the umask.
 pub fn make(dir: &Path) -> Result<(), Error> {
@@ -31,12 +33,15 @@ pub fn claim(dir: &Path) -> Result<(), Error> {
     for step in
         ways.iter().flatten().flat_map(|way| Vec::from_iter(way.ancestors()).into_iter().rev())
     {
+        let parent = step.parent().and_then(|it| Some((it, it.metadata().ok().filter(is_open)?)));
+        if let Some((path, place)) = &parent
+            && place.mode() & STICKY == 0
+        {
+            return Err(Error::OpenParent(path.into()));
+        }
         let found = fs::symlink_metadata(step).map_err(missing)?;
         // In a place such as /tmp, a name belongs to whoever came first.
-        if let Some(place) = step.parent().and_then(|it| it.metadata().ok()).filter(is_open)
-            && is_strangers(&found)
-            && found.uid() != place.uid()
-        {
+        if parent.is_some_and(|(_, place)| is_strangers(&found) && found.uid() != place.uid()) {
             return Err(Error::Foreign(step.into()));
         }
     }

@@ -214,14 +214,30 @@ fn an_open_folder_with_nothing_of_a_strangers_in_it_is_closed_and_used() {
         shoal_local::Cluster::open(program, &dir).unwrap();
         assert!(!opened.iter().any(|it| is_open(it)));
     }
+}
 
-    // A user's home, made under umask 002, and reached through a symlink.
+#[test]
+fn a_folder_below_one_in_which_others_may_move_names_is_refused_until_that_is_closed() {
+    // A user's home, reached directly and through a symlink.
+    let scratch = tempfile::tempdir().unwrap();
     let [home, work, link] = ["home", "home/work", "link"].map(|it| scratch.path().join(it));
     fs::create_dir_all(&work).and(symlink(&work, &link)).unwrap();
-    for dir in [&home, &work] {
-        lchown(dir, Some(1000), None).and(chmod(dir, 0o775)).unwrap();
+    [&home, &work].iter().for_each(|dir| lchown(dir, Some(1000), None).unwrap());
+    let create = |parent: &Path| {
+        let shape = shoal_testkit::Shape::SMALLEST;
+        shoal_local::Cluster::create("shoal".as_ref(), &parent.join("cluster"), shape)
+    };
+    for (open, parent) in [(&work, &work), (&home, &work), (&home, &link)] {
+        for mode in [0o775, 0o757] {
+            shoal_testkit::chmod(open, mode);
+            let said = create(parent).expect_err("it is refused").to_string();
+            assert!(said.contains(&format!("others may write to {},", open.display())), "{said}");
+        }
+        for mode in [0o1777, 0o755] {
+            shoal_testkit::chmod(open, mode);
+            create(parent).unwrap();
+        }
     }
-    create(&link.join("cluster"));
 }
 
 #[test]
