@@ -54,8 +54,6 @@ pub struct Fsck {
     pub files: u64,
     pub dangling_names: u64,
     pub missing_objects: u64,
-    /// Release 0.4 counts these as missing.
-    #[serde(default)]
     pub unreached_objects: u64,
     pub orphan_objects: u64,
 }

@@ -64,7 +64,6 @@ impl Roster {
             squash_root: false,
             tls: false,
             shards_per_server: NodeConfig::default_shards_per_server(),
-            // Release 0.3 refuses a key that it does not know.
             replicas: Some(self.replicas).filter(|count| *count != ReplicaCount::default()),
             pool: Default::default(),
             capacity_bytes: None,

@@ -37,7 +37,6 @@ fn marks_need_no_setting_and_are_never_kept_under_etc() {
     assert_eq!(config.marks_dir(), dir.path().join("marks"));
     let packaged = NodeConfig { origin: "/etc/shoal/meta-mds1.toml".into(), ..config };
     assert_eq!(packaged.marks_dir(), Path::new("/var/lib/shoal/marks"));
-    assert!(!toml::to_string(&packaged).unwrap().contains("marks"), "release 0.3 would refuse it");
     let set = NodeConfig { marks_dir: Some("/boot/marks".into()), ..packaged };
     assert_eq!(set.marks_dir(), Path::new("/boot/marks"));
 }

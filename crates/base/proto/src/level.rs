@@ -51,12 +51,13 @@ impl fmt::Display for Levels {
     }
 }
 
-/// A cluster that this build does not serve, as this is its active level.
+/// A cluster that this build does not serve, as this is its active level. Release 0.N brought level N.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "the cluster is at level {0}, and this release needs level {oldest}; \
-     run `shoal upgrade --level {oldest}` under release 0.5 first",
-    oldest = Level::OLDEST_SERVED
+    "the cluster is at level {0}, and this release needs level {oldest}; go by way of each release \
+     between, and first run `shoal upgrade --level {next}` under release 0.{next}",
+    oldest = Level::OLDEST_SERVED,
+    next = .0.0 + 1
 )]
 pub struct NotServed(pub Level);
 
@@ -65,12 +66,13 @@ pub struct NotServed(pub Level);
 pub struct Release {
     /// For a person to read. Nothing is decided by it.
     pub version: String,
+    /// The managers let a server in only if the cluster's level is among these.
     pub levels: Levels,
 }
 
 impl Release {
     pub fn ours() -> Self {
-        Self { version: env!("CARGO_PKG_VERSION").into(), levels: Levels::OURS }
+        Self { version: env!("CARGO_PKG_VERSION").into(), levels: Levels::SERVED }
     }
 }
 

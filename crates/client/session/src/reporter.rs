@@ -55,7 +55,6 @@ pub struct Reporter {
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
     is_displaced: bool,
-    has_refused_level: bool,
     /// The last heartbeat told of a link that may be about to be judged slow.
     is_link_lagging: bool,
     started: Instant,
@@ -74,7 +73,6 @@ impl Reporter {
             map: None,
             complaint: None,
             is_displaced: false,
-            has_refused_level: false,
             is_link_lagging: false,
             started: Instant::now(),
         }
@@ -180,12 +178,6 @@ impl Reporter {
             tracing::warn!(%error, level = %level.target, "cannot mark the disk with its level");
             // Its orders would bring it what an earlier build must not find there.
             self.map.take_if(|_| self.pledge.level() < Some(level.active));
-        }
-        if let Some(Err(error)) = self.map.as_ref().map(|map| map.level.check_served()) {
-            if !std::mem::replace(&mut self.has_refused_level, true) {
-                tracing::error!(%error, "this server takes no orders");
-            }
-            self.map = None;
         }
         if self.map.is_none() {
             self.seen.epoch = 0;

@@ -62,7 +62,8 @@ impl Backup {
         let manifest = serde_json::from_slice::<Manifest>(json).ok();
         let manifest = manifest.filter(|_| sum == checksum_line(json).as_bytes());
         match manifest.ok_or(Error::Damaged(path))? {
-            Manifest { level, .. } if !Levels::OURS.contains(level) => {
+            Manifest { level, .. } if level < Levels::SERVED.oldest => Err(Error::OldLevel(level)),
+            Manifest { level, .. } if level > Levels::SERVED.newest => {
                 Err(Error::OtherLevel(level))
             }
             manifest => Ok(Self { dir: dir.into(), manifest }),

@@ -52,6 +52,12 @@ pub enum Error {
     Damaged(PathBuf),
     #[error("the backup is of level {0}; restore it with a release that knows that level")]
     OtherLevel(Level),
+    #[error(
+        "the backup is of level {0}, and this release needs level {oldest}; restore it under release \
+         0.{0}, and upgrade that cluster by way of each release between",
+        oldest = Level::OLDEST_SERVED
+    )]
+    OldLevel(Level),
     #[error("the backup is of another cluster ({0})")]
     OtherCluster(ClusterId),
     #[error("the backup is of another file system than the objects in {0}")]

@@ -39,6 +39,8 @@ fn check_level(config: &NodeConfig) -> anyhow::Result<()> {
     };
     let managers = Managers::new(&endpoint, &config.managers);
     let status = crate::reach::block_on(async { Ok(managers.status().await?) });
-    let status = status.context(NotServed(level)).context("going by this server's disk")?;
+    let status = status
+        .context(NotServed(level))
+        .context("no manager answers, so going by this server's disk")?;
     Ok(status.level.check_served()?)
 }

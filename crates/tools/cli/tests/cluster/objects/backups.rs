@@ -11,7 +11,7 @@ use std::thread;
 use serde_json::json;
 use shoal_local::Cluster;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_testkit::{Shape, cluster, known_bug, open, path_of, run};
+use shoal_testkit::{Shape, cluster, open, path_of, run};
 
 use super::packs::{FILE_BYTES, FILES, write_together};
 use super::*;
@@ -289,7 +289,7 @@ fn lost_bytes_give_an_error_by_every_way_to_a_repaired_file_on_new_and_old_mount
         upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
         upgraded.wait_until_healthy().unwrap();
     }
-    shoal("upgrade --level 5");
+    shoal("upgrade --level 6");
 
     let path = |mount, name: &[u8]| cluster.mount(mount).join(OsStr::from_bytes(name));
     let (partly_lost, all_lost) = (b"\xfe", b"\xff");
@@ -363,7 +363,7 @@ fn an_owner_who_undeletes_a_link_after_a_restore_and_a_repair_reads_no_zeros_for
 }
 
 #[test]
-fn a_backup_of_the_release_before_is_restored_and_is_repaired_after_the_upgrade() {
+fn a_backup_of_the_release_before_is_restored_and_repaired() {
     let previous = crate::previous_release();
     let cluster = TestCluster::start(&previous, Shape { meta: 3, object: 3, mounts: 0 });
     let (program, backup) = (Path::new(env!("CARGO_BIN_EXE_shoal")), cluster.scratch("backup"));
@@ -383,12 +383,6 @@ fn a_backup_of_the_release_before_is_restored_and_is_repaired_after_the_upgrade(
     upgraded.restore(&backup).unwrap();
     upgraded.nodes().iter().for_each(|node| upgraded.start(&node.name).unwrap());
     let succeeds = |arguments| shoal(arguments).output().unwrap().status.success();
-    eventually("the repair asks for the upgrade", TIMEOUT, || {
-        let output = shoal("fsck --repair").output().unwrap();
-        assert!(!output.status.success(), "{output:?}");
-        String::from_utf8_lossy(&output.stderr).contains("`shoal upgrade --level 5`")
-    });
-    eventually("all servers are heard", TIMEOUT, || succeeds("upgrade --level 5"));
     eventually("all servers are in reach", TIMEOUT, || succeeds("fsck --repair"));
     let found: Value = serde_json::from_str(&run(&mut shoal("fsck --json"))).unwrap();
     assert_eq!(found["written_off_files"], json!(["/0"]));
@@ -536,55 +530,4 @@ fn a_backup_stays_whole_when_its_pool_gets_a_sixth_server() {
     growth.wait().unwrap();
     assert_eq!(cluster.json("fsck")["exposed_objects"], 0);
     Cluster::open(cluster.local().program(), cluster.local().dir()).unwrap().down().unwrap();
-}
-
-#[test]
-fn a_backup_holds_up_no_step_of_an_upgrade_though_old_files_lack_their_second_parity() {
-    let previous = crate::previous_release();
-    let cluster = TestCluster::start(&previous, Shape { meta: 1, object: 5, mounts: 0 });
-    let (program, files) = (Path::new(env!("CARGO_BIN_EXE_shoal")), 0..12);
-    let shoal = |arguments: &str| {
-        run(Command::new(program).args(arguments.split(' ')).arg("--config").arg(cluster.config()))
-    };
-    let exposed =
-        || serde_json::from_str::<Value>(&shoal("fsck --json")).unwrap()["exposed_objects"].clone();
-    let user = User::of(&cluster);
-    files.clone().for_each(|it| user.write(it, it, 2 * MIB).unwrap());
-    drop(user);
-    local(&cluster, "up --object 6");
-    run(cluster.shoal("backup --retain 1M").arg(cluster.scratch("backup")));
-
-    let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
-    let upgrade = |role| {
-        for node in upgraded.nodes().iter().filter(|node| node.role == role) {
-            upgraded.kill(&node.name).and_then(|()| upgraded.start(&node.name)).unwrap();
-        }
-    };
-    let status = || outcome(&cluster, "status").0;
-    for role in [Role::Manager, Role::Meta] {
-        upgrade(role);
-        shoal("status --wait 120");
-    }
-    upgrade(Role::Object);
-    let advises = || status()["problems"].to_string().contains("finish the upgrade");
-    eventually("status says how to go on", TIMEOUT, advises);
-    known_bug::always("backup-stalls-the-upgrade", || {
-        let is_healthy = outcome(&cluster, "status --wait 20").0["healthy"] == true;
-        is_healthy.then_some(()).ok_or_else(|| "status --wait failed".into())
-    });
-    assert_ne!(exposed(), 0);
-    assert_eq!(cluster.json("status")["backup"]["whole"], true);
-
-    eventually("every server has the new release", TIMEOUT, || {
-        Command::new(program)
-            .args(["upgrade", "--level", "5", "--config"])
-            .arg(cluster.config())
-            .status()
-            .unwrap()
-            .success()
-    });
-    shoal(&format!("backup --retain 10G {}", cluster.scratch("next").display()));
-    shoal("status --wait 120");
-    assert_eq!(exposed(), 0);
-    upgraded.down().unwrap();
 }

@@ -12,54 +12,82 @@ use shoal_testkit::{Role, Shape, TestCluster, chmod, cluster, run};
 
 const SERVERS: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
 
-/// Stops a server, and leaves its disk with the version marker of release 0.3.
-fn mark_as_level_3(cluster: &TestCluster, name: &str) -> PathBuf {
+/// Stops a server, and leaves its disk with the version marker of an earlier `level`.
+fn mark_as(level: u16, cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.kill(name);
     let disk = cluster.node(name).place.path();
     run(Command::new("sh")
-        .args(["-c", "rm shoal.level-* && touch shoal.level-3"])
+        .args(["-c", &format!("rm shoal.level-* && touch shoal.level-{level}")])
         .current_dir(disk));
     disk.into()
 }
 
-#[test]
-fn a_cluster_below_level_4_is_told_what_to_run_and_its_disks_are_left_untouched() {
-    let cluster = cluster!();
-    let names = SERVERS.into_iter().flat_map(|role| cluster.names(role));
-    let disks = Vec::from_iter(names.map(|name| mark_as_level_3(&cluster, name)));
-    let describe = || run(Command::new("find").args(&disks).args(["-printf", "%p %s %C@\n"]));
-    let before = describe();
-
-    let said = cluster.local().up().unwrap_err().to_string();
-
-    assert!(said.contains("run `shoal upgrade --level 4` under release 0.4"), "{said}");
-    assert_eq!(describe(), before);
+fn describe(paths: &[PathBuf]) -> String {
+    run(Command::new("find").args(paths).args(["-printf", "%p %s %C@\n"]))
 }
 
 #[test]
-fn a_disk_of_level_3_catches_up_in_a_cluster_that_has_gone_on() {
+fn a_cluster_below_level_5_is_told_what_to_run_and_its_disks_are_left_untouched() {
+    for (level, advice) in
+        [(3, "--level 4` under release 0.4"), (4, "--level 5` under release 0.5")]
+    {
+        let cluster = cluster!();
+        let names = SERVERS.into_iter().flat_map(|role| cluster.names(role));
+        let disks = Vec::from_iter(names.map(|name| mark_as(level, &cluster, name)));
+        let before = describe(&disks);
+
+        let said = cluster.local().up().unwrap_err().to_string();
+
+        assert!(said.contains(&format!("run `shoal upgrade {advice}")), "{said}");
+        assert_eq!(describe(&disks), before);
+    }
+}
+
+#[test]
+fn a_backup_below_level_5_is_refused_with_advice_before_any_disk_is_touched() {
+    let cluster = cluster!();
+    let (backup, node) = (cluster.scratch("backup"), cluster.node("meta0"));
+    run(cluster.shoal("backup").arg(&backup));
+    let text = fs::read_to_string(backup.join("manifest")).unwrap();
+    let (json, _checksum) = text.trim_end().rsplit_once('\n').unwrap();
+    let json = json.replace(r#""level": 6"#, r#""level": 4"#);
+    fs::write(backup.join("manifest"), format!("{json}\n{}\n", blake3::hash(json.as_bytes())))
+        .unwrap();
+    cluster.wipe("meta0");
+    let paths = [backup.clone(), node.place.path().into()];
+    let before = describe(&paths);
+
+    let output = cluster.tool("restore --config").arg(&node.config).arg(backup).output().unwrap();
+
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("restore it under release 0.4"), "{said}");
+    assert_eq!(describe(&paths), before);
+}
+
+#[test]
+fn a_disk_of_a_level_that_is_not_served_catches_up_in_a_cluster_that_has_gone_on() {
     let cluster = cluster!(meta: 3, object: 3);
     for role in SERVERS {
-        let disk = mark_as_level_3(&cluster, cluster.names(role)[0]);
+        let disk = mark_as(4, &cluster, cluster.names(role)[0]);
         cluster.up();
         shoal_testkit::eventually("its marker is raised", super::TIMEOUT, || {
-            disk.join("shoal.level-5").exists()
+            disk.join("shoal.level-6").exists()
         });
     }
 }
 
 #[test]
-fn an_old_disk_that_takes_entries_of_level_5_without_the_managers_bars_the_release_before() {
+fn an_old_disk_that_takes_entries_of_level_6_without_the_managers_bars_the_release_before() {
     let cluster =
         TestCluster::start(&crate::previous_release(), Shape { meta: 3, ..Shape::SMALLEST });
     let program = Path::new(env!("CARGO_BIN_EXE_shoal"));
     let upgraded = Cluster::open(program, cluster.local().dir()).unwrap();
     let (node, old) = (cluster.node("meta0"), cluster.scratch("old"));
-    let (disk, pledge) = (node.place.path(), node.place.path().join("shoal.level-5"));
+    let (disk, pledge) = (node.place.path(), node.place.path().join("shoal.level-6"));
     upgraded.down().unwrap();
     run(Command::new("cp").arg("-a").args([disk, &old]));
     upgraded.up().unwrap();
-    run(Command::new(program).args(["upgrade", "--level", "5", "--config"]).arg(cluster.config()));
+    run(Command::new(program).args(["upgrade", "--level", "6", "--config"]).arg(cluster.config()));
 
     cluster.names(Role::Manager).into_iter().for_each(|name| cluster.kill(name));
     cluster.wipe("meta0");
@@ -71,13 +99,13 @@ fn an_old_disk_that_takes_entries_of_level_5_without_the_managers_bars_the_relea
 
     let rolled_back = cluster.tool("meta --config").arg(&node.config).output().unwrap();
     let said = String::from_utf8_lossy(&rolled_back.stderr);
-    assert!(rolled_back.status.code() == Some(1) && said.contains("level 5"), "{said}");
+    assert!(rolled_back.status.code() == Some(1) && said.contains("level 6"), "{said}");
 }
 
-/// Inline, packed, coded and sparse files, with links, modes, times and labels.
-fn fill(root: &Path, random: &mut fastrand::Rng) {
+/// Inline, copied, coded and sparse files, with links, modes, times and labels.
+fn fill(root: &Path, count: u8, random: &mut fastrand::Rng) {
     fs::create_dir_all(root).unwrap();
-    for number in 0..125 {
+    for number in 0..count {
         let path = root.join(format!("restart.{number}"));
         let file = File::create_new(&path).unwrap();
         for offset in [0, random.u64(..1 << (number % 27))] {
@@ -124,7 +152,7 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
         let (copy, seed) = (cluster.scratch(name), stored.len() as u64);
         run(Command::new(program).arg("setdirstripe").arg(cluster.mount(mount).join(name)));
         for root in [&copy, &cluster.mount(mount).join(name)] {
-            fill(root, &mut fastrand::Rng::with_seed(seed));
+            fill(root, 125, &mut fastrand::Rng::with_seed(seed));
         }
         stored.push((name, attributes(&cluster.mount(mount).join(name))));
         for ((name, expected), mount) in stored.iter().flat_map(|it| [(it, 0), (it, 1)]) {
@@ -146,10 +174,92 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
         let shown = tool(&["quota", "-q", "-u", "1000"]);
         assert!(shown.split_whitespace().skip(6).eq(["5", limit, "-"]), "{shown}");
     }
-    run(Command::new(program).args(["upgrade", "--level", "5", "--config"]).arg(cluster.config()));
+    run(Command::new(program).args(["upgrade", "--level", "6", "--config"]).arg(cluster.config()));
     add_and_compare("by-an-old-mount", 0);
     run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
     upgraded.down().unwrap();
+}
+
+#[test]
+fn packs_pools_kept_files_and_a_backup_of_the_release_before_outlast_a_roll_back_and_the_switch() {
+    let cluster =
+        TestCluster::start(&crate::previous_release(), Shape { meta: 3, object: 3, mounts: 2 });
+    let (program, dir) = (Path::new(env!("CARGO_BIN_EXE_shoal")), cluster.local().dir());
+    run(cluster.tool("local up --object 6 --pools flash=3 --dir").arg(dir));
+    let [old, new] = [cluster.local().program(), program].map(|it| Cluster::open(it, dir).unwrap());
+    let shoal = |arguments: &str, path: &Path| {
+        run(Command::new(program).args(arguments.split(' ')).arg(path))
+    };
+    let serve_by = |release: &Cluster| {
+        for node in SERVERS.into_iter().flat_map(|role| release.of_role(role)) {
+            release.kill(&node.name).and_then(|()| release.start(&node.name)).unwrap();
+        }
+        release.wait_until_healthy().unwrap();
+    };
+    let (top, copy, backup) =
+        (cluster.mount(0), cluster.scratch("copy"), cluster.scratch("backup"));
+    let store = |name: &str, seed| {
+        [&top, &copy]
+            .iter()
+            .for_each(|it| fill(&it.join(name), 25, &mut fastrand::Rng::with_seed(seed)));
+    };
+    let compare = || {
+        (0..2).for_each(|it| {
+            _ = run(Command::new("diff").arg("-r").args([&copy, &cluster.mount(it)]))
+        })
+    };
+    let [rolled_back, switched, restored] = ["kept-1", "kept-2", "kept-3"];
+    let undelete_and_compare = |name: &str| {
+        shoal("undelete --since 1h", &top.join(name));
+        fs::rename(cluster.scratch(name), copy.join(name)).unwrap();
+        compare();
+        assert!(shoal("getstripe", &top.join("flash/restart.24")).contains("flash"));
+    };
+
+    let packed = cluster.json("bench checkpoint --clients 4 --ranks 400 --bytes 50000");
+    assert!(cluster.json("fsck")["objects"].as_u64() < Some(400), "nothing is packed: {packed}");
+    run(Command::new("cp").arg("-rT").args([&top, &copy]));
+    fs::create_dir(top.join("flash")).unwrap();
+    run(cluster.tool("setstripe -p flash").arg(top.join("flash")));
+    store("flash", 1);
+    run(cluster.tool("project --keep-deleted 1h").arg(&top));
+    for (name, seed) in [rolled_back, switched, restored].into_iter().zip(2..) {
+        store(name, seed);
+        fs::remove_dir_all(top.join(name))
+            .and(fs::rename(copy.join(name), cluster.scratch(name)))
+            .unwrap();
+    }
+    run(cluster.shoal("backup").arg(&backup));
+
+    serve_by(&new);
+    store("before-the-switch", 5);
+    compare();
+    serve_by(&old);
+    undelete_and_compare(rolled_back);
+    serve_by(&new);
+    shoal("upgrade --level 6 --config", &cluster.config());
+    store("after-the-switch", 6);
+    undelete_and_compare(switched);
+    shoal("fsck --config", &cluster.config());
+
+    new.down().unwrap();
+    [Role::Manager, Role::Meta]
+        .into_iter()
+        .flat_map(|it| cluster.names(it))
+        .for_each(|it| cluster.wipe(it));
+    run(Command::new(program)
+        .args(["local", "up", "--dir"])
+        .arg(dir)
+        .arg("--restore")
+        .arg(&backup));
+    shoal("fsck --repair --config", &cluster.config());
+    for later in ["before-the-switch", "after-the-switch", rolled_back, switched] {
+        fs::remove_dir_all(copy.join(later)).unwrap();
+    }
+    undelete_and_compare(restored);
+    shoal("upgrade --level 6 --config", &cluster.config());
+    compare();
+    new.down().unwrap();
 }
 
 #[test]
