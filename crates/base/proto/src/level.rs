@@ -12,8 +12,6 @@ pub use crate::id::Level;
 impl Level {
     /// A cluster must have reached this one to be served, and so must a client's build.
     pub const OLDEST_SERVED: Self = Self::FIVE;
-    /// The level of release 0.4.
-    pub const FOUR: Self = Self(4);
     /// The level of release 0.5.
     pub const FIVE: Self = Self(5);
     /// The level of release 0.6.

@@ -31,11 +31,6 @@ pub enum Account {
 pub struct BytesLeft(pub [Option<u64>; 3]);
 
 impl BytesLeft {
-    /// For an answer of level 3, which tells only the [least](Self::least). That is taken for the owner's.
-    pub fn of_owner(least: Option<u64>) -> Self {
-        Self([least, None, None])
-    }
-
     pub fn least(self) -> Option<u64> {
         self.0.into_iter().flatten().min()
     }

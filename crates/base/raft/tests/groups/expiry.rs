@@ -168,7 +168,7 @@ fn a_member_that_has_left_a_group_of_two_does_not_win_by_a_forgotten_vote() {
     elect_the_leaver(remove_in_silence(3, &[FORGETFUL]), &[]);
 }
 
-/// This and the next story hold up a removed member of release 0.3, which counts any vote.
+/// This and the next story would hold up even a removed member that counted any vote.
 #[test]
 fn voters_that_know_of_a_removal_tell_the_leaver_and_give_it_no_vote() {
     let (mut cluster, _) = remove_in_silence(4, &[]);

@@ -8,7 +8,6 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS, Query};
-use shoal_proto::quota::BytesLeft;
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
 use tokio::time::{sleep, timeout};
@@ -287,7 +286,7 @@ impl Binding {
         inode.data.refresh(attr, opened.head);
         inode.data.refresh(&latest, None);
         if permit.may_write() {
-            let left = opened.bytes_left.map_or(BytesLeft::of_owner(opened.room), |it| *it);
+            let left = opened.bytes_left.map(|it| *it).unwrap_or_default();
             inode.state.lock().open_writer(&permit, is_new, left);
             table.written.insert(file, inode.clone());
             if !std::mem::replace(&mut table.is_ticking, true) {

@@ -107,24 +107,6 @@ fn finish_in_a_storm(
     panic!("some calls are never answered");
 }
 
-/// A mount of 0.4 drops its writes then, and leaves the file as if it had saved them.
-#[test]
-fn a_writer_that_leaves_after_a_refused_commit_counts_as_lost() {
-    let (mut world, dir) = world_with_dir(1, 0);
-    let node = world.make(dir, "file", Kind::File);
-    let (file, writer) = (node.attr.file, world.session);
-    limit(&mut world, ALICE, 100, 50);
-    assert_eq!(world.change(write(&node, 0, 1000)), OVER);
-    let left = lock::Releases::Files(vec![(file, lock::Generation::CREATOR)]);
-    world.release(file.shard(), writer, left);
-    world.pass(Duration::from_secs(2));
-    let inode = world.view(file.shard()).inode(file).unwrap();
-    assert_eq!(world.view(file.shard()).writers(&inode).len(), 0);
-    shoal_testkit::known_bug::always("fsync-hides-an-old-mounts-loss", || {
-        inode.attr.lost_writers.map(drop).ok_or("the file counts no lost writer".into())
-    });
-}
-
 #[test]
 fn a_crowd_gets_just_its_quota_through_failovers_and_lost_messages() {
     for seed in 0..40 {

@@ -104,7 +104,7 @@ impl Link for ShardLink<'_> {
         let answer = connection.change(capability.file.shard(), caller, &change).await;
         let (left, committed) = match answer.map_err(errno)? {
             Answer::CommittedUnderQuota(committed, left) => (left, committed),
-            Answer::Committed(committed) => (BytesLeft::of_owner(committed.room), committed),
+            Answer::Committed(committed) => (BytesLeft::default(), committed),
             _ => return Err(Errno::Io),
         };
         self.common.latest.lock().note(connection.now(), committed.attr.clone());

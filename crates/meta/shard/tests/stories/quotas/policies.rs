@@ -158,7 +158,7 @@ fn a_default_that_is_raised_and_lowered_again_during_a_round_leaves_no_allowance
 }
 
 #[test]
-fn a_limit_that_a_mount_of_release_0_3_lifts_exempts_from_the_default() {
+fn a_plain_limit_that_is_lifted_exempts_from_the_default() {
     let (mut world, dir) = world_with_dir(4, 1);
     set_inodes(&mut world, Account::User(0), None, Some(5));
     assert_eq!(made(&mut world, dir, "a", 9), 5);

@@ -54,6 +54,7 @@ fn a_backup_below_level_5_is_refused_with_advice_before_any_disk_is_touched() {
     fs::write(backup.join("manifest"), format!("{json}\n{}\n", blake3::hash(json.as_bytes())))
         .unwrap();
     cluster.wipe("meta0");
+    fs::create_dir(node.place.path()).unwrap();
     let paths = [backup.clone(), node.place.path().into()];
     let before = describe(&paths);
 
