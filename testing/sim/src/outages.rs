@@ -439,10 +439,7 @@ fn one_full_disk_holds_up_no_second_parity_in_a_pool_that_has_grown() {
             found.unwrap().objects.exposed_objects
         })
     };
-    known_bug::always("one-full-disk-stops-rewrites", || {
-        (exposed(cluster) == 0).then_some(()).ok_or("the file still has one parity".into())
-    });
-    crate::past::assert_status_says(cluster, "make room on the disks");
+    assert_eq!(exposed(cluster), 0);
     cluster.servers[&full].drive.set_fragment_room(1 << 30);
     await_health(cluster, 60_000);
     assert_eq!(exposed(cluster), 0);

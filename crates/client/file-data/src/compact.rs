@@ -11,7 +11,7 @@ use bytes::Bytes;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, SEGMENT_BYTES, Source};
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
-use shoal_proto::pool::BytesByPool;
+use shoal_proto::pool::{BytesByPool, PoolName};
 
 use crate::batch::Batch;
 use crate::place::Target;
@@ -61,8 +61,13 @@ impl Data {
         }
     }
 
-    /// Writes again what a file has in these objects. The session must have no other writes to the file.
-    pub async fn replace(&self, link: &impl Link, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+    /// Writes again what a file has in these objects, into `pool`. The session must have no other writes to the file.
+    pub async fn replace(
+        &self,
+        link: &impl Link,
+        ids: &BTreeSet<ObjectId>,
+        pool: PoolName,
+    ) -> Result<(), Errno> {
         let is_old = |extent: &Extent| extent.object_id().is_some_and(|id| ids.contains(&id));
         let replaced = async {
             let mut first = 0;
@@ -70,7 +75,7 @@ impl Data {
                 let page = link.segments(first, u32::MAX).await?;
                 for segment in &page.segments {
                     if segment.extents.iter().any(is_old) {
-                        self.replace_in(link, segment.index, None, is_old).await?;
+                        self.replace_in(link, segment.index, pool, is_old).await?;
                     }
                 }
                 first = page.next;
@@ -89,13 +94,13 @@ impl Data {
         &self,
         link: &impl Link,
         index: u64,
-        target: Option<Target>,
+        pool: PoolName,
         is_old: impl Fn(&Extent) -> bool,
     ) -> Result<u64, Errno> {
         let (mut bytes, mut from, mut recopies) = (0, Some(0), 0..MOST_RECOPIES);
         while let Some(start) = from {
             let is_due = |extent: &Extent| extent.end() > start && is_old(extent);
-            let replaced = self.replace_part(link, index, target, is_due).await?;
+            let replaced = self.replace_part(link, index, pool, is_due).await?;
             bytes += replaced.bytes;
             if !replaced.is_spoiled || recopies.next().is_none() {
                 (from, recopies) = (replaced.next, 0..MOST_RECOPIES);
@@ -110,7 +115,7 @@ impl Data {
         &self,
         link: &impl Link,
         index: u64,
-        target: Option<Target>,
+        pool: PoolName,
         is_old: impl Fn(&Extent) -> bool,
     ) -> Result<Replaced, Errno> {
         let (mut read, mut next) = (Vec::new(), None);
@@ -120,6 +125,7 @@ impl Data {
             next = old.next().map(|extent| extent.offset);
             read.clone()
         };
+        let target = Some(Target::Only(pool));
         let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, target, choose).await? else {
             return Ok(Replaced::default());
         };

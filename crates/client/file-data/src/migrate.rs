@@ -5,7 +5,6 @@ use shoal_proto::Errno;
 use shoal_proto::data::Extent;
 use shoal_proto::pool::PoolName;
 
-use crate::place::Target;
 use crate::{Data, Link};
 
 /// How often a segment is tried while audits or writers spoil the copy.
@@ -26,7 +25,7 @@ impl Data {
             let map = objects.map();
             let is_elsewhere =
                 |it: &Extent| !it.is_inline() && map.groups.pool_of_extent(it) != Some(pool);
-            moved = self.replace_in(link, segment, Some(Target::Only(pool)), is_elsewhere).await;
+            moved = self.replace_in(link, segment, pool, is_elsewhere).await;
             if moved != Err(Errno::Stale) {
                 break;
             }

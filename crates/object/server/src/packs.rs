@@ -17,6 +17,7 @@ use shoal_proto::data::{Member, ObjectId, Verdict};
 use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
@@ -181,11 +182,11 @@ impl<'a> Packs<'a> {
         }
         let files = survivors.iter().map(|member| member.file);
         let free = self.rewritable(files.clone().collect()).await;
-        if !files.clone().all(|file| free.contains(&file)) || !self.advance(id, cost) {
+        if !files.clone().all(|file| free.contains(&file)) || !self.advance(id, cost, false) {
             return false;
         }
         // A file without a name goes by itself.
-        let moved = self.move_out(id, files, |attr| attr.links > 0).await;
+        let moved = self.move_out(id, None, files, |attr| attr.links > 0).await;
         moved.inspect_err(|errno| tracing::debug!(?id, %errno, "a pack stays for now")).is_ok()
     }
 
@@ -197,11 +198,11 @@ impl<'a> Packs<'a> {
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
     /// Says whether there is room for one more. Every server is a keeper, so each goes by its own disk.
-    /// One that leaves writes to the others, so it counts on a hundredth of a disk however full its own is.
-    pub fn advance(&self, pack: ObjectId, bytes: u64) -> bool {
+    /// One that `writes_elsewhere` counts on a hundredth of a disk however full its own is.
+    pub fn advance(&self, pack: ObjectId, bytes: u64, writes_elsewhere: bool) -> bool {
         let space = |is_freeing| self.server.store.space_for(is_freeing).unwrap_or_default();
         let (freeing, usual) = (space(true), space(false));
-        let least = if self.is_leaving() { usual.total_bytes / 100 } else { 0 };
+        let least = if writes_elsewhere { usual.total_bytes / 100 } else { 0 };
         let room = freeing.free_bytes.saturating_sub(usual.free_bytes / 4 * 3).max(least);
         let (mut advances, now) = (self.advances.lock(), Instant::now());
         advances.retain(|id, (_, until)| now < *until && *id != pack);
@@ -211,11 +212,6 @@ impl<'a> Packs<'a> {
             advances.insert(pack, (bytes, now + READER_GRACE));
         }
         has_room
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        let map = self.server.map();
-        map.is_some_and(|map| map.nodes.get(&self.server.me).is_some_and(|node| node.draining))
     }
 
     /// The server seals its own capabilities. Were it to open the files, it would be at the mercy of
@@ -231,15 +227,21 @@ impl<'a> Packs<'a> {
     }
 
     /// Writes again what a file has in these objects of its own.
-    pub async fn move_within(&self, file: FileId, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+    pub async fn move_within(
+        &self,
+        file: FileId,
+        ids: &BTreeSet<ObjectId>,
+        pool: PoolName,
+    ) -> Result<(), Errno> {
         self.catch_up_with_map().await;
-        self.data.replace(&self.link(file), ids).await
+        self.data.replace(&self.link(file), ids, pool).await
     }
 
     /// Writes again these files' shares of a pack, where that `is_worth` it.
     pub async fn move_out(
         &self,
         pack: ObjectId,
+        only: Option<PoolName>,
         files: impl Iterator<Item = FileId>,
         is_worth: fn(&Attr) -> bool,
     ) -> Result<(), Errno> {
@@ -250,7 +252,7 @@ impl<'a> Packs<'a> {
             Ok::<_, Errno>(is_worth(&attr).then(|| (FileData::new(&self.data, &attr, None), link)))
         }));
         let files = Vec::from_iter(files.await?.into_iter().flatten());
-        self.data.evacuate(pack, &files).await?;
+        self.data.evacuate(pack, only, &files).await?;
         if !files.is_empty() {
             mark!("a file was moved out of a sparse pack");
         }

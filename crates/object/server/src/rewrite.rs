@@ -3,19 +3,22 @@
 //! The owner of an object's first fragment does that once the groups are at rest, since a move may
 //! be all that it takes. If it is a move that exposes the object, the heir does so at once. It has not
 //! caught up before, so the former owner keeps its fragment, and the object is never less safe.
+//!
+//! Each disk refuses rewrites that would take the room which it leaves to the jobs, and they go around it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use shoal_proto::FileId;
 use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
-use shoal_proto::manager::Space;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::object::{PLENTY_FREE, Part, left_free_by_rewrites};
+use shoal_proto::object::{PLENTY_FREE, Part};
+use shoal_proto::pool::PoolName;
+use shoal_proto::{Errno, FileId};
 use shoal_session::Session;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::collect::judge;
 use crate::exposure::Counts;
@@ -26,11 +29,13 @@ use crate::store::{keys_of, stored_bytes};
 const PAUSE: Duration = Duration::from_secs(1);
 /// A look is repeated while an object is exposed, so it rests in proportion to its work.
 const REST_PER_FRAGMENT: Duration = Duration::from_micros(100);
+/// A rewrite reads before it finds that too few disks take it, so the next waits this long.
+const REST_WITHOUT_ROOM: Duration = Duration::from_secs(10);
 const REWRITES_AT_ONCE: usize = 4;
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session, packs: &Packs<'_>) {
-    let mut rewriter = Rewriter { server, session, packs, listed: 0 };
+    let mut rewriter = Rewriter { server, session, packs, listed: 0, refused_at: Cell::default() };
     while !session.is_ended() {
         let due = server.duties.lock().due_rewrites();
         for group in due {
@@ -48,6 +53,7 @@ struct Rewriter<'a> {
     session: &'a Session,
     packs: &'a Packs<'a>,
     listed: u32,
+    refused_at: Cell<Option<Instant>>,
 }
 
 impl Rewriter<'_> {
@@ -67,7 +73,8 @@ impl Rewriter<'_> {
                 }
             }
             page.parts.retain(|&part| self.server.duties.lock().must_rewrite(part));
-            self.rewrite(&map, page.parts, &mut left).await;
+            let pool = map.groups.pool_of(map.groups.get(group)?);
+            self.rewrite(&map, pool, page.parts, &mut left).await;
             if page.next.is_none() {
                 return Some(left);
             }
@@ -77,11 +84,11 @@ impl Rewriter<'_> {
 
     /// Counts in `left` those that a file referred to, or is about to. Any other that is pending is
     /// most likely garbage, and must not keep the cluster from being healthy for its readers' grace.
-    async fn rewrite(&self, map: &ClusterMap, parts: Vec<Part>, left: &mut Counts) {
+    async fn rewrite(&self, map: &ClusterMap, pool: PoolName, parts: Vec<Part>, left: &mut Counts) {
         let (claims, unread) = self.packs.claims(parts).await;
         unread.iter().for_each(|part| *left.entry(part.object.placement).or_default() += 1);
         let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
-        let mut has_room = self.has_room(map);
+        let (mut has_room, writes_elsewhere) = (self.may_have_room(), self.writes_elsewhere(map));
         let ids = claims.iter().flat_map(|(_, ids)| ids);
         let live = ids.filter(|id| has_room && said.get(id) == Some(&Verdict::Live));
         let files = live.map(|id| id.file).collect();
@@ -104,7 +111,9 @@ impl Rewriter<'_> {
             }
             ids.retain(|id| said.get(id) == Some(&Verdict::Live) && rewritable.contains(&id.file));
             let id = part.object.id;
-            has_room = has_room && (ids.is_empty() || self.packs.advance(id, stored_bytes(&part)));
+            has_room = has_room
+                && (ids.is_empty()
+                    || self.packs.advance(id, stored_bytes(&part), writes_elsewhere));
             if has_room && !ids.is_empty() {
                 let pack = part.object.is_pack().then_some(id);
                 moves.entry((id.file, pack)).or_default().extend(ids);
@@ -113,12 +122,22 @@ impl Rewriter<'_> {
         let packs = self.packs;
         let make = async |((file, pack), ids): ((_, _), BTreeSet<ObjectId>)| {
             let moved = match pack {
-                Some(pack) => packs.move_out(pack, ids.iter().map(|id| id.file), |_| true).await,
-                None => packs.move_within(file, &ids).await,
+                _ if !self.may_have_room() => return,
+                Some(pack) => {
+                    packs.move_out(pack, Some(pool), ids.iter().map(|id| id.file), |_| true).await
+                }
+                None => packs.move_within(file, &ids, pool).await,
             };
+            if moved == Err(Errno::NoSpace) {
+                self.refused_at.set(Some(Instant::now()));
+            }
             _ = moved.inspect_err(|errno| tracing::debug!(?ids, %errno, "exposed for now"));
         };
         stream::iter(moves).for_each_concurrent(REWRITES_AT_ONCE, make).await;
+    }
+
+    fn may_have_room(&self) -> bool {
+        self.refused_at.get().is_none_or(|at| at.elapsed() > REST_WITHOUT_ROOM)
     }
 
     /// That limit is there to leave room to the jobs. While there is plenty, safety waits for no operator.
@@ -126,14 +145,9 @@ impl Rewriter<'_> {
         self.server.store.space().is_ok_and(|it| it.free_bytes > it.total_bytes / PLENTY_FREE)
     }
 
-    /// A full disk would take these puts, in the room that it keeps for emptying packs. The disk of a
-    /// server that leaves tells nothing of the others, whose room the managers have checked.
-    fn has_room(&self, map: &ClusterMap) -> bool {
-        let pool = map.groups.pool_of_server(self.server.me);
-        let mut full = map.groups.servers.iter().filter(|(_, it)| it.is_full && it.pool == pool);
-        let stored = self.server.store.index().bytes();
-        let is_roomy = |it: Space| it.free_bytes > left_free_by_rewrites(it.free_bytes, stored);
-        !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
-            && (self.packs.is_leaving() || self.server.store.space().is_ok_and(is_roomy))
+    /// Whether its rewrites go around its own disk, which then tells nothing of their room.
+    fn writes_elsewhere(&self, map: &ClusterMap) -> bool {
+        map.nodes.get(&self.server.me).is_some_and(|node| node.draining)
+            || !self.server.store.has_room_for_rewrites()
     }
 }

@@ -193,3 +193,33 @@ fn a_write_beside_full_disks_waits_for_the_server_that_its_third_copy_needs() {
     assert!(site.cluster.world.run_until(30_000, || saved.try_recv() == Ok(Ok(()))));
     site.assert_survival();
 }
+
+/// The full disks hold the first fragments of all objects, so their own servers must do the rewriting.
+#[test]
+fn files_get_their_second_parity_though_all_their_old_disks_are_full() {
+    let mut site = Site::new(0, "ABC");
+    site.save(3);
+    site.set_room(&Vec::from_iter(site.cluster.domains.keys().copied()), 1);
+    site.add("DEFG");
+    site.cluster.world.run_for(60_000);
+    assert_eq!(site.fsck().exposed_objects, 0);
+    site.raise_promises();
+    site.assert_survival();
+    site.read_all();
+}
+
+#[test]
+fn rewrites_leave_the_last_twentieth_of_a_disk_to_the_jobs() {
+    let mut site = Site::new(0, "ABCDE");
+    site.save(6);
+    let stored = |site: &Site, host| site.cluster.servers[&host].drive.fragment_bytes();
+    let tight = *site.cluster.domains.keys().next().unwrap();
+    let before = stored(&site, tight);
+    site.set_room(&[tight], before * 106 / 100);
+    site.add("F");
+    for _ in 0..60 {
+        site.cluster.world.run_for(1000);
+        assert!(stored(&site, tight) <= before * 102 / 100, "{before}: {}", stored(&site, tight));
+    }
+    assert_eq!(site.fsck().exposed_objects, 0);
+}

@@ -10,6 +10,7 @@ use shoal_proto::pool::PoolName;
 
 use super::{FileData, Link};
 use crate::batch::Batch;
+use crate::place::Target;
 use crate::{Data, place};
 
 /// The disks hold fragments in whole pages, each behind a label and its checksums.
@@ -17,8 +18,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 const LABEL_BYTES: u64 = 256;
 
 impl Data {
-    /// As [`Self::new`], for a session that writes only to free more. Disks that are full for others
-    /// keep a little room for it.
+    /// As [`Self::new`], for a server's session. Disks that are full for others keep a little room
+    /// for the packs that it empties, and take its rewrites only while they have room to spare.
     pub fn for_freeing(self, first_serial: u64) -> Self {
         self.0.objects.skip_to_serial(first_serial);
         self
@@ -51,10 +52,11 @@ impl Data {
     }
 
     /// Writes the files' shares of a pack again elsewhere. It passes over a file that no longer
-    /// refers to the pack, and fails with `EAGAIN` if a writer comes between.
+    /// refers to the pack, and fails with `EAGAIN` if a writer comes between. A rewrite names its pool in `only`.
     pub async fn evacuate(
         &self,
         pack: ObjectId,
+        only: Option<PoolName>,
         files: &[(FileData, impl Link)],
     ) -> Result<(), Errno> {
         let copies = try_join_all(files.iter().map(async |(data, link)| {
@@ -63,7 +65,8 @@ impl Data {
             let choose = |extents: &[Extent]| {
                 extents.iter().filter(|extent| extent.object_id() == share).cloned().collect()
             };
-            let batch = self.rewrite_chosen(link, 0, u64::MAX, None, choose).await?;
+            let batch =
+                self.rewrite_chosen(link, 0, u64::MAX, only.map(Target::Only), choose).await?;
             Ok::<_, Errno>(batch.map(|batch| (data, link, batch)))
         }));
         let copies = Vec::from_iter(copies.await?.into_iter().flatten());

@@ -36,7 +36,7 @@ async fn a_segment_with_more_extents_than_a_commit_may_have_is_replaced_in_parts
     assert_eq!(shard.file().extents.len(), 131_072);
 
     let old = BTreeSet::from_iter(whole.object_id());
-    servers.client(Settings::default()).replace(&shard, &old).await.unwrap();
+    servers.client(Settings::default()).replace(&shard, &old, Default::default()).await.unwrap();
     assert!(shard.objects().iter().all(|object| !old.contains(&object.id)));
     Handle::open(&servers, &shard).assert_holds(&bytes).await;
 }

@@ -158,7 +158,7 @@ async fn files_that_have_grown_too_large_for_one_pack_still_leave_theirs() {
     }
     let keeper = servers.client(Settings::default()).for_freeing(ObjectId::FIRST_FREEING_SERIAL);
     let files = Vec::from_iter(shards.iter().map(|it| (Handle::of(&keeper, it).file, it.clone())));
-    keeper.evacuate(pack.id, &files).await.unwrap();
+    keeper.evacuate(pack.id, None, &files).await.unwrap();
     let moved = shards.iter().flat_map(Shard::objects).map(|object| object.stored());
     let moved = moved.filter(|object| object.id.serial >= ObjectId::FIRST_FREEING_SERIAL);
     let moved = BTreeMap::from_iter(moved.map(|object| (object.id, object.len)));

@@ -352,7 +352,7 @@ async fn objects_are_replaced_beside_a_writer_and_undo_none_of_its_changes() {
     writer.save(0, &bytes).await;
     let old = BTreeSet::from_iter(shard.objects().iter().map(|object| object.id));
     let busy = Busy(writer, (3, bytes).into());
-    servers.client(Settings::default()).replace(&busy, &old).await.unwrap();
+    servers.client(Settings::default()).replace(&busy, &old, Default::default()).await.unwrap();
     assert!(shard.objects().iter().all(|object| !old.contains(&object.id)));
     Handle::open(&servers, &shard).assert_holds(&busy.1.into_inner().1).await;
 }
