@@ -5,6 +5,7 @@ use shoal_file_data::Link;
 use shoal_proto::data::SEGMENT_BYTES;
 use shoal_proto::meta::{Intent, Query};
 use shoal_proto::pool::{BytesByPool, PoolName, Pools};
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, FileId, Rights};
 use tokio::sync::Mutex;
 
@@ -38,10 +39,13 @@ impl Client {
         Pools::of(&self.map()).iter().map(|pool| pool.name).collect()
     }
 
-    /// As the managers have them now. The session's map may be a heartbeat old.
-    pub async fn latest_pools(&self) -> Vec<PoolName> {
-        Box::pin(self.session().latest_map()).await;
-        self.pools()
+    /// As the managers have them now, since the session's map may be a heartbeat old. If they are silent, that map
+    /// can show that the file system has named pools, but not that it has none: then this gives `ETIMEDOUT`.
+    pub async fn latest_pools(&self) -> Result<Vec<PoolName>, Errno> {
+        let has_named = || !self.pools().iter().all(PoolName::is_default);
+        let patience = if has_named() { LEASE } else { crate::MAP_PATIENCE };
+        let is_latest = Box::pin(self.session().latest_map(patience)).await.is_some();
+        (is_latest || has_named()).then(|| self.pools()).ok_or(Errno::TimedOut)
     }
 
     /// Gives `EINVAL` unless a pool of this name takes data.

@@ -22,6 +22,8 @@ impl Client {
             usage.map_or(Amount::UNLIMITED, |usage| usage.limit)
         };
         let spread = async {
+            // Without the managers it fails before it has changed anything.
+            self.all_shards().await?;
             loop {
                 // Each time, since a rival may have replaced the limit before we have seen it everywhere.
                 self.change(QUOTA_MASTER, caller, Change::SetLimit(set)).await?;
@@ -51,6 +53,8 @@ impl Client {
         let same_limits = SetLimit::hard(Account::Project(project), None, None);
         let set = Change::SetLimit(SetLimit { retention: Some(time), ..same_limits });
         let spread = async {
+            // Without the managers it fails before it has changed anything.
+            self.all_shards().await?;
             loop {
                 self.change(QUOTA_MASTER, caller, set.clone()).await?;
                 sleep(RESEND_PERIOD / 10).await;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_proto::SessionId;
-use shoal_proto::manager::{Answer, Request};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::pool::PoolName;
 use shoal_rpc::{BoxFuture, Endpoint};
@@ -65,8 +64,7 @@ impl Cluster for Session {
 
     fn is_latest(&self, epoch: u64) -> BoxFuture<'_, bool> {
         Box::pin(async move {
-            let (limit, request) = (Duration::from_secs(1), Request::Map { known: epoch });
-            matches!(self.managers().call_within(limit, &request).await, Ok(Answer::Done))
+            self.latest_map(Duration::from_secs(1)).await.is_some_and(|map| map.epoch == epoch)
         })
     }
 

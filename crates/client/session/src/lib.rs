@@ -281,19 +281,14 @@ impl Session {
         self.map()
     }
 
-    /// The managers' map. If they are silent for about a second, it is the latest that the relay had meanwhile.
-    pub async fn latest_map(&self) -> Arc<ClusterMap> {
+    /// The managers' map, unless they are silent for all of `patience`.
+    pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
         let request = manager::Request::Map { known: self.map().epoch };
-        tokio::select! {
-            biased;
-            Ok(answer) = self.managers().call(&request) => {
-                if let manager::Answer::Update(update) = answer {
-                    self.0.shared.update_map(&update);
-                }
-                self.map()
-            }
-            map = self.refresh_map(u64::MAX) => map,
+        let answer = self.managers().call_within(patience, &request).await.ok()?;
+        if let manager::Answer::Update(update) = answer {
+            self.0.shared.update_map(&update);
         }
+        Some(self.map())
     }
 
     /// Whether it is closed or evicted. True before any outcome says so.
