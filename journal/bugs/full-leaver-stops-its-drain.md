@@ -10,4 +10,4 @@ Rank 4. Breaks P146. Fixed before any release had it. Found by an independent te
 
 **Test.** `a_drain_narrows_the_files_though_the_disk_of_a_server_that_leaves_is_full`.
 
-**Cost.** A draining server goes on until a disk that stays is full, where those servers stop with a twentieth of their room left. [A full disk that stays](one-full-disk-stops-rewrites.md) is another bug, and is open.
+**Cost.** A draining server goes on until a disk that stays is full, where those servers stop with a twentieth of their room left. [A full disk that stays](one-full-disk-stops-rewrites.md) was another bug. Since its fix, a draining server leaves that twentieth too.

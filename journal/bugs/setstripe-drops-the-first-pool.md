@@ -8,6 +8,6 @@ Rank 4. Breaks P119. Fixed. Found by an independent tester of the clients (a mod
 
 **Fix.** A mount asks the managers for their map before it lists the pools. Waiting for a heartbeat instead would have cost each such job script 6 s for each command.
 
-**Test.** `a_client_that_has_not_heard_of_the_first_pool_yet_lists_it` failed while the list came from the session's own map. Only the tester's script covers the command itself.
+**Test.** `a_client_that_has_not_heard_of_the_first_pool_yet_lists_it` failed while the list came from the session's own map. `without_the_managers_a_client_lists_the_pools_only_if_it_knows_of_a_named_one` covers the refusal. Only the tester's script covers the command itself.
 
-**Cost.** A request to the managers for each list. If they are silent, the mount answers after a second with the latest map that its relay has. So the note can still be wrong if they fail just as the first pool is added.
+**Cost.** A request to the managers for each list. If they are silent, a mount that knows of a named pool answers from its own map after a second. Any other gives `ETIMEDOUT` after 10 s, so `setstripe -p` then fails in a cluster without pools. Release 0.5 answered from the old map, and could still drop the pool.

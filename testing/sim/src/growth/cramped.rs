@@ -83,8 +83,8 @@ fn files_survive_what_their_pool_promised_while_uneven_domains_grow_shrink_and_f
     assert!(refusals.get() > 0);
 }
 
-#[test]
-fn a_third_domain_that_is_too_small_loses_nothing_and_asks_for_room() {
+/// Adds two tiny disks as a third domain. Returns the site three minutes later, and the disks that it has made small.
+fn add_small_third_domain(are_others_full: bool) -> (Site, Vec<Host>) {
     let mut site = Site::new(0, "AAAABBBB");
     site.save(6);
     // Nothing is written again while a server is missed.
@@ -92,11 +92,25 @@ fn a_third_domain_that_is_too_small_loses_nothing_and_asks_for_room() {
     site.cluster.kill(absent);
     site.cluster.world.run_for(5000);
     site.add("CC");
-    let small = Vec::from_iter(site.cluster.domains.keys().copied().skip(8));
+    let roomy = if are_others_full { 0 } else { 8 };
+    let small = Vec::from_iter(site.cluster.domains.keys().copied().skip(roomy));
     site.set_room(&small, 1 << 20);
     site.cluster.start(absent);
     site.cluster.world.run_for(180_000);
+    (site, small)
+}
 
+#[test]
+fn files_survive_any_domain_though_the_third_is_too_small_if_the_others_have_room() {
+    let (mut site, _) = add_small_third_domain(false);
+    assert_eq!(site.fsck().exposed_objects, 0);
+    site.promise_anew();
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn a_third_domain_that_is_too_small_loses_nothing_and_asks_for_room() {
+    let (mut site, small) = add_small_third_domain(true);
     let problems = status(&mut site.cluster).problems;
     assert!(
         site.fsck().exposed_objects > 0 && problems.concat().contains("make room"),
