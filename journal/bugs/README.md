@@ -144,7 +144,7 @@ A wrong answer.
 | [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
-| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed |  |
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |  |
 | [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
 | [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
@@ -240,7 +240,7 @@ A crash, a hang, or a stall beyond a promise.
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
-| [small-third-domain](small-third-domain.md) | list | **given up** | yes |
+| [small-third-domain](small-third-domain.md) | list | **given up**; fixed in 0.6 while the other domains have room | yes |
 | [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
 | [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | yes |
 | [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | yes |
@@ -324,7 +324,7 @@ A wrong error, or another broken promise.
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
 | [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
 | [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
-| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | **not reached** | yes |
+| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | fixed in 0.6 |  |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
@@ -405,7 +405,7 @@ A wrong error, or another broken promise.
 | [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
 | [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
 | [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |  |
-| [setstripe-drops-the-first-pool](setstripe-drops-the-first-pool.md) | new | fixed; its page names a case that is left |  |
+| [setstripe-drops-the-first-pool](setstripe-drops-the-first-pool.md) | new | fixed in 0.6 |  |
 | [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
 | [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |  |
 | [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
