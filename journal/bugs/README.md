@@ -23,19 +23,19 @@ Loses confirmed data, or is a serious security hole.
 |---|---|---|---|
 | [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
-| [first-old-mount-unheard](../failover-in-a-second.md) | list | **not reached**; needs release 0.3 | none |
+| [first-old-mount-unheard](../failover-in-a-second.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
-| [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | **not reached**; needs a mount of 0.4 | yes |
+| [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |  |
 | [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
-| [old-mount-writes-weak-pool](../pools.md) | list | **not reached**; needs release 0.3 | none |
+| [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
 | [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | **not reached**; a part is fixed | yes |
 | [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | fixed in 0.6 |  |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
-| [two-winners-beside-0.3](../five-replicas.md) | list | **not reached**; needs release 0.3 | none |
-| [unlogged-mappers-lose-stores](../file-uses.md) | list | **not reached**; needs release 0.3 | none |
+| [two-winners-beside-0.3](../five-replicas.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
+| [unlogged-mappers-lose-stores](../file-uses.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
 | [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | **not reached**; its orphans are kept | yes |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
@@ -67,7 +67,7 @@ Loses confirmed data, or is a serious security hole.
 | [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
 | [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
 | [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
-| [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed; its page names a case that is left |  |
+| [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed |  |
 | [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |  |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
@@ -134,7 +134,7 @@ A wrong answer.
 | [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |  |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | no bug |  |
-| [old-library-shows-rdev](../after-release-0.4.md) | list | **not reached**; needs release 0.3 | none |
+| [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | fixed |  |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
@@ -146,7 +146,7 @@ A wrong answer.
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
 | [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |  |
 | [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
-| [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed; its page names a case that is left |  |
+| [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed |  |
 | [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
 | [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
 | [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
@@ -295,7 +295,7 @@ A wrong error, or another broken promise.
 | bug | source | state | expected failure |
 |---|---|---|---|
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | new | **not reached**; a part is fixed | yes |
-| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | **given up** | yes |
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
 | [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
@@ -323,7 +323,7 @@ A wrong error, or another broken promise.
 | [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
 | [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
-| [old-manager-drops-pool-server](../pools.md) | list | **not reached**; needs release 0.3 | none |
+| [old-manager-drops-pool-server](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | fixed in 0.6 |  |
 | [opath-alias](opath-alias.md) | list | **not reached** | yes |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |

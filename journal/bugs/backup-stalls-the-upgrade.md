@@ -1,6 +1,6 @@
 # With a backup, the upgrade from 0.4 stopped at the first object server
 
-Rank 4. Breaks P71. Given up. It is the price of a true `status`.
+Rank 4. Breaks P71. Given up in release 0.5, as the price of a true `status`. Gone in release 0.6, which serves no cluster at level 4; its test went with that level.
 
 **How it showed.** An independent tester of the latest fixes (a model) upgraded a cluster that had a backup, and files with one parity in a pool that had grown to six servers. After the first object server's restart, `shoal status --wait` failed in 2 of 2 runs. No data was lost.
 

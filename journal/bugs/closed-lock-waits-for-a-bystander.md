@@ -1,6 +1,6 @@
 # A closed file stayed locked while a bystander's stores were saved
 
-Rank 2. Breaks P43. Fixed, and never released.
+Rank 2. Breaks P43. Fixed, and never released. The case at level 4 is gone in release 0.6, which does not serve that level.
 
 **How it showed.** An independent tester of this release's fixes (a model) found it. Beside a program that kept storing into 64 MiB, a closed file's `flock` gave `EAGAIN` on another node, 6 of 8 times.
 

@@ -1,6 +1,6 @@
 # A sync hides the writes that a mount of 0.4 has dropped
 
-Rank 1. Breaks P96. Open until the writer's mount is upgraded. Shown on real processes by a developer (a model).
+Rank 1. Breaks P96. Gone in release 0.6, which refuses mounts of 0.4; its expected failure went with them. Shown on real processes by a developer (a model).
 
 **How it showed.** At level 5, a mount of 0.4 wrote 200,000 bytes, and a lowered quota refused their commit. Another node's `fsync` succeeded with the file empty, in both of two runs. With a new mount as the writer it gave `EIO`. The writer's own `fsync` gave `EDQUOT` each time.
 
