@@ -1,6 +1,7 @@
 //! Changes the size that the kernel holds of an open inode, by a `stat` of the daemon's own, whose end it sees.
 //! Under pages, a notification makes the inode longer.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use shoal_proto::Errno;
 use tokio::sync::{Mutex, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
 
+use super::own_changes::OwnChanges;
 use crate::cached::CachedCell;
 use crate::ports::{InodeRef, Kernel};
 use crate::types::{Ino, WHOLE_FILE};
@@ -23,6 +25,9 @@ pub struct Resizer {
     /// Each write shares this, so that a probe of the size can pause them.
     writes: RwLock<()>,
     is_frozen: watch::Sender<bool>,
+    /// How many truncations this node has made. Held while the kernel is notified of a larger size.
+    cuts: Mutex<u64>,
+    pub own_changes: OwnChanges,
 }
 
 /// An inode whose size is to be seen or changed.
@@ -41,19 +46,6 @@ impl Probe {
 
     pub fn size(&self) -> Option<u64> {
         Some(self.inode.cached()?.size)
-    }
-
-    /// Has the kernel grow from `held` to `size`, and returns what it then surely holds. The zeros that fill up its
-    /// last page must go first, and a `stat` would put them back.
-    async fn grow(&self, cached: &CachedCell, held: u64, size: u64) -> Option<u64> {
-        self.kernel.invalidate_pages(self.ino, held..WHOLE_FILE.end).await.ok()?;
-        let is_settled = cached.with(|cached| {
-            cached.send_size(size);
-            cached.in_flight.is_none()
-        })?;
-        self.kernel.extend_size(self.ino, size).await;
-        // Only a `stat` waits for a reply that may yet bring an older size.
-        self.observe(cached).filter(|_| is_settled)
     }
 
     /// The kernel holds the size `held`, and is to ask for another.
@@ -83,14 +75,16 @@ impl Resizer {
         let is_right = |held, newest| (size.min(newest)..=size.max(newest)).contains(&held);
         loop {
             let resizing = self.resizing.clone().lock_owned().await;
-            let held = probe.observe(cached)?;
+            let (held, cuts) = (self.observe(probe, cached)?, *self.cuts.lock().await);
             if !is_right(held, newest) {
                 newest = latest().await.ok()?;
             }
             if is_right(held, newest) {
                 return Some(held);
             }
-            if has_pages && held < newest && probe.grow(cached, held, newest).await == Some(newest)
+            if has_pages
+                && held < newest
+                && self.grow(probe, cached, held..newest, cuts).await == Some(newest)
             {
                 return Some(newest);
             }
@@ -104,6 +98,36 @@ impl Resizer {
                 Ok(_) => return None,
             }
         }
+    }
+
+    pub fn observe(&self, probe: &Probe, cached: &CachedCell) -> Option<u64> {
+        self.own_changes.observe(|| probe.observe(cached))
+    }
+
+    /// Has the kernel grow by `growth`, which was found after so many `cuts`, and returns what it then surely holds.
+    /// The zeros that fill up its last page must go first, and a `stat` would put them back.
+    async fn grow(
+        &self,
+        probe: &Probe,
+        cached: &CachedCell,
+        growth: Range<u64>,
+        cuts: u64,
+    ) -> Option<u64> {
+        probe.kernel.invalidate_pages(probe.ino, growth.start..WHOLE_FILE.end).await.ok()?;
+        let _no_cut_ends = Some(self.cuts.lock().await).filter(|it| **it == cuts)?;
+        let is_settled = cached.with(|cached| {
+            cached.send_size(growth.end);
+            cached.in_flight.is_none()
+        })?;
+        probe.kernel.extend_size(probe.ino, growth.end).await;
+        // Only a `stat` waits for a reply that may yet bring an older size.
+        self.observe(probe, cached).filter(|_| is_settled)
+    }
+
+    /// Before a truncation's reply, after which the kernel must be given no older and larger size. This waits for no
+    /// page: a fetch may be waiting for that reply.
+    pub async fn note_cut(&self) {
+        *self.cuts.lock().await += 1;
     }
 
     pub async fn turn_to_write(&self) -> RwLockReadGuard<'_, ()> {

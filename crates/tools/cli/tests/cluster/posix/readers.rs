@@ -322,12 +322,8 @@ pub fn sent(cluster: &TestCluster, source: &File) -> Vec<u8> {
     fs::read(copy).unwrap()
 }
 
-/// `check` must show `bug`, but on kernels that pass `sendfile` on as a read. There it must hold.
-pub fn unless_splice_is_direct(
-    bug: &str,
-    cluster: &TestCluster,
-    check: impl FnOnce() -> Result<(), String>,
-) {
+/// Whether the kernel passes `sendfile` on as a read.
+pub fn splices_directly(cluster: &TestCluster) -> bool {
     const SYS_CACHESTAT: libc::c_long = 451;
     let file = shoal_testkit::open(cluster.mount(0).join("spliced"));
     file.set_len(1).unwrap();
@@ -336,11 +332,17 @@ pub fn unless_splice_is_direct(
     // SAFETY: these are as long as a `cachestat_range` and a `cachestat`.
     let answer =
         unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole_file, &raw mut counts, 0) };
-    match (answer, counts[0]) {
-        // Linux 6.5 brought both `cachestat` and the splicing out of the page cache.
-        (0, 0) | (-1, _) => check().unwrap(),
-        _ => known_bug::always(bug, check),
-    }
+    // Linux 6.5 brought both `cachestat` and the splicing out of the page cache.
+    matches!((answer, counts[0]), (0, 0) | (-1, _))
+}
+
+/// `check` must show `bug`, but on kernels that pass `sendfile` on as a read. There it must hold.
+pub fn unless_splice_is_direct(
+    bug: &str,
+    cluster: &TestCluster,
+    check: impl FnOnce() -> Result<(), String>,
+) {
+    if splices_directly(cluster) { check().unwrap() } else { known_bug::always(bug, check) }
 }
 
 #[test]

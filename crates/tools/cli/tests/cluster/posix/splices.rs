@@ -6,77 +6,82 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate, sendfile};
 use rustix::io::Errno;
-use shoal_proto::timeouts::LEASE;
+use shoal_local::Role;
 use shoal_testkit::{TestCluster, cluster, eventually, open};
 
 use super::mappings::map;
 use super::page_cache::beside;
-use super::readers::{sent, unless_splice_is_direct};
-use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
+use super::readers::{sent, splices_directly, unless_splice_is_direct};
+use super::{PAGE, can_map_shared, on_both, spawn_until_in, with_own_descriptors};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A write that ends during a fetch has the kernel disregard that the fetch was short. Returns how long the call took.
-fn send_after_a_cut_beside_writes(
-    cluster: &TestCluster,
-    round: u32,
-    is_writable: bool,
-) -> Duration {
-    let ([here, there], copy) = (on_both(cluster, &round.to_string()), cluster.scratch("copy"));
-    fs::write(&there, [7; 70_000]).unwrap();
-    let source = File::options().read(true).write(is_writable).open(&here).unwrap();
-    let writer = File::options().write(true).open(&here).unwrap();
-    open(&there).set_len(20_000).unwrap();
-    let (has_written, mut time) = (OnceLock::new(), Duration::ZERO);
-    let write = || _ = has_written.set(writer.write_at(&[7], 0).unwrap());
-    beside(write, || {
-        // From then on the daemon knows of the cut, and the kernel does not.
-        has_written.wait();
-        let (sink, began) = (File::create(&copy).unwrap(), Instant::now());
-        assert_eq!(sendfile(&sink, &source, None, 1 << 20), Ok(20_000), "round {round}");
-        time = began.elapsed();
-        assert!(fs::read(&copy).unwrap() == [7; 20_000]);
-    });
-    time
+/// Sends a file of sevens until its end or an error, and returns how many there were.
+#[track_caller]
+fn send_sevens(cluster: &TestCluster, source: &File) -> Result<usize, Errno> {
+    let (copy, mut offset) = (cluster.scratch("copy"), 0);
+    let sink = File::create(&copy).unwrap();
+    let mut counts = std::iter::repeat_with(|| sendfile(&sink, source, Some(&mut offset), 1 << 20));
+    let end = counts.find(|it| !matches!(it, Ok(1..))).unwrap();
+    let bytes = fs::read(copy).unwrap();
+    assert_eq!(bytes.iter().position(|it| *it != 7), None, "of {} bytes", bytes.len());
+    end.and(Ok(bytes.len()))
 }
 
-fn sendfile_stops_at_a_cut_beside_writes(is_writable: bool) {
+/// A fetch that waits for a call which waits for its pages ends only by giving up. No program need see that, since
+/// the kernel tries again.
+#[track_caller]
+fn assert_no_fetch_has_stalled(cluster: &TestCluster) {
+    let log = fs::read_to_string(&cluster.node("mount0").log).unwrap();
+    assert_eq!(log.matches(GIVING_UP).count(), 0);
+}
+
+const GIVING_UP: &str = "a splice has waited in vain";
+
+/// What a call gives that meets a cut to `size` beside its own mount's change.
+fn refusal(cluster: &TestCluster, size: usize) -> Result<usize, Errno> {
+    if splices_directly(cluster) { Ok(size) } else { Err(Errno::INVAL) }
+}
+
+/// A write that ends during a fetch has the kernel disregard that the fetch was short.
+fn sendfile_stops_at_a_cut_beside_writes(is_writable: bool, rounds: u32) {
     if !can_map_shared() {
         return;
     }
     let cluster = cluster!(mounts: 2);
-    with_own_descriptors(|| {
-        for round in 0..15 {
-            send_after_a_cut_beside_writes(&cluster, round, is_writable);
-        }
-    });
+    let send = |round: u32| {
+        let ([here, there], copy) =
+            (on_both(&cluster, &round.to_string()), cluster.scratch("copy"));
+        fs::write(&there, [7; 70_000]).unwrap();
+        let source = File::options().read(true).write(is_writable).open(&here).unwrap();
+        let writer = File::options().write(true).open(&here).unwrap();
+        open(&there).set_len(20_000).unwrap();
+        let has_written = OnceLock::new();
+        let write = || _ = has_written.set(writer.write_at(&[7], 0).unwrap());
+        beside(write, || {
+            // From then on the daemon knows of the cut, and the kernel does not.
+            has_written.wait();
+            let sink = File::create(&copy).unwrap();
+            assert_eq!(sendfile(&sink, &source, None, 1 << 20), Ok(20_000), "round {round}");
+            assert!(fs::read(&copy).unwrap() == [7; 20_000]);
+        });
+    };
+    with_own_descriptors(|| (0..rounds).for_each(send));
+    assert_no_fetch_has_stalled(&cluster);
 }
 
-/// A fetch that waits for a write which waits for its pages gives up only after a lease.
 #[test]
 fn a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other() {
-    if !can_map_shared() {
-        return;
-    }
-    let (cluster, mut rounds) = (cluster!(mounts: 2), 0..);
-    let is_prompt = |round| send_after_a_cut_beside_writes(&cluster, round, false) < LEASE;
-    // A busy machine can make any round slow.
-    let are_prompt = || rounds.by_ref().take(60).all(is_prompt);
-    with_own_descriptors(|| eventually("neither waits", 2 * PATIENCE, are_prompt));
-}
-
-#[test]
-fn a_readers_sendfile_beside_its_own_mounts_writes_gives_nothing_past_another_mounts_cut() {
-    sendfile_stops_at_a_cut_beside_writes(false);
+    sendfile_stops_at_a_cut_beside_writes(false, 60);
 }
 
 #[test]
 fn a_writers_first_sendfile_beside_its_own_mounts_writes_gives_nothing_past_another_mounts_cut() {
-    sendfile_stops_at_a_cut_beside_writes(true);
+    sendfile_stops_at_a_cut_beside_writes(true, 15);
 }
 
 /// The append drops only the last page. So the earlier ones are in the call's pipe when a fetch finds the cut.
@@ -141,33 +146,187 @@ fn while_held_up<T>(
     })
 }
 
-/// The kernel takes no smaller size during the allocation.
-#[test]
-fn sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation() {
+/// Has a third mount map a new file of 30,000 sevens, and gives `story` that file as the other two see it.
+fn beside_a_mapper(story: impl FnOnce(&TestCluster, &Path, &Path) + Send) {
     if !can_map_shared() {
         return;
     }
     let cluster = cluster!(mounts: 3);
+    let [here, there] = on_both(&cluster, "file");
     with_own_descriptors(|| {
-        let [here, there] = on_both(&cluster, "file");
         fs::write(&there, [7; 30_000]).unwrap();
         let mapping = map(&open(cluster.mount(2).join("file")));
         assert_eq!(mapping[0], 7);
-        let (source, sink) = (File::open(&here).unwrap(), File::create(cluster.scratch("sink")));
-        let (ours, theirs) = (File::options().write(true).open(&here).unwrap(), open(&there));
-        let allocate = || fallocate(&ours, FallocateFlags::empty(), 0, 40_000).unwrap();
-        let count = thread::scope(|threads| {
-            while_held_up(&cluster, allocate, (&there, 40_000), || {
-                threads.spawn(|| theirs.set_len(100).unwrap());
-                eventually("it is cut", PATIENCE, || source.read_at(&mut [0], 100).unwrap() == 0);
-                sendfile(sink.unwrap(), &source, None, 1 << 20)
-            })
+        story(&cluster, &here, &there);
+    });
+}
+
+/// The kernel sends the append at its old size, and takes that for right when the append returns.
+#[test]
+fn sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file() {
+    beside_a_mapper(|cluster, here, there| {
+        let (source, refusal) = (File::open(here).unwrap(), refusal(cluster, 20_100));
+        let mut appender = File::options().append(true).open(here).unwrap();
+        open(there).set_len(20_000).unwrap();
+        let append = || appender.write_all(&[7; 100]).unwrap();
+        let outcomes = while_held_up(cluster, append, (there, 20_100), || {
+            let first = send_sevens(cluster, &source);
+            // The kernel has the right size now, but will not keep it.
+            assert_eq!(source.metadata().unwrap().len(), 20_100);
+            [first, send_sevens(cluster, &source)]
         });
-        assert!(matches!(count, Ok(100) | Err(Errno::INTR)), "{count:?}");
-        unless_splice_is_direct("sendfile-stalls-a-rotated-log", &cluster, || {
-            count.map(drop).map_err(|error| format!("it gives {error}"))
+        assert_eq!(outcomes, [refusal; 2]);
+        assert_eq!(send_sevens(cluster, &source), Ok(20_100));
+        assert_no_fetch_has_stalled(cluster);
+    });
+}
+
+/// No other mount has cut the file, so nothing is refused.
+#[test]
+fn sendfile_gives_all_of_a_file_during_its_own_mounts_append_and_allocation() {
+    beside_a_mapper(|cluster, here, there| {
+        let source = File::open(here).unwrap();
+        let mut writer = File::options().append(true).open(here).unwrap();
+        let send = || send_sevens(cluster, &source).unwrap();
+        let append = || writer.write_all(&[7; 100]).unwrap();
+        assert!(while_held_up(cluster, append, (there, 30_100), send) >= 30_000);
+        let allocate = || fallocate(&writer, FallocateFlags::empty(), 0, 40_000).unwrap();
+        let copy = while_held_up(cluster, allocate, (there, 40_000), || sent(cluster, &source));
+        assert!(copy.starts_with(&[7; 30_100]));
+    });
+}
+
+/// The kernel takes no smaller size during `resize`, which leaves the file 40,000 bytes long.
+fn sendfile_is_refused_after_a_cut_during(resize: impl Fn(&File) + Sync) {
+    beside_a_mapper(|cluster, here, there| {
+        let (source, refusal) = (File::open(here).unwrap(), refusal(cluster, 100));
+        let (ours, theirs) = (File::options().write(true).open(here).unwrap(), open(there));
+        let outcome = thread::scope(|threads| {
+            while_held_up(
+                cluster,
+                || resize(&ours),
+                (there, 40_000),
+                || {
+                    threads.spawn(|| theirs.set_len(100).unwrap());
+                    eventually("it is cut", PATIENCE, || {
+                        source.read_at(&mut [0], 100).unwrap() == 0
+                    });
+                    send_sevens(cluster, &source)
+                },
+            )
+        });
+        assert_eq!([outcome, send_sevens(cluster, &source)], [refusal, Ok(100)]);
+        assert_no_fetch_has_stalled(cluster);
+    });
+}
+
+#[test]
+fn sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation() {
+    sendfile_is_refused_after_a_cut_during(|it| {
+        fallocate(it, FallocateFlags::empty(), 0, 40_000).unwrap();
+    });
+}
+
+#[test]
+fn sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_truncation() {
+    sendfile_is_refused_after_a_cut_during(|it| it.set_len(40_000).unwrap());
+}
+
+#[test]
+fn sendfile_is_not_interrupted_while_its_own_mounts_cut_waits_for_a_paused_mapper() {
+    beside_a_mapper(|cluster, here, there| {
+        let source = File::open(here).unwrap();
+        let cutter = File::options().write(true).open(here).unwrap();
+        let cut = || cutter.set_len(100).unwrap();
+        let outcome = while_held_up(cluster, cut, (there, 100), || send_sevens(cluster, &source));
+        assert!(matches!(outcome, Ok(100) | Err(Errno::INTR)), "{outcome:?}");
+        unless_splice_is_direct("own-cut-stalls-sendfile", cluster, || {
+            let log = fs::read_to_string(&cluster.node("mount0").log).unwrap();
+            assert_eq!(log.contains(GIVING_UP), outcome.is_err());
+            outcome.map(drop).map_err(|error| format!("it gives {error}"))
         });
     });
+}
+
+/// Too long for a shard to hold, and short enough for one fetch.
+const STORED: usize = 100_000;
+
+/// Paused object servers keep a `sendfile` of `source` in its fetch, while `meet` runs. Returns its outcome.
+fn send_slowly<'env>(
+    cluster: &'env TestCluster,
+    source: &'env File,
+    meet: impl for<'scope> FnOnce(&'scope thread::Scope<'scope, 'env>),
+) -> Result<usize, Errno> {
+    let servers = cluster.names(Role::Object);
+    servers.iter().for_each(|it| cluster.pause(it));
+    thread::scope(|threads| {
+        let sender = spawn_until_in(threads, "folio_wait_bit", || send_sevens(cluster, source));
+        let met = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| meet(threads)));
+        servers.iter().for_each(|it| cluster.resume(it));
+        met.unwrap();
+        sender.join().unwrap()
+    })
+}
+
+/// Waits until the daemon waits for a fetch, to drop its pages.
+fn await_drop(cluster: &TestCluster) {
+    let tasks = format!("/proc/{}/task", cluster.local().pid(cluster.node("mount0")).unwrap());
+    eventually("the daemon waits for a page", PATIENCE, || {
+        let tasks = fs::read_dir(&tasks).unwrap().flatten();
+        let mut stacks = tasks.flat_map(|it| fs::read_to_string(it.path().join("stack")));
+        stacks.any(|it| it.contains("fuse_reverse_inval_inode"))
+    });
+}
+
+/// Each append would give the kernel its old size back, and waits for the page that the fetch holds.
+#[test]
+fn a_fetch_that_finds_a_cut_and_the_appends_of_its_mount_do_not_wait_for_each_other() {
+    let cluster = cluster!(mounts: 2);
+    if !can_map_shared() || splices_directly(&cluster) {
+        return;
+    }
+    let [here, there] = on_both(&cluster, "log");
+    with_own_descriptors(|| {
+        fs::write(&there, [7; STORED]).unwrap();
+        // The kernel itself waits for the page at its own end, so that is far beyond the fetch.
+        open(&there).set_len(1 << 30).unwrap();
+        let source = File::open(&here).unwrap();
+        let appender = File::options().append(true).open(&here).unwrap();
+        let append = || (&appender).write_all(&[7; 10]).unwrap();
+        open(&there).set_len(90_000).unwrap();
+        append();
+        let outcome = send_slowly(&cluster, &source, |threads| {
+            threads.spawn(|| (0..100).for_each(|_| append()));
+            await_drop(&cluster);
+        });
+        assert!(matches!(outcome, Ok(90_010..=91_010) | Err(Errno::INVAL)), "{outcome:?}");
+        assert_eq!(source.metadata().unwrap().len(), 91_010);
+        assert_eq!(send_sevens(&cluster, &source), Ok(91_010));
+    });
+    assert_no_fetch_has_stalled(&cluster);
+}
+
+/// The `stat` must drop the fetch's last page before the kernel may grow, and a fetch may wait for the cut's reply.
+#[test]
+fn a_mounts_own_cut_is_answered_while_its_sendfile_holds_up_another_mounts_append() {
+    let cluster = cluster!(mounts: 2);
+    if !can_map_shared() || splices_directly(&cluster) {
+        return;
+    }
+    let [here, there] = on_both(&cluster, "log");
+    with_own_descriptors(|| {
+        fs::write(&there, [7; STORED]).unwrap();
+        let source = File::open(&here).unwrap();
+        let cutter = File::options().write(true).open(&here).unwrap();
+        File::options().append(true).open(&there).unwrap().write_all(&[7; 100]).unwrap();
+        let outcome = send_slowly(&cluster, &source, |threads| {
+            threads.spawn(|| source.metadata().unwrap());
+            await_drop(&cluster);
+            spawn_until_in(threads, "truncate_inode_pages", || cutter.set_len(90_000).unwrap());
+        });
+        assert_eq!([outcome, send_sevens(&cluster, &source)], [Ok(90_000); 2]);
+    });
+    assert_no_fetch_has_stalled(&cluster);
 }
 
 /// A paused third mapper keeps `resize` from returning, while another mount writes beyond the new end.
