@@ -1,8 +1,9 @@
 //! What writers meet when another mount maps or runs their file.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::{Command, Stdio};
+use std::sync::Barrier;
 use std::thread;
 use std::time::Duration;
 
@@ -75,6 +76,62 @@ fn a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_
         }
         assert_eq!(fs::read(&there).unwrap().last(), Some(&7));
     });
+}
+
+#[test]
+fn a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_keeps_the_stores() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    with_own_descriptors(|| {
+        // The first round's open makes the file.
+        for round in 1..=2 {
+            let mut how = File::options();
+            let file = how.read(true).write(true).create(true).mode(0o755).open(&here).unwrap();
+            fs::write(&there, [fs::read("/bin/true").unwrap(), vec![0]].concat()).unwrap();
+            assert_eq!(errno(Command::new(&there).status()), libc::ETXTBSY, "round {round}");
+            let mut mapping = map(&file);
+            *mapping.last_mut().unwrap() = round;
+            mapping.flush().unwrap();
+            drop((mapping, file));
+            run(&mut Command::new(&there));
+            assert_eq!(fs::read(&there).unwrap().last(), Some(&round));
+        }
+    });
+}
+
+#[test]
+fn an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    run(Command::new("cp").arg("/bin/cat").arg(&there));
+    for round in 0..10 {
+        // This ends the last round's run, which would linger.
+        File::options().write(true).open(&there).unwrap();
+        // The opener has its own descriptors, or the job would inherit the file until its `execve`.
+        let barrier = Barrier::new(2);
+        let (mut has_opened, mut has_started) = (false, false);
+        let open = || {
+            barrier.wait();
+            thread::sleep(round * Duration::from_micros(200));
+            let file = File::options().read(true).write(true).open(&here);
+            has_opened = file.is_ok();
+            barrier.wait();
+        };
+        thread::scope(|threads| {
+            threads.spawn(|| with_own_descriptors(open));
+            barrier.wait();
+            let job = Command::new(&there).stdin(Stdio::piped()).spawn();
+            barrier.wait();
+            has_started = job.is_ok_and(|mut it| it.wait().is_ok());
+        });
+        assert!(!(has_opened && has_started), "round {round}");
+    }
 }
 
 #[test]
@@ -157,11 +214,7 @@ fn an_untouched_mapping_of_a_closed_descriptor_keeps_its_own_node_from_running_t
     run(&mut Command::new(&program));
     with_own_descriptors(|| {
         let mapping = map(&open(&program));
-        shoal_testkit::known_bug::always("exec-beside-closed-mapping", || {
-            let refusal = Command::new(&program).status().err().ok_or("it ran")?;
-            assert_eq!(refusal.raw_os_error(), Some(libc::ETXTBSY));
-            Ok(())
-        });
+        assert_eq!(errno(Command::new(&program).status()), libc::ETXTBSY);
         drop(mapping);
         run(&mut Command::new(&program));
     });
