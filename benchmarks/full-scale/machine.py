@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -58,11 +59,13 @@ class Machine:
 
     def start(self, name: str, *words: object) -> None:
         """Starts `shoal WORDS`, unless the process of that name is running."""
+        self._spawn(name, self.command(*words))
+
+    def _spawn(self, name: str, command: list[str]) -> None:
         if self.pid(name):
             return
         with open(self.folder / f"{name}.log", "a") as log:
-            process = subprocess.Popen(self.command(*words), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                       start_new_session=True)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         (self.folder / f"{name}.pid").write_text(f"{process.pid} {start_time(process.pid)}")
 
     def pid(self, name: str) -> int | None:
@@ -81,6 +84,8 @@ class Machine:
         wait_until(lambda: not self.pid(name), f"{name} to end", 20)
 
     def up(self) -> None:
+        paths = Path(__file__).with_name("counters.py"), self.folder / f"{self.host}.counters", self.folder / "meta.pid"
+        self._spawn("counters", [sys.executable, *map(str, paths)])
         for role in ROLES:
             for config in self.site.glob(f"hosts/{self.host}/{role}*.toml"):
                 self.start(role, role, "--config", config)
