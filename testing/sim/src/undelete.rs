@@ -12,7 +12,7 @@ use shoal_client::{Budget, Client, ListingMemory, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, RenameMode, Table};
 use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
-use shoal_scan::undelete::{Undelete, Wanted};
+use shoal_scan::undelete::{Outcome, Undelete, Wanted};
 
 use crate::cluster::Cluster;
 use crate::user::{User, tell_of, users};
@@ -76,13 +76,23 @@ async fn undelete(
     path: &str,
     memory: Budget,
 ) -> Vec<(String, Result<(), Errno>)> {
+    let all = outcomes_in_full(client, caller, path, memory).await.into_iter();
+    all.map(|it| (String::from_utf8(it.path).unwrap(), it.result)).collect()
+}
+
+async fn outcomes_in_full(
+    client: &Client,
+    caller: &Caller,
+    path: &str,
+    memory: Budget,
+) -> Vec<Outcome> {
     let path = path.split('/').skip(1).map(|name| Name::new(name).unwrap()).collect();
     let (memory, wanted) = (ListingMemory::new(memory), Wanted { path, since: DAY });
     let (mut run, mut all) = (Undelete::new(client, caller, &memory, FileId::ROOT, wanted), vec![]);
     while let Some(outcomes) = run.next().await.unwrap() {
-        all.extend(outcomes.into_iter().map(|it| (String::from_utf8(it.path).unwrap(), it.result)));
+        all.extend(outcomes);
     }
-    all.sort_by(|a, b| a.0.cmp(&b.0));
+    all.sort_by(|a, b| a.path.cmp(&b.path));
     all
 }
 

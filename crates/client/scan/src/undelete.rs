@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use shoal_client::{Charge, Client, ListingMemory};
 use shoal_proto::meta::Change;
 use shoal_proto::undelete::Deletion;
-use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, ShardId, Time};
+use shoal_proto::{Access, Caller, Errno, FileId, HashMap, Kind, Name, ShardId, Time, Timestamp};
 
 use self::search::{Unsearched, search};
-use self::window::Age;
+use self::window::{Age, Aged, are_ordered};
 
 /// How many directories are searched, and how many names restored, at a time.
 const BATCH: usize = 256;
@@ -35,11 +35,18 @@ pub struct Wanted {
 
 /// What became of one deleted name. With `EEXIST` another file has the name, and the deleted one is still kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Outcome {
     /// From the directory in which the run began. That of a directory which cannot be searched ends in a slash.
     pub path: Vec<u8>,
     pub result: Result<(), Errno>,
+    /// With `EEXIST`: this run has given the name to another file, and no log tells which of the two is the later.
+    /// This is the one that is still kept, and when it was deleted.
+    #[serde(skip)]
+    pub may_be_later: Option<(FileId, Timestamp)>,
 }
+
+shoal_proto::optional_fields!(Outcome { may_be_later });
 
 /// One run of `shoal undelete`.
 pub struct Undelete {
@@ -106,7 +113,7 @@ struct Candidate {
     name: Name,
     may_be_directory: bool,
     /// The latest first.
-    deletions: Vec<Deletion>,
+    deletions: Vec<Aged>,
 }
 
 impl Undelete {
@@ -201,7 +208,26 @@ impl Run {
     }
 
     fn tell(&self, path: &[u8], result: Result<(), Errno>) {
-        self.untold.lock().push(Outcome { path: path.into(), result });
+        self.untold.lock().push(Outcome { path: path.into(), result, may_be_later: None });
+    }
+
+    /// Names the files that may be later than the `restored` one. Two directories are merged, so neither is left out.
+    fn tell_of_rivals(
+        &self,
+        Candidate { dir, deletions, .. }: &Candidate,
+        restored: &Aged,
+        path: &[u8],
+    ) {
+        let is_rival = |it: &&Aged| {
+            [it, restored].iter().any(|it| it.1.entry.kind != Kind::Directory)
+                && !are_ordered(it, restored)
+                && self.wants(dir, &it.1)
+        };
+        self.untold.lock().extend(deletions.iter().filter(is_rival).map(|(_, rival)| Outcome {
+            path: path.into(),
+            result: Err(Errno::Exists),
+            may_be_later: Some((rival.entry.file, rival.deleted_at)),
+        }));
     }
 
     fn tell_unsearchable(&self, dir: &Directory) {
@@ -216,13 +242,15 @@ impl Run {
     async fn visit(&self, candidate: &Candidate) -> Result<Vec<Directory>, Errno> {
         let Candidate { dir, name, deletions, .. } = candidate;
         let path = [&dir.path, name.as_bytes()].concat();
-        let latest = deletions.iter().find(|it| self.wants(dir, it));
-        if let Some(file) = latest.filter(|it| it.entry.kind != Kind::Directory) {
-            self.restore_file(dir, file, &path).await;
-        }
+        let chosen = deletions.iter().find(|it| self.wants(dir, &it.1));
+        let latest = chosen.map(|(_, deletion)| deletion);
+        let mut is_restored = match latest.filter(|it| it.entry.kind != Kind::Directory) {
+            Some(file) => self.restore_file(dir, file, &path).await,
+            None => false,
+        };
 
-        let mut removed =
-            Vec::from_iter(deletions.iter().filter(|it| it.entry.kind == Kind::Directory));
+        let removed = deletions.iter().map(|(_, deletion)| deletion);
+        let mut removed = Vec::from_iter(removed.filter(|it| it.entry.kind == Kind::Directory));
         let mut found = Vec::new();
         if let Some(live) = self.live_directory(candidate, !removed.is_empty()).await? {
             let mut ids = vec![dir.live_child(live)];
@@ -252,13 +280,16 @@ impl Run {
                 && let Some(parent) = self.make_way(dir).await
             {
                 match self.remake(&last, parent).await {
-                    Ok(id) => place = (id, Vec::new()),
+                    Ok(id) => (place, is_restored) = ((id, Vec::new()), true),
                     // It came back below level 5, and is elsewhere now. That matters only if it left files behind.
                     Err(Errno::Stale) => {}
                     Err(errno) => self.tell_failure(&last, errno),
                 }
             }
             found.push(self.subdirectory(dir, &path, place, ids)?);
+        }
+        if let Some(restored) = chosen.filter(|_| is_restored) {
+            self.tell_of_rivals(candidate, restored, &path);
         }
         Ok(found)
     }
@@ -301,8 +332,9 @@ impl Run {
         Ok(unless_out_of_reach(entry)?.filter(|it| it.kind == Kind::Directory).map(|it| it.file))
     }
 
-    async fn restore_file(&self, dir: &Directory, deletion: &Deletion, path: &[u8]) {
-        let Some(parent) = self.make_way(dir).await else { return };
+    /// Returns whether it has.
+    async fn restore_file(&self, dir: &Directory, deletion: &Deletion, path: &[u8]) -> bool {
+        let Some(parent) = self.make_way(dir).await else { return false };
         let result = self.undo(deletion, parent).await;
         // Another run may have come first.
         if result != Err(Errno::Stale)
@@ -310,6 +342,7 @@ impl Run {
         {
             self.tell(path, result);
         }
+        result.is_ok()
     }
 
     /// Restores the removed directories down to `dir`, and returns its id. Tells of the one that stands in the way.

@@ -8,7 +8,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr, Table};
 use shoal_proto::{Caller, Errno, FileId, Kind};
 
-use super::{COLLECTION_MS, DAY, count_rows, undelete};
+use super::{COLLECTION_MS, DAY, count_rows, outcomes_in_full, undelete};
 use crate::user::{tell_of, users};
 
 const PROJECT: u32 = 17;
@@ -243,7 +243,8 @@ fn the_latest_file_of_a_remade_tree_comes_back_whatever_the_wall_clocks_say() {
             remove_dirs(client, root, &run_job(client, root, &top).await.0).await;
             let (dirs, latest) = run_job(client, root, &top).await;
             remove_dirs(client, root, &dirs[job % 5..]).await;
-            outcomes(client, root, &top).await;
+            let told = outcomes(client, root, &top).await;
+            assert!(told.iter().all(|it| it.ends_with("Ok(())")), "{told:?}");
             assert_eq!(file_at(client, &format!("{}/result", dirs[3])).await, Ok(latest), "{job}");
         }
     });
@@ -265,9 +266,8 @@ fn a_directory_that_is_moved_into_a_remade_tree_brings_no_older_file_back() {
 }
 
 #[test]
-fn the_latest_file_comes_back_after_a_staged_directory_has_taken_a_name_whatever_the_clocks_say() {
+fn of_two_files_that_no_log_orders_one_comes_back_and_the_other_is_named() {
     tell_with_clocks_apart(600, async |client, root| {
-        let mut wrong = 0;
         for job in 0..16 {
             let [run, staged, result] =
                 ["", ".new", "/result"].map(|it| format!("/home/ocean/{job}{it}"));
@@ -276,13 +276,15 @@ fn the_latest_file_comes_back_after_a_staged_directory_has_taken_a_name_whatever
             let earlier = discard(client, root, &result).await;
             client.paths(root).rename(&staged, &run, RenameMode::Replace).await.unwrap();
             let latest = discard(client, root, &result).await;
-            outcomes(client, root, &result).await;
+            let told = outcomes_in_full(client, root, &result, Budget::unlimited()).await;
+            let named = Vec::from_iter(told.iter().filter_map(|it| Some(it.may_be_later?.0)));
             let found = file_at(client, &result).await.unwrap();
-            assert!([earlier, latest].contains(&found));
-            wrong += u32::from(found == earlier);
+            let other = if found == latest { earlier } else { latest };
+            assert!([earlier, latest].contains(&found) && named == [other], "{told:?}");
+
+            client.paths(root).rename(&result, &staged, RenameMode::NoReplace).await.unwrap();
+            assert_eq!(outcomes(client, root, &result).await, [format!("{} Ok(())", &result[1..])]);
+            assert_eq!(file_at(client, &result).await, Ok(other));
         }
-        shoal_testkit::known_bug::always("undelete-prefers-a-live-directorys-older-file", || {
-            (wrong == 0).then_some(()).ok_or(format!("{wrong} earlier files came back"))
-        });
     });
 }

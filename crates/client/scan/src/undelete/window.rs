@@ -23,13 +23,16 @@ pub type Key = (usize, Name);
 /// existed at once. No log then orders their deletions.
 pub type Age = Option<usize>;
 
+/// A deletion, with the age of its directory's id.
+pub type Aged = (Age, Deletion);
+
 /// What is known of one name.
 #[derive(Default)]
 pub struct History {
     /// It is on the wanted path, or a listing has shown a directory.
     pub may_be_directory: bool,
-    /// With the age of its directory's id. Of files that are no directories only the latest is here.
-    deletions: Vec<(Age, Deletion)>,
+    /// A file that is no directory is left out if a later one is known.
+    deletions: Vec<Aged>,
     /// Whether any of its files has not given way.
     has_kept_file: bool,
 }
@@ -45,12 +48,17 @@ pub struct Window {
 }
 
 /// The greatest is the latest. Only deletions from before level 5, or without an age, have nothing but a clock to tell.
-fn order((age, deletion): &(Age, Deletion)) -> impl Ord + use<> {
+fn order((age, deletion): &Aged) -> impl Ord + use<> {
     let Deletion { filing, deleted_at, id, .. } = deletion;
     (Reverse(*age), age.and(*filing).map(|it| it.rank), *deleted_at, id.serial)
 }
 
-fn is_later(one: &(Age, Deletion), other: &(Age, Deletion)) -> bool {
+/// Whether the shards' logs tell which of the two is the later.
+pub fn are_ordered(one: &Aged, other: &Aged) -> bool {
+    one.1.id.dir == other.1.id.dir || one.0.and(other.0).is_some()
+}
+
+fn is_later(one: &Aged, other: &Aged) -> bool {
     match one
         .1
         .filing
@@ -64,17 +72,18 @@ fn is_later(one: &(Age, Deletion), other: &(Age, Deletion)) -> bool {
 
 impl History {
     /// The latest first. A file that has given way counts only where an earlier one could be taken for it.
-    pub fn into_deletions(mut self) -> Vec<Deletion> {
+    pub fn into_deletions(mut self) -> Vec<Aged> {
         self.deletions.retain(|(_, it)| self.has_kept_file || !it.has_given_way);
         self.deletions.sort_by_key(|it| Reverse(order(it)));
-        self.deletions.into_iter().map(|(_, deletion)| deletion).collect()
+        self.deletions
     }
 
     pub fn add(&mut self, age: Age, deletion: Deletion) {
-        let is_file = |it: &(Age, Deletion)| it.1.entry.kind != Kind::Directory;
+        let is_file = |it: &Aged| it.1.entry.kind != Kind::Directory;
         let new = (age, deletion);
         self.has_kept_file |= is_file(&new) && !new.1.has_given_way;
-        match is_file(&new).then(|| self.deletions.iter_mut().find(|it| is_file(it))).flatten() {
+        let is_rival = |it: &&mut Aged| is_file(it) && are_ordered(it, &new);
+        match is_file(&new).then(|| self.deletions.iter_mut().find(is_rival)).flatten() {
             Some(rival) if is_later(&new, rival) => *rival = new,
             Some(_) => {}
             None => {
@@ -156,5 +165,5 @@ fn the_latest_file_of_a_name_is_told_by_its_rank_and_not_by_a_clock() {
     history.add(Some(0), deletion(3, Some((4, 8)), 20));
     history.add(Some(0), deletion(4, None, 40));
     history.add(Some(1), deletion(5, Some((4, 99)), 50));
-    assert_eq!(history.into_deletions(), [deletion(2, Some((4, 9)), 10)]);
+    assert_eq!(history.into_deletions(), [(Some(0), deletion(2, Some((4, 9)), 10))]);
 }

@@ -9,12 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use nix::libc;
 use serde::Serialize;
-use shoal_proto::{Errno, Name};
+use shoal_proto::{Errno, FileId, Name, Timestamp};
 use shoal_scan::ioctl::Frames;
 use shoal_scan::undelete::{Outcome, Wanted};
 
 use super::migrate::prove_writable;
-use crate::output::{Output, escaped, printed, progress_to};
+use crate::output::{Output, escaped, printed, progress_to, utc};
 use crate::reach;
 use crate::tree::path_of;
 
@@ -65,14 +65,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut outcomes = outcomes.map_err(explain).context(shown.clone())?;
 
     let (mut summary, progress) = (Summary::default(), progress_to(None, "restored"));
-    while let Some(Outcome { path, result }) =
+    while let Some(Outcome { path, result, may_be_later }) =
         outcomes.read().context("stopped early; the same command restores the rest")?
     {
         let failure = result.err().map(|errno| explain_failure(&path, errno));
+        let failure = may_be_later.map(explain_rival).or(failure);
         let path = escaped(&top.join(OsStr::from_bytes(&path)));
         match result {
             Ok(()) => summary.restored += 1,
-            Err(Errno::Exists) => summary.taken += 1,
+            Err(Errno::Exists) if may_be_later.is_none() => summary.taken += 1,
             Err(_) => summary.failed += 1,
         }
         match failure {
@@ -131,6 +132,15 @@ fn explain_failure(path: &[u8], errno: Errno) -> String {
         Errno::Stale => "not restored: it has expired, or has come back elsewhere".into(),
         _ => format!("not restored: {errno}"),
     }
+}
+
+fn explain_rival((file, deleted_at): (FileId, Timestamp)) -> String {
+    format!(
+        "what came back may not be the latest: inode {file} had this path in another directory, \
+         and was deleted at {} by its server's clock; to get that one, move this one away and \
+         undelete again",
+        utc(deleted_at)
+    )
 }
 
 fn explain(error: io::Error) -> anyhow::Error {
