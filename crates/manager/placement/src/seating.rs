@@ -348,7 +348,13 @@ impl<'a> Seating<'a> {
     fn balance(&mut self) {
         let inviting = self.servers.values().filter(|server| server.is_inviting);
         let least = inviting.map(|server| server.fill(1)).fold(f64::INFINITY, f64::min);
-        for id in 0..self.groups.len() {
+        // Those that have rested longest go first, and equals by lot. Or the same groups would serve every newcomer,
+        // and a run of neighbours none, though a session's files may all lie in that run.
+        let mut ids = Vec::from_iter(0..self.groups.len());
+        ids.sort_by_cached_key(|&id| {
+            (self.groups[id].epoch, xxh3_64_with_seed(&(id as u64).to_le_bytes(), self.map.epoch))
+        });
+        for id in ids {
             let group = &self.groups[id];
             let present = |owner| self.servers.get(owner).filter(|server| server.is_up);
             let owners: Option<SmallVec<[_; MAX_WIDTH]>> =

@@ -337,8 +337,9 @@ fn groups_narrow_for_a_drain_and_give_up_no_position_that_has_fragments() {
 fn a_drain_waits_until_the_other_disks_have_room_but_a_rebuild_does_not() {
     for frees_room in [true, false] {
         let mut cluster = Cluster::new(6, 6);
-        let before = cluster.map.groups.clone();
         cluster.fill(88);
+        cluster.settle();
+        let before = cluster.map.groups.clone();
         cluster.node(5).draining = true;
         cluster.settle();
         assert_eq!(cluster.map.groups, before);
@@ -433,4 +434,29 @@ fn a_drain_does_not_count_on_more_of_a_large_disk_than_one_fragment_of_each_obje
     cluster.settle();
     assert_eq!(cluster.moved_since(&before), 0);
     assert!(cluster.problems()[0].starts_with("object0 is not being drained"));
+}
+
+/// Small files fill only a few groups, and any of them.
+#[test]
+fn every_group_gives_newcomers_their_share_at_whatever_pace_those_report() {
+    for (together, steps) in (1..=8).flat_map(|it| [1, 2, 4, 100].map(|steps| (it, steps))) {
+        let mut cluster = Cluster::new(6, 6);
+        let before = cluster.map.groups.clone();
+        for newcomers in Vec::from_iter(6..14).chunks(together) {
+            newcomers.iter().for_each(|&id| cluster.add(id, id, DISK));
+            for _ in 0..steps {
+                cluster.step();
+                cluster.reports.values_mut().for_each(|(_, it)| it.epoch = cluster.map.epoch);
+            }
+        }
+        cluster.settle();
+        let kept =
+            before.list.iter().zip(&cluster.map.groups.list).map(|(old, new)| {
+                new.owners[..old.owners.len()].iter().filter(|it| it.0 < 6).count()
+            });
+        // Six servers of fourteen are due just over two of a group's five positions.
+        let kept = Vec::from_iter(kept);
+        let is_fair = kept.iter().all(|it| *it <= 3) && kept.windows(6).all(|it| it != [3; 6]);
+        assert!(is_fair, "{together} at a time, {steps} steps apart: {kept:?}");
+    }
 }

@@ -257,10 +257,18 @@ fn a_repair_waits_for_the_object_servers_that_replaced_all_those_of_the_backup()
 
 #[test]
 fn a_repair_waits_for_the_object_servers_that_were_added_after_the_backup() {
+    // These lie in only 6 of the 30 groups.
+    repair_after_growth(SIZES[1]);
+}
+
+#[test]
+fn a_repair_of_full_objects_waits_for_the_object_servers_that_were_added_after_the_backup() {
+    repair_after_growth(3 * MIB);
+}
+
+fn repair_after_growth(bytes: u64) {
     let cluster = cluster!(object: 6);
-    let backup = cluster.scratch("backup");
-    // A full object in each of the 30 groups, since chance decides which groups give up the most positions.
-    let (files, bytes) = (0..30, 3 * MIB);
+    let (backup, files) = (cluster.scratch("backup"), 0..30);
     let user = User::of(&cluster);
     files.clone().for_each(|it| user.write(it, it, bytes).unwrap());
     drop(user);
