@@ -176,6 +176,7 @@ impl<'a> World<'a> {
             is_confirmed,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space,
+            do_all_keep_up: true,
             store,
             proposals: log,
             outputs: &mut outputs,

@@ -384,6 +384,7 @@ fn shards_go_on_from_what_is_left_once_an_operator_accepts_the_loss() {
             cluster.operate(host, Verb::Vouch);
         }
         cluster.world.run_for(10_000);
+        crate::backups::repair(cluster).unwrap();
         reader.save(cluster);
         reader.check(cluster);
     });
@@ -433,8 +434,13 @@ fn a_vouch_for_a_lost_server_calls_for_a_repair_if_another_has_lost_its_disk() {
                     false => drop(swap(cluster, &metas[1..2], vec![Drive::empty()])),
                 }
             }
-            reader.check(cluster);
             assert_status_says(cluster, "shoal fsck --repair");
+            let repair = async |client: &_, operator: &_| {
+                shoal_fsck::repair(client, operator, Default::default(), &mut Default::default())
+                    .await
+            };
+            assert!(crate::backups::operate(cluster, repair).unwrap().unwrap().is_sound());
+            reader.check(cluster);
         });
     }
 }

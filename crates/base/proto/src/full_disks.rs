@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::data::{Placement, PlacementGroupId};
-use crate::group::Group;
+use crate::group::{Group, MAX_WIDTH};
 use crate::map::ClusterMap;
 use crate::pool::{Pool, PoolName, Pools};
 
@@ -18,6 +18,10 @@ pub struct FullDisks {
     pub by_pool: BTreeMap<PoolName, Positions>,
     /// Those that a rebuild or a drain must fill.
     pub rebuilt: Positions,
+    /// Those of all servers that are [tight](crate::group::Standing::is_tight), in any pool.
+    pub tight: Positions,
+    /// See [`Duties::is_collection_behind`](crate::manager::Duties::is_collection_behind).
+    pub is_collection_behind: bool,
 }
 
 impl Positions {
@@ -58,6 +62,13 @@ impl FullDisks {
         let servers = map.groups.servers.iter().filter(|(id, it)| it.is_full && takes_writes(id));
         let servers = BTreeSet::from_iter(servers.map(|(id, _)| *id));
         let mut found = Self::default();
+        let is_tight = |id| map.groups.servers.get(&id).is_some_and(|it| it.is_tight);
+        if map.groups.servers.values().any(|it| it.is_tight) {
+            for (id, group) in map.groups.iter() {
+                let tight = (0..MAX_WIDTH as u8).filter(|at| group.holders(*at).any(is_tight));
+                found.tight.extend(tight.map(|at| (id, at)));
+            }
+        }
         if servers.is_empty() {
             return found;
         }

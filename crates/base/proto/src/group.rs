@@ -67,9 +67,12 @@ pub struct Standing {
     pub is_full: bool,
     #[serde(skip)]
     pub pool: PoolName,
+    /// From level 6 on. It has too little room to hold objects for a metadata server that lags.
+    #[serde(skip)]
+    pub is_tight: bool,
 }
 
-crate::optional_fields!(Standing { pool });
+crate::optional_fields!(Standing { pool, is_tight });
 
 /// Drawn at random each time that an object server starts. Its disk may have been swapped for an
 /// older one in between, and nothing on the disk can tell.

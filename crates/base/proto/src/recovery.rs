@@ -55,6 +55,9 @@ pub enum Order {
     BreakCycle { link: Link, lost: FileId },
     /// From level 5 on, to the home of a directory. Gives its owners, mode, lists, layout and flags to the other stripes.
     MatchStripes(FileId),
+    /// From level 6 on, to the stripe of that name. Adds the inode's number to the name of a lost+found that others
+    /// than root may enter.
+    RenameLostAndFound,
 }
 
 /// A name, and the inode that it stands for.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request, Status};
+use shoal_proto::map::leap_millis;
 use shoal_proto::meta::{Answer, Query, Report};
 use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
@@ -34,6 +36,18 @@ impl Session {
     /// `None` if the managers do not answer.
     pub async fn recovery(&self) -> Option<Recovery> {
         self.managers().recovery().await
+    }
+
+    /// What the last restore has drawn, or zero if there has been none.
+    pub async fn generation(&self) -> Result<u32, ManagerError> {
+        let map = self.map();
+        if !map.has_level(Level::SIX) || leap_millis(map.epoch) == 0 {
+            return Ok(0);
+        }
+        match self.managers().call(&Request::Generation).await? {
+            manager::Answer::Generation(generation) => Ok(generation),
+            _ => Err(ManagerError::Unexpected),
+        }
     }
 
     /// The report of each shard that answers in time.

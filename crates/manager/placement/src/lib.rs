@@ -18,6 +18,7 @@ pub use recall::{recall, recall_holders};
 use seating::POSITIONS_PER_SERVER;
 use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};
+use shoal_proto::level::Level;
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::object::{Audit, ObjectReport};
@@ -73,6 +74,8 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
             incarnation: Some(report.incarnation),
             weight: weight(*space, before.map(|standing| standing.weight)),
             is_full: room::is_full(*space, before.is_some_and(|standing| standing.is_full)),
+            is_tight: map.has_level(Level::SIX)
+                && room::is_tight(*space, before.is_some_and(|standing| standing.is_tight)),
             pool: pools::admit(map, id, report.pool),
         });
         let Some(mut standing) = reported.or(before) else { continue };

@@ -16,6 +16,11 @@ pub fn is_full(space: Space, was_full: bool) -> bool {
     space.free_bytes < if was_full { 2 * margin(space) } else { margin(space) }
 }
 
+/// It takes a sixth of the disk to stop being tight.
+pub fn is_tight(space: Space, was_tight: bool) -> bool {
+    space.free_bytes < (space.total_bytes / if was_tight { 6 } else { 8 }).max(2 * margin(space))
+}
+
 fn margin(space: Space) -> u64 {
     (space.total_bytes / 50).clamp(8 << 20, 256 << 20)
 }

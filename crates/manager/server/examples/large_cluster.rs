@@ -138,6 +138,7 @@ impl World {
             is_confirmed: true,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: false,
+            do_all_keep_up: true,
             store: &mut self.store,
             proposals: &mut proposals,
             outputs: &mut outputs,

@@ -4,13 +4,16 @@
 //! links may be too low, and the unlink of one name would destroy the file under another.
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::NodeId;
+use shoal_proto::level::Level;
+use shoal_proto::manager::{ReplicaState, Status};
 use shoal_proto::recovery::Retention;
+use shoal_proto::{NodeId, ShardId};
 
 use crate::cluster::Cluster;
+use crate::shards::Seats;
 use crate::survey::Survey;
 
-pub const PROBLEM: &str = "names and inodes may disagree, since shards may have lost changes; no \
+const PROBLEM: &str = "names and inodes may disagree, since shards may have lost changes; no \
                            deleted file is freed until you run `shoal fsck --repair`";
 
 /// Its times are epochs of the map.
@@ -26,23 +29,38 @@ impl Cluster {
         self.damage.suspected_at.is_some()
     }
 
-    pub fn suspect_damage(&mut self) {
+    fn suspect_damage(&mut self) {
         self.damage.suspected_at = Some(self.map.epoch);
     }
 
-    /// An operator has given this server up. With the peers that are silent or have lost their disks, it
-    /// may have been the majority that committed an entry.
-    pub fn note_loss(&mut self, server: NodeId, survey: &Survey<'_>) {
-        let is_losing = self.numbered().take(self.born()).any(|(shard, seats)| {
-            let lost =
-                seats.holders().filter(|&it| it == server || survey.may_have_forgotten(shard, it));
-            seats.holders().any(|it| it == server)
-                && survey.shard(shard).leader().is_none()
-                && 2 * lost.count() > seats.members.len()
-        });
-        if is_losing {
+    /// An operator has vouched for this server, and so for the `lost` shards that it has reported. The vouch also
+    /// reaches those of which another member has said so. And with the peers that are silent or have lost their disks,
+    /// the server may have been the majority that committed an entry.
+    pub fn note_loss(&mut self, server: NodeId, lost: &[ShardId], survey: &Survey<'_>) {
+        let is_losing = |(shard, seats): &(ShardId, &Seats)| {
+            let (group, holders) = (survey.shard(*shard), || seats.holders());
+            let absent =
+                holders().filter(|&it| it == server || survey.may_have_forgotten(*shard, it));
+            let says_so = !lost.is_empty() && group.0.values().any(|it| **it == ReplicaState::Lost);
+            holders().any(|it| it == server)
+                && group.leader().is_none()
+                && (says_so || 2 * absent.count() > seats.members.len())
+        };
+        let losing = self.numbered().take(self.born()).filter(is_losing).map(|(shard, _)| shard);
+        let losing = Vec::from_iter(losing.chain(lost.iter().copied()));
+        if !losing.is_empty() {
             self.suspect_damage();
         }
+        if self.map.has_level(Level::SIX) {
+            self.closed.extend(losing);
+        }
+    }
+
+    /// What `shoal status` says while a repair is due.
+    pub fn damage_problems(&self) -> impl Iterator<Item = String> {
+        let closed = Vec::from_iter(self.closed.iter().map(ShardId::to_string)).join(", ");
+        let closed = (!closed.is_empty()).then(|| format!("shards {closed} {}", Status::CLOSED));
+        closed.into_iter().chain(self.needs_repair().then(|| PROBLEM.into()))
     }
 
     /// One backup is a sound tree, so only a restore from several is suspect.
@@ -60,10 +78,30 @@ impl Cluster {
     pub fn note_repair(&mut self, began: u64, survey: &Survey<'_>) {
         if self.damage.suspected_at.is_some_and(|loss| loss < began) {
             self.damage = Damage { suspected_at: None, repaired_at: self.map.epoch };
+            self.closed.clear();
+            self.await_collection();
             if survey.retentions().count() < self.born() {
                 self.spoiled_backup = survey.retention().map(|backup| backup.began);
             }
         }
+    }
+
+    pub fn resume_collection(&mut self) {
+        if let Some(restore) = self.restore.as_mut().filter(|restore| !restore.is_collecting) {
+            restore.is_collecting = true;
+            self.await_collection();
+        }
+    }
+
+    fn await_collection(&mut self) {
+        self.collection_resumed_at = self.map.has_level(Level::SIX).then_some(self.map.epoch + 1);
+    }
+
+    /// A server that is down does not count as full, so no file gives way for its sake.
+    pub fn note_collection(&mut self, survey: &Survey<'_>) {
+        let mut servers = self.map.groups.servers.keys().filter(|id| self.map.is_up(**id));
+        let collected = |id| survey.objects.get(id).map_or(0, |(_, report)| report.collected_under);
+        self.collection_resumed_at.take_if(|epoch| servers.all(|id| collected(id) >= *epoch));
     }
 
     /// How the shards stand with the last backup.

@@ -127,7 +127,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
         shards.push(ShardStatus { leader, members: seats.members.clone() });
     }
 
-    problems.extend(cluster.needs_repair().then(|| crate::damage::PROBLEM.to_owned()));
+    problems.extend(cluster.damage_problems());
     problems.extend(domains::problems(cluster, &managers));
     problems.extend(drains_without_room(cluster, fresh));
     problems.extend(shoal_placement::problems(map, &fresh.objects));

@@ -13,6 +13,7 @@ use shoal_proto::manager::{
     Answer, Application, Commits, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
+use shoal_proto::pool::PoolName;
 use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
@@ -31,7 +32,7 @@ use crate::roll::Roll;
 use crate::state::{Entry, OpenSession, Record, State};
 use crate::survey::Survey;
 use crate::watch::{Objection, Silence, Watch};
-use crate::{health, restore, review, upgrade};
+use crate::{health, past, restore, review, upgrade};
 
 /// How many sessions, with their hosts, the log names of those that are evicted together.
 const EVICTIONS_NAMED: usize = 8;
@@ -81,6 +82,8 @@ enum Wish {
     Enrol(NodeId, Vec<Application>, Vec<SessionId>),
     End(SessionId),
     Operate(String, Verb),
+    /// With the pools that are given up.
+    Vouch(String, Vec<PoolName>),
     SwitchOn(Level),
     OperateFor(String, Verb, String),
     SetReplicas(ReplicaCount),
@@ -90,7 +93,7 @@ enum Wish {
 
 impl Wish {
     fn vouches_for_managers(&self, cluster: &Cluster) -> bool {
-        matches!(self, Self::Operate(name, Verb::Vouch) if cluster.is_manager(name))
+        matches!(self, Self::Vouch(name, _) if cluster.is_manager(name))
     }
 }
 
@@ -225,8 +228,14 @@ impl<Ticket> Lead<Ticket> {
         // Those that were not born may have been since.
         let known_shards =
             if seen.epoch > ours.epoch { cluster.born() as u32 } else { ours.shards };
+        let survey = self.watch.heartbeats(cx.now).collect();
+        let is_given_up =
+            |pool: &_| matches!(&self.waiting[voucher].1, Wish::Vouch(_, it) if it.contains(pool));
+        let awaited = past::unheard_pools(cluster, &survey).find(|pool| !is_given_up(pool));
         let refusal = if seen.shards > known_shards {
             Refusal::ShardsForgotten
+        } else if let Some(pool) = awaited {
+            Refusal::PoolIsDown(pool)
         } else if let Some(next) = restore::leap_again(cluster, seen) {
             let record = Record { cluster: Some(next), ..Record::default() };
             return self.propose(cx, Entry::Record(record), Vec::new());
@@ -328,6 +337,7 @@ impl<Ticket> Lead<Ticket> {
                 Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
             }
             (Request::Reasons, _) => Ok(Answer::Reasons(state.reasons.0.clone())),
+            (Request::Generation, _) => Ok(Answer::Generation(cluster.generation)),
             (Request::Replicas, _) => Ok(Answer::Replicas(cluster.replicas)),
             (Request::Forgotten, _) => {
                 Ok(Answer::Forgotten(Vec::from_iter(cluster.forgotten.clone())))
@@ -366,6 +376,12 @@ impl<Ticket> Lead<Ticket> {
                 if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>
             {
                 return wait(ticket, Wish::End(session));
+            }
+            (Request::Operate { server, verb: Verb::Vouch }, Identity::Server(_)) => {
+                return wait(ticket, Wish::Vouch(server, Vec::new()));
+            }
+            (Request::VouchWithout { server, pools }, Identity::Server(_)) => {
+                return wait(ticket, Wish::Vouch(server, pools));
             }
             (Request::Operate { server, verb }, Identity::Server(_)) => {
                 return wait(ticket, Wish::Operate(server, verb));
@@ -486,10 +502,10 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>, state: &State) {
+    pub fn restore(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config, state: &State) {
         if self.in_flight.is_none() {
             self.has_leapt = false;
-            self.propose(cx, restore::entry(&state.ledger, cx.wall), Vec::new());
+            self.propose(cx, restore::entry(state, cx.wall, config.seed), Vec::new());
         }
     }
 
@@ -513,10 +529,10 @@ impl<Ticket> Lead<Ticket> {
             Wish::End(session) => roll.end(session).map(|()| Answer::Done),
             // Whatever stopped them is over.
             wish if wish.vouches_for_managers(cluster) => Ok(Answer::Done),
-            Wish::Operate(server, Verb::Vouch) => {
+            Wish::Vouch(server, _) => {
                 let lost = cluster.vouch(&server, roll.watch)?;
                 if let Some(id) = cluster.find(&server) {
-                    cluster.note_loss(id, &roll.watch.heartbeats(now).collect());
+                    cluster.note_loss(id, &lost, &roll.watch.heartbeats(now).collect());
                 }
                 for (_, entry) in self.commits.iter_mut().filter(|it| lost.contains(it.0)) {
                     *entry = Witness::write_off(*entry);
@@ -529,7 +545,7 @@ impl<Ticket> Lead<Ticket> {
             }
             Wish::SetReplicas(count) => cluster.set_replicas(count).map(|()| Answer::Done),
             Wish::ResumeCollection => {
-                cluster.restore.iter_mut().for_each(|restore| restore.is_collecting = true);
+                cluster.resume_collection();
                 Ok(Answer::Done)
             }
             Wish::Repaired(began) => {
@@ -571,6 +587,7 @@ impl<Ticket> Lead<Ticket> {
         upgrade::finish(cluster, &self.watch);
         review::stand_down(cluster, &self.watch);
         cluster.note_damage(&survey);
+        cluster.note_collection(&survey);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
         review::recall_groups(cluster, &survey);

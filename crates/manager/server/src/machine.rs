@@ -98,7 +98,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         match &self.state.cluster {
             Some(cluster) if !is_served(cluster) => {}
             Some(cluster) => lead.decide(cx, &self.config, &self.state, cluster),
-            None if self.state.restored.is_some() => lead.restore(cx, &self.state),
+            None if self.state.restored.is_some() => lead.restore(cx, &self.config, &self.state),
             None => lead.form(cx, &self.config),
         }
     }

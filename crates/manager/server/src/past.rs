@@ -6,10 +6,12 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::SessionId;
-use shoal_proto::manager::{Heartbeat, Report};
+use shoal_proto::manager::{Heartbeat, KnownPool, Report};
+use shoal_proto::pool::PoolName;
 
 use crate::cluster::Cluster;
 use crate::state::State;
+use crate::survey::Survey;
 
 /// No count of the managers gets so far. A heartbeat that says more is not believed.
 pub const FAR: u64 = u64::MAX / 2;
@@ -57,4 +59,23 @@ impl Reach {
     pub fn covers(self, other: Self) -> bool {
         self.join(other) == self
     }
+}
+
+/// The pools that have placement groups which the managers have forgotten, and of whose servers at most half are heard.
+///
+/// Files name groups by number. Only the servers' reports can [recall](shoal_placement::recall()) a forgotten group
+/// before its number goes to another pool.
+pub fn unheard_pools<'a>(
+    cluster: &'a Cluster,
+    survey: &'a Survey<'_>,
+) -> impl Iterator<Item = PoolName> {
+    let known = survey.servers.values().flat_map(|beat| match &beat.report {
+        Report::Meta(report) => &report.pools[..],
+        _ => &[],
+    });
+    let is_unheard = |KnownPool { last_group, servers, .. }: &&KnownPool| {
+        let heard = servers.iter().filter(|id| survey.objects.contains_key(id));
+        cluster.map.groups.get(*last_group).is_none() && 2 * heard.count() <= servers.len()
+    };
+    known.filter(is_unheard).map(|pool| pool.name)
 }

@@ -3,6 +3,7 @@
 //! Object servers and clients have seen a future that the backup knows nothing of. So every count that only
 //! rises must leap over that future, and over those of earlier restores from the same backup.
 
+use shoal_proto::level::Level;
 use shoal_proto::manager::Heartbeat;
 use shoal_proto::map::{Role, leap_millis};
 use shoal_proto::recovery::{ManagersBackup, Restore};
@@ -40,10 +41,14 @@ pub fn backup(state: &State, cluster: &Cluster) -> ManagersBackup {
 }
 
 /// The entry by which a restored cluster goes on.
-pub fn entry(ledger: &Ledger, at: Timestamp) -> Entry {
+pub fn entry(State { ledger, restored, .. }: &State, at: Timestamp, seed: u64) -> Entry {
     let by_time = SessionId(leap_millis(at.millis()).saturating_mul(SESSIONS_PER_MILLI));
     let is_clock_right = (ledger.last_opened.0 + 1..FAR).contains(&by_time.0);
-    Entry::RestoreBeyond(at, if is_clock_right { by_time } else { fixed_leap(ledger) })
+    let session = if is_clock_right { by_time } else { fixed_leap(ledger) };
+    match restored.as_ref().is_some_and(|it| it.map.has_level(Level::SIX)) {
+        true => Entry::RestoreAs(at, session, fastrand::Rng::with_seed(seed).u32(1..)),
+        false => Entry::RestoreBeyond(at, session),
+    }
 }
 
 /// Passes the sessions that followed the backup, but not those that followed an earlier restore of it.

@@ -47,6 +47,8 @@ pub enum Entry {
     Restore(Timestamp),
     /// From level 5 on. The same, and the sessions up to this are ended.
     RestoreBeyond(Timestamp, SessionId),
+    /// From level 6 on. The same, with a new [generation](Cluster::generation).
+    RestoreAs(Timestamp, SessionId, u32),
 }
 
 /// All that the leader has decided since its last entry.
@@ -149,6 +151,10 @@ impl State {
             }
             Entry::Restore(at) => self.go_on(store, at, restore::fixed_leap(&self.ledger)),
             Entry::RestoreBeyond(at, session) => self.go_on(store, at, session),
+            Entry::RestoreAs(at, session, generation) => {
+                self.restored.iter_mut().for_each(|cluster| cluster.generation = generation);
+                self.go_on(store, at, session);
+            }
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));
                 self.commits = commits;

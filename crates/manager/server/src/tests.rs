@@ -122,6 +122,7 @@ impl World {
             is_confirmed: true,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: false,
+            do_all_keep_up: true,
             store: &mut self.store,
             proposals: &mut proposals,
             outputs: &mut outputs,
@@ -201,7 +202,12 @@ impl World {
             },
             seen: server.seen,
             space: server.space,
-            report: Report::Meta(MetaReport { sessions, replicas, waits: server.waits }),
+            report: Report::Meta(MetaReport {
+                sessions,
+                replicas,
+                waits: server.waits,
+                pools: Vec::new(),
+            }),
         };
         self.send(Identity::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
         let Answer::Orders(orders) = self.replies.pop().unwrap()? else { panic!("not orders") };

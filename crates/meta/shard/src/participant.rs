@@ -107,13 +107,24 @@ impl Turn<'_, '_> {
         Ok(())
     }
 
-    pub fn on_prepare(&mut self, age: Age, session: Option<SessionId>, steps: Vec<Step>) {
+    /// What `is_upkeep` is an operator's order, or a shard's own change.
+    pub fn on_prepare(
+        &mut self,
+        age: Age,
+        session: Option<SessionId>,
+        steps: Vec<Step>,
+        is_upkeep: bool,
+    ) {
         let txn = age.txn;
         match self.leader.txns.get(&txn).map(|id| &*self.leader.ops[id]) {
             Some(Op::Part(part @ Part { stage: Stage::InDoubt { .. }, .. })) => {
                 self.send(txn.coordinator, self.vote_for(part));
             }
             Some(_) => {}
+            // Silence would leave the coordinator with its claims, in the way of the repair.
+            None if self.is_closed() && !is_upkeep => {
+                self.send(txn.coordinator, Message::Vote(txn, None))
+            }
             None => {
                 let (id, part) = self.new_part(age, session, steps);
                 self.run(id, Box::new(Op::Part(part)));

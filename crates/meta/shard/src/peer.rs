@@ -52,6 +52,8 @@ pub enum Message {
     Fallen(Vec<Account>),
     /// From level 5 on. A writer has just said that this pool's full disks have refused it.
     WriteRefused(shoal_proto::pool::PoolName),
+    /// From level 6 on. As `Prepare`, for an operator's order, which a closed shard takes too.
+    PrepareOrder(Age, Option<SessionId>, Vec<Step>),
 }
 
 #[test]

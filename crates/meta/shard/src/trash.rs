@@ -165,7 +165,9 @@ impl Turn<'_, '_> {
         refused.for_each(|positions| full.add(positions));
         let need = match self.cx.is_short_of_space {
             true => Some(Need::Rows),
-            false => (!full.is_empty()).then_some(Need::Fragments(full)),
+            false => {
+                (!full.is_empty() && !disks.is_collection_behind).then_some(Need::Fragments(full))
+            }
         };
         let earlier = trash.search.take();
         trash.search = need.map(|need| Search::after(earlier, need, now));
@@ -224,7 +226,9 @@ impl Turn<'_, '_> {
         self.review_need();
         let (view, is_sweeping) = (View(self.cx.store), self.is_sweeping());
         let time = self.retention_time();
-        let Some(search) = &mut self.leader.trash.search else { return false };
+        let Some(search) = &mut self.leader.trash.search else {
+            return self.config.full_disks.is_collection_behind && self.has_kept_files();
+        };
         if search.is_over(view, time) {
             search.repeat_if_older(now, TRASH_PATIENCE);
         }

@@ -128,6 +128,7 @@ impl Collector<'_> {
     async fn judge(&self) {
         let duties = &self.server.duties;
         let doubts = if self.ask_leave_to_delete().await {
+            duties.lock().begin_round();
             self.list_doubted_groups().await;
             duties.lock().take_doubts()
         } else {

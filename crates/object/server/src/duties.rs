@@ -20,6 +20,8 @@ const MOST_DOUBTS: usize = 1 << 20;
 const MOST_BACKLOG: usize = 1 << 17;
 /// Enough rounds of judging for all holders of an object to have given it up.
 const GIVEN_UP_ROUNDS: u8 = 16;
+/// A doubt is judged in its second round. The third is for a shard that has heard of the map late.
+const PASS_ROUNDS: u8 = 3;
 
 /// How an attempt to see to a fragment ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +62,9 @@ pub struct Duties {
     ripe: BTreeSet<Cursor>,
     /// Groups of which every fragment after a cursor is in doubt, and too many to list here.
     doubted_groups: BTreeMap<PlacementGroupId, Option<Cursor>>,
+    /// The epoch under which the present pass of collection began, and its rounds since the last doubted group.
+    pass: Option<(u64, u8)>,
+    collected_under: u64,
     audits: BTreeMap<ShardId, Audit>,
     pub exposure: Exposure,
 }
@@ -82,6 +87,8 @@ impl Duties {
             fresh: BTreeSet::new(),
             ripe: BTreeSet::new(),
             doubted_groups: BTreeMap::new(),
+            pass: None,
+            collected_under: 0,
             audits: BTreeMap::new(),
             exposure: Exposure::default(),
         }
@@ -367,6 +374,16 @@ impl Duties {
         std::mem::replace(&mut self.ripe, std::mem::take(&mut self.fresh))
     }
 
+    /// A round of judging begins, in which fragments may be deleted. A *pass* judges all that were in doubt at its start.
+    pub fn begin_round(&mut self) {
+        if let Some((began, _)) = self.pass.take_if(|(_, rounds)| *rounds == PASS_ROUNDS) {
+            self.collected_under = began;
+        }
+        let Some(epoch) = self.map().map(|map| map.epoch) else { return };
+        let (_, rounds) = self.pass.get_or_insert((epoch, 0));
+        *rounds = if self.doubted_groups.is_empty() { *rounds + 1 } else { 0 };
+    }
+
     /// Whether the fragments of this position belong elsewhere, and no reader looks for them here.
     pub fn is_stray(&self, group: PlacementGroupId, position: u8) -> bool {
         let group = self.map().and_then(|map| map.groups.get(group));
@@ -393,6 +410,7 @@ impl Duties {
             lacking: self.wants() as u64 + self.passed_on.iter().sum::<u64>() + exposed,
             stuck: self.stuck.len() as u64,
             audits: self.audits.values().cloned().collect(),
+            collected_under: self.collected_under,
             ..ObjectReport::default()
         }
     }

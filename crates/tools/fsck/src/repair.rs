@@ -19,7 +19,7 @@ use shoal_proto::meta::{PAGE_ITEMS, Refusal};
 use shoal_proto::object::{Depth, Part};
 use shoal_proto::quota::{Amount, QUOTA_MASTER};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order, SnapshotPage, SnapshotStep};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, ShardId, manager};
+use shoal_proto::{Errno, FileId, Kind, Name, ShardId, manager};
 use tokio::sync::OnceCell;
 
 use crate::census::Flaw;
@@ -347,17 +347,34 @@ impl Mender<'_> {
     /// It is made when it is first needed.
     async fn lost_and_found(&self) -> Result<FileId, Error> {
         let make = async || {
-            let (root, name) = (Caller::root(), Name::new(LOST_AND_FOUND).expect("it is a name"));
-            let stat =
-                async |path| self.client.paths(&root).lstat(path).await.or(Err(Error::Exposed));
-            let hash = self.client.map().name_key.hash(&name);
-            let shard = stat("/".into()).await?.stripes.locate(FileId::ROOT, hash);
-            self.order(shard, Order::MakeLostAndFound).await?;
-            let found = stat(format!("/{name}")).await?;
-            let is_safe = found.kind == Kind::Directory && found.access.is_only_roots();
-            is_safe.then_some(found.file).ok_or(Error::Exposed)
+            let (session, name) =
+                (self.client.session(), Name::new(LOST_AND_FOUND).expect("it is a name"));
+            let shards = Shards::of(&session, self.options.progress).await;
+            let root = shards.attrs(vec![FileId::ROOT]).await?.pop().ok_or(Error::Exposed)?;
+            let shard = root.stripes.locate(FileId::ROOT, self.client.map().name_key.hash(&name));
+            let make = async || {
+                self.order(shard, Order::MakeLostAndFound).await?;
+                let found =
+                    shards.attrs(Vec::from_iter(shards.in_root(shard, &name).await?)).await?.pop();
+                let safe =
+                    found.filter(|it| it.kind == Kind::Directory && it.access.is_only_roots());
+                safe.map(|it| it.file).ok_or(Error::Exposed)
+            };
+            match make().await {
+                // The operator cannot rename it.
+                Err(Error::Exposed) if self.has_closed_shards().await? => {
+                    self.order(shard, Order::RenameLostAndFound).await?;
+                    make().await
+                }
+                made => made,
+            }
         };
         self.lost.get_or_try_init(make).await.copied()
+    }
+
+    async fn has_closed_shards(&self) -> Result<bool, Error> {
+        let answer = self.operator.ask_managers(&manager::Request::Status).await?;
+        Ok(matches!(answer, manager::Answer::Status(it) if it.closed_shards_problem().is_some()))
     }
 
     /// Returns whether the shard has found the flaw too.

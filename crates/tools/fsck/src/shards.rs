@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{TryStreamExt, future};
 use shoal_proto::data::{ObjectId, Verdict};
-use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, Row, Table};
-use shoal_proto::{Attr, Caller, FileId, ShardId};
+use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query, Row, Table};
+use shoal_proto::{Attr, Caller, FileId, Name, ShardId};
 use shoal_session::Session;
 use tokio::time::timeout;
 
@@ -68,6 +68,16 @@ impl<'a> Shards<'a> {
             }
         }
         Ok(attrs)
+    }
+
+    /// The inode that a name of the root stands for, on this stripe.
+    pub async fn in_root(&self, shard: ShardId, name: &Name) -> Result<Option<FileId>, Error> {
+        let (dir, name, intent) = (FileId::ROOT, name.clone(), Intent::Walk);
+        let lookup = Query::Lookup { dir, name, intent, with_siblings: false, silent: Vec::new() };
+        match self.ask(shard, lookup).await? {
+            Answer::Found(found) => Ok(found.entry.map(|it| it.file)),
+            _ => Err(Error::Confused(shard)),
+        }
     }
 
     pub async fn judge(

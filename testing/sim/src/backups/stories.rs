@@ -18,7 +18,7 @@ use crate::{BACKUP_SEEDS, PACK_SEEDS};
 
 const FILES: u8 = 20;
 const SURVIVORS: u8 = 6;
-const FILE_BYTES: usize = 70_000;
+pub const FILE_BYTES: usize = 70_000;
 /// The grace of the deleted files, that of the emptied pack, and some rounds of collection.
 const EMPTYING: u64 = 130_000;
 
@@ -59,7 +59,7 @@ pub fn delete_and_wait(cluster: &mut Cluster, numbers: std::ops::Range<u8>) {
     cluster.world.run_for(EMPTYING);
 }
 
-fn read(cluster: &mut Cluster, path: String) -> Vec<u8> {
+pub fn read(cluster: &mut Cluster, path: String) -> Vec<u8> {
     try_read(cluster, path, 4 * FILE_BYTES).unwrap()
 }
 

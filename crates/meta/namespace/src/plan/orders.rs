@@ -1,6 +1,6 @@
 //! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
 
-use shoal_proto::meta::{NewNode, PAGE_ITEMS};
+use shoal_proto::meta::{NewNode, PAGE_ITEMS, RenameMode};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
     Access, Attr, Capability, Entry, Errno, FileId, HashSet, Kind, Name, Rights, SessionId,
@@ -29,6 +29,14 @@ impl Planner<'_> {
             Order::MakeLostAndFound => {
                 let node = NewNode::new(Kind::Directory, 0o700);
                 self.create(FileId::ROOT, &Name::new(LOST_AND_FOUND)?, &node, session, false)
+            }
+            Order::RenameLostAndFound => {
+                let name = Name::new(LOST_AND_FOUND)?;
+                let from = self.own_place(FileId::ROOT, &name)?;
+                let file = from.entry.ok_or(Errno::NotFound)?.file;
+                let aside = Name::new(format!("{name}.{file}"))?;
+                let to = self.any_place(FileId::ROOT, &aside, from.summary.stripes)?;
+                self.rename(from, to, RenameMode::NoReplace)
             }
             Order::DropDangling(ref link) => self.drop_dangling(link),
             Order::DropSecondName { ref link, kept: (dir, ref name) } => {

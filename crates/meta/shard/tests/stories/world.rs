@@ -362,6 +362,7 @@ impl World {
             is_confirmed: true,
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: self.is_short_of_space,
+            do_all_keep_up: true,
             store: &mut Metered(&mut server.store, &cost),
             proposals: &mut server.log,
             outputs: &mut outputs,

@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use shoal_proto::manager::{self, Request};
 use shoal_proto::map::Node;
+use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::READER_GRACE;
 
 use crate::output::{Output, progress};
@@ -63,8 +64,14 @@ enum Verb {
     /// emptied or rolled back, changes that were acknowledged can be lost.
     ///
     /// If `shoal status` says that a group may have lost saved changes, this accepts that loss, and
-    /// the group goes on from what is left.
-    Vouch { name: String },
+    /// the group goes on from what is left. Such a shard serves no program until `shoal fsck --repair`.
+    Vouch {
+        name: String,
+        /// For the managers: go on without this pool, though it is down and they have forgotten where it keeps
+        /// its data. If it returns, its files may move to another pool.
+        #[arg(long, value_name = "POOL")]
+        without_pool: Vec<PoolName>,
+    },
 }
 
 pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
@@ -76,17 +83,29 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
         }
         Verb::Resume { name } => (name, manager::Verb::Resume, "takes its share again"),
         Verb::Forget { name } => (name, manager::Verb::Forget, "is forgotten"),
-        Verb::Vouch { name } => (name, manager::Verb::Vouch, "is vouched for; see `shoal status`"),
+        Verb::Vouch { name, .. } => {
+            (name, manager::Verb::Vouch, "is vouched for; see `shoal status`")
+        }
     };
     let server = name.clone();
     reach.operate(&match &verb {
         Verb::Drain { reason: Some(reason), .. } | Verb::Maintain { reason: Some(reason), .. } => {
             Request::OperateFor { server, verb: order, reason: reason.clone() }
         }
+        Verb::Vouch { without_pool, .. } if !without_pool.is_empty() => {
+            Request::VouchWithout { server, pools: without_pool.clone() }
+        }
         _ => Request::Operate { server, verb: order },
     })?;
     if let Verb::Drain { wait: true, .. } = verb {
         reach::block_on(wait_until_empty(&reach, name))?;
+    }
+    if let Verb::Vouch { .. } = verb
+        // The vouch has been taken, even if the managers now give no status.
+        && let Ok(status) = reach::block_on(async { reach::status(&reach.load()?).await })
+        && let Some(problem) = status.closed_shards_problem()
+    {
+        return output.confirm(format_args!("{name} is vouched for, but {problem}."));
     }
     output.confirm(format_args!("{name} {outcome}."))
 }
