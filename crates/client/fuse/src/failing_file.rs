@@ -27,8 +27,10 @@ pub fn attributes() -> FileAttr {
 
 /// Returns once the kernel has noted the error for the mount of `device`.
 pub fn fail_write_back(device: Device) -> io::Result<()> {
-    let open = |(top, _)| own_mount::open_by_number(&top, Ino(INODE.0), libc::O_RDWR);
-    let file = File::from(own_mount::tops(device).find_map(open).ok_or(io::ErrorKind::NotFound)?);
+    let open = |(top, _)| own_mount::open_by_number(&top, Ino(INODE.0), libc::O_RDWR).ok();
+    let file = File::from(
+        own_mount::tops(device).flatten().find_map(open).ok_or(io::ErrorKind::NotFound)?,
+    );
     // Or the fault would wait for another thread of the daemon, with the lock on its memory held.
     file.read_exact_at(&mut [0], 0)?;
     let page = MmapOptions::new().len(page_size()).map_raw(&file)?;

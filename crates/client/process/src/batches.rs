@@ -63,18 +63,6 @@ impl Sent {
         others.any(|it| self.may_come_from(it) && may_be_ours(it.descriptor))
     }
 
-    /// Whether only appends may have sent this.
-    pub fn is_append(
-        &self,
-        batch: &[BatchWrite],
-        mut may_be_ours: impl FnMut(u32) -> bool,
-    ) -> bool {
-        let senders = batch.iter().filter(|it| self.may_come_from(it));
-        let (appends, others): (Vec<_>, Vec<_>) = senders.partition(|it| self.is_appended_by(it));
-        appends.iter().any(|it| may_be_ours(it.descriptor))
-            && !others.iter().any(|it| may_be_ours(it.descriptor))
-    }
-
     fn may_come_from(&self, write: &BatchWrite) -> bool {
         if self.is_appended_by(write) {
             return len(&self.bytes) <= len(&write.bytes);

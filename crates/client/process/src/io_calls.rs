@@ -6,14 +6,14 @@ use std::os::unix::fs::FileExt;
 
 use procfs::process::{LimitValue, Process};
 use shoal_proto::{FileId, HashMap};
+use shoal_vfs::RequestLimits;
 use shoal_vfs::ports::SeenWrite;
 
 use crate::batches::{BatchWrite, Sent, apply};
-use crate::fields::Fields;
+use crate::fields::{Fields, ThreadStat, unless_gone};
 use crate::syscall::{Registers, memory};
 
-/// Linux cuts a longer call short.
-const MOST_CALL_BYTES: u64 = 0x7fff_f000;
+const MOST_CALL_BYTES: u64 = RequestLimits::MOST_CALL_BYTES;
 /// No longer batch of an `io_submit` is read for a call's length.
 const MOST_SUBMITTED: u64 = 128;
 /// The kinds of request in such a batch.
@@ -34,10 +34,25 @@ pub fn has_one_buffer((number, _): Registers) -> bool {
     matches!(number, libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64)
 }
 
-/// The bytes of `call`, if it is a read of which `request` is only a part.
-pub fn long_read(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
-    bytes_of(thread, call, request)
-        .filter(|call| call.start <= request.start && request.end <= call.end)
+/// See [`Processes::read_call`](shoal_vfs::ports::Processes::read_call).
+pub fn read(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
+    let reads = match call {
+        (libc::SYS_io_submit, arguments) => submitted_reads(thread, arguments)?,
+        (libc::SYS_read | libc::SYS_pread64, _)
+        | (libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2, _) => {
+            match read_len(thread, call)? {
+                len if len <= request.end - request.start => vec![],
+                len => vec![read_bytes(thread, call, len)?],
+            }
+        }
+        // These read what their pipe holds at a time.
+        (libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range, _) => vec![],
+        // The reads of a kernel thread, such as a loop device's, are of no program's call.
+        _ => return ThreadStat::of(thread).ok()?.is_kernel_thread.then(|| request.clone()),
+    };
+    let mut reads = reads.iter().filter(|it| it.start <= request.start && request.end <= it.end);
+    let first = reads.next().unwrap_or(request);
+    reads.all(|it| it == first).then(|| first.clone())
 }
 
 /// `call`, if it is a write whose `first` request has come through a descriptor of `file` with `flags`.
@@ -71,38 +86,32 @@ pub fn write(
     Some(SeenWrite { end, flags, has_one_buffer: has_one_buffer(call) })
 }
 
-/// The bytes of `call`, if it is a read that is longer than `request`.
-fn bytes_of(thread: u32, call: Registers, request: &Range<u64>) -> Option<Range<u64>> {
-    let (number, arguments @ [descriptor, address, count, offset, ..]) = call;
-    let len = match number {
-        libc::SYS_read | libc::SYS_pread64 => count,
-        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
-            vector_bytes(thread, address, count)?
-        }
-        libc::SYS_io_submit => return submitted_bytes(thread, arguments, request),
-        _ => return None,
-    };
-    if len <= request.end - request.start {
-        return None;
+fn read_len(thread: u32, (number, [_, address, count, ..]): Registers) -> Option<u64> {
+    match number {
+        libc::SYS_read | libc::SYS_pread64 => Some(count),
+        _ => vector_bytes(thread, address, count),
     }
+}
+
+fn read_bytes(thread: u32, call: Registers, len: u64) -> Option<Range<u64>> {
+    let (number, [descriptor, _, _, offset, ..]) = call;
     // A descriptor's position moves only as the call ends.
     let start = match matches!(number, libc::SYS_read | libc::SYS_readv) || offset == u64::MAX {
-        true => Fields::of_descriptor(thread, descriptor as u32)?.number("pos")?,
+        true => Fields::of_descriptor(thread, descriptor as u32).ok()?.number("pos")?,
         false => offset,
     };
     Some(start..start.checked_add(len.min(MOST_CALL_BYTES))?)
 }
 
-/// The bytes of the read that has `request`, if all of a batch that may have it agree.
-fn submitted_bytes(thread: u32, arguments: [u64; 6], request: &Range<u64>) -> Option<Range<u64>> {
-    let bytes = |Submitted { kind, arguments }| match kind {
-        AIO_READ => bytes_of(thread, (libc::SYS_pread64, arguments), request),
-        AIO_READ_VECTOR => bytes_of(thread, (libc::SYS_preadv, arguments), request),
+/// The bytes of each read in the batch of an `io_submit` with these arguments.
+fn submitted_reads(thread: u32, arguments: [u64; 6]) -> Option<Vec<Range<u64>>> {
+    let as_call = |Submitted { kind, arguments }| match kind {
+        AIO_READ => Some((libc::SYS_pread64, arguments)),
+        AIO_READ_VECTOR => Some((libc::SYS_preadv, arguments)),
         _ => None,
     };
-    let reads = submitted(MOST_SUBMITTED, thread, arguments)?.into_iter().filter_map(bytes);
-    let mut reads = reads.filter(|it| it.contains(&request.start));
-    reads.next().filter(|first| reads.all(|it| it == *first))
+    let calls = submitted(MOST_SUBMITTED, thread, arguments)?.into_iter().filter_map(as_call);
+    calls.map(|call| read_bytes(thread, call, read_len(thread, call)?)).collect()
 }
 
 /// The writes of such a batch, if it has at `most` so many requests.
@@ -126,12 +135,16 @@ pub fn submitted_writes(most: u64, thread: u32, arguments: [u64; 6]) -> Option<V
 /// Tells of each of `thread`'s descriptors whether it may be of `file`.
 pub fn may_be_of(thread: u32, file: FileId) -> impl FnMut(u32) -> bool {
     let mut inode_of = inodes(thread);
-    move |descriptor| inode_of(descriptor).is_none_or(|it| it == file)
+    move |descriptor| inode_of(descriptor).flatten().is_none_or(|it| it == file)
 }
 
-/// Tells the inode number behind each of `thread`'s descriptors, by one look.
-pub fn inodes(thread: u32) -> impl FnMut(u32) -> Option<FileId> {
-    let look = move |it: &u32| Fields::of_descriptor(thread, *it)?.number("ino").map(FileId);
+/// Tells the inode number behind each of `thread`'s descriptors by one look: `Some(None)` if it is closed, and `None`
+/// if the look fails.
+pub fn inodes(thread: u32) -> impl FnMut(u32) -> Option<Option<FileId>> {
+    let look = move |it: &u32| match unless_gone(Fields::of_descriptor(thread, *it)).ok()? {
+        Some(fields) => fields.number("ino").map(FileId).map(Some),
+        None => Some(None),
+    };
     let mut known = HashMap::default();
     move |descriptor| *known.entry(descriptor).or_insert_with_key(look)
 }

@@ -1,5 +1,6 @@
 //! The kernel's version and settings, and the daemon's own rights.
 
+use std::ffi::CStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -10,21 +11,37 @@ use std::process::{Command, Stdio};
 use procfs::{Current, KernelVersion, Meminfo};
 use shoal_proto::Caller;
 
+use crate::fields::unless_gone;
+
+/// Unlike a look into `/proc`, `uname` cannot fail.
 pub fn kernel_is_at_least(major: u8, minor: u8) -> bool {
-    KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(major, minor, 0))
+    // SAFETY: all zeros are valid names, and the kernel ends each with a zero.
+    let release = unsafe {
+        let mut names = std::mem::zeroed();
+        libc::uname(&raw mut names);
+        CStr::from_ptr(names.release.as_ptr()).to_string_lossy().into_owned()
+    };
+    KernelVersion::from_str(&release).is_ok_and(|it| it >= KernelVersion::new(major, minor, 0))
 }
 
 pub fn memory_bytes() -> u64 {
     Meminfo::current().map_or(1 << 34, |it| it.mem_total)
 }
 
+/// A setting that cannot be read counts as the strictest, here and below.
 pub fn protects_hardlinks() -> bool {
-    fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n")
+    fs::read("/proc/sys/fs/protected_hardlinks").ok().is_none_or(|it| it != b"0\n")
 }
 
 pub fn protected_regular() -> u8 {
     let setting = fs::read_to_string("/proc/sys/fs/protected_regular").ok();
-    setting.and_then(|it| it.trim().parse().ok()).unwrap_or_default()
+    setting.and_then(|it| it.trim().parse().ok()).unwrap_or(2)
+}
+
+/// How many pages a request of FUSE may have. `None` before Linux 6.13, which has no such setting.
+pub fn fuse_max_pages() -> io::Result<Option<usize>> {
+    let setting = unless_gone(fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit"))?;
+    setting.map(|it| it.trim().parse().map_err(io::Error::other)).transpose()
 }
 
 /// Where daemons keep what must not outlast a boot. `None` if their user has no such place.

@@ -1,18 +1,18 @@
 //! Looks for what a program has asked for, when its thread's registers do not show the write.
 //!
 //! These looks cost too much for each write, and a ring's entry may be an old one. So they decide only whether a
-//! write is refused, and never where it goes. All of them may block.
+//! write is refused, and never where it goes. All of them may block, and give `None` if they cannot tell.
 
+use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use procfs::process::{MMapPath, Process};
 use shoal_proto::FileId;
 use shoal_vfs::RequestLimits;
 
 use crate::batches::Sent;
 use crate::io_calls::{inodes, may_be_of, submitted_writes};
-use crate::syscall;
+use crate::syscall::{self, memory};
 
 /// `write`, `writev`, `pwrite64` and `pwritev` of a 32-bit program. In a 64-bit one, none of these numbers writes.
 const NARROW_WRITES: [i64; 4] = [4, 146, 181, if cfg!(target_arch = "x86_64") { 334 } else { 362 }];
@@ -32,47 +32,30 @@ const REGISTERED_FILE: u8 = 1;
 const AT_POSITION: u64 = u64::MAX;
 
 /// Whether the write of which `thread` has sent `request` is shown to be without `RWF_APPEND`.
-pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> bool {
-    match syscall::awaited(thread) {
-        Some((libc::SYS_io_uring_enter, _)) => ring_writes(thread, file).is_some_and(|writes| {
+pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> Option<bool> {
+    Some(match syscall::awaited(thread)? {
+        (libc::SYS_io_uring_enter, _) => {
+            let writes = ring_writes(thread, file)?;
             writes.iter().any(|it| it.explains(request)) && !writes.iter().any(|it| it.is_append)
-        }),
-        Some((libc::SYS_io_submit, arguments)) => {
-            let sent = Sent { bytes: request.clone(), flags: 0 };
-            may_have_other_flags(thread, file, arguments, &sent) == Some(false)
         }
-        call => call.is_some_and(|(number, _)| NARROW_WRITES.contains(&number)),
-    }
-}
-
-/// Whether `thread`'s batch or its process's rings show an append, and no other write that `request` could be part of.
-pub fn is_append(thread: u32, file: FileId, request: &Range<u64>) -> bool {
-    if let Some((libc::SYS_io_submit, arguments)) = syscall::awaited(thread) {
-        let sent = Sent { bytes: request.clone(), flags: 0 };
-        let batch = submitted_writes(MOST_ENTRIES, thread, arguments);
-        return batch.is_some_and(|batch| sent.is_append(&batch, may_be_of(thread, file)));
-    }
-    ring_writes(thread, file).is_some_and(|writes| {
-        writes.iter().any(|it| it.is_append) && !writes.iter().any(|it| it.explains(request))
+        (libc::SYS_io_submit, arguments) => {
+            let sent = Sent { bytes: request.clone(), flags: 0 };
+            !may_have_other_flags(thread, file, arguments, &sent)?
+        }
+        (number, _) => NARROW_WRITES.contains(&number),
     })
 }
 
 /// Whether `request` could be part of a write with `RWF_NOAPPEND`, in `thread`'s batch or its process's rings.
-/// A ring's entry may be an old one. So for a request that `may_be_append`, it counts only if no other
-/// entry could be that append.
-pub fn may_decline_to_append(
-    thread: u32,
-    file: FileId,
-    request: &Range<u64>,
-    may_be_append: bool,
-) -> Option<bool> {
-    if let Some((libc::SYS_io_submit, arguments)) = syscall::awaited(thread) {
+/// A ring's entry may be an old one, so it counts only if no other entry could be an append of these bytes.
+pub fn may_decline_to_append(thread: u32, file: FileId, request: &Range<u64>) -> Option<bool> {
+    if let (libc::SYS_io_submit, arguments) = syscall::awaited(thread)? {
         let sent = Sent { bytes: request.clone(), flags: libc::O_APPEND };
         return may_have_other_flags(thread, file, arguments, &sent);
     }
     let writes = ring_writes(thread, file)?;
     let is_long_enough = |it: &RingWrite| it.len.is_none_or(|it| it >= request.end - request.start);
-    let may_be_old = may_be_append && writes.iter().any(|it| !it.declines && is_long_enough(it));
+    let may_be_old = writes.iter().any(|it| !it.declines && is_long_enough(it));
     Some(!may_be_old && writes.iter().any(|it| it.declines && it.explains(request)))
 }
 
@@ -128,29 +111,43 @@ impl RingWrite {
     }
 }
 
-/// The writes in the rings of `thread`'s process, but for those through a descriptor that is not of `file`.
+/// The writes in the rings of `thread`'s process, but for those through a descriptor of another file. A write keeps its
+/// file when its descriptor is closed, so an append counts even then.
 fn ring_writes(thread: u32, file: FileId) -> Option<Vec<RingWrite>> {
     let (entries, mut inode_of) = (ring_entries(thread)?, inodes(thread));
-    let mut is_ours = |descriptor| inode_of(descriptor) == Some(file);
-    let writes = entries.as_chunks().0.iter().filter_map(RingWrite::parse);
-    Some(writes.filter(|it| it.descriptor.is_none_or(&mut is_ours)).collect())
+    let mut writes = Vec::new();
+    for write in entries.as_chunks().0.iter().filter_map(RingWrite::parse) {
+        let counts = match write.descriptor.map(&mut inode_of) {
+            None => true,
+            Some(found) => found?.map_or(write.is_append, |it| it == file),
+        };
+        writes.extend(counts.then_some(write));
+    }
+    Some(writes)
 }
 
-/// Before Linux 6.10 no ring can be read, and each then seems to hold zeros.
+/// Before Linux 6.10 no ring can be read.
 fn ring_entries(thread: u32) -> Option<Vec<u8>> {
-    let process = Process::new(thread as i32).ok()?;
-    let (memory, mut entries) = (process.mem().ok()?, Vec::new());
-    let ring = MMapPath::Path("anon_inode:[io_uring]".into());
-    for map in process.maps().ok()? {
-        if map.pathname == ring && map.offset == ENTRIES_OFFSET {
-            let (known, (start, end)) = (entries.len(), map.address);
-            let all = known + (end - start) as usize;
-            if all > MOST_ENTRIES as usize * ENTRY_BYTES {
-                return None;
-            }
-            entries.resize(all, 0);
-            let _unless_hidden_or_gone = memory.read_exact_at(&mut entries[known..], start);
+    let (maps, mut entries) = (fs::read(format!("/proc/{thread}/maps")).ok()?, Vec::new());
+    let memory = memory(thread)?;
+    for addresses in maps.split(|&byte| byte == b'\n').filter_map(entries_in) {
+        let known = entries.len();
+        let all = known + (addresses.end - addresses.start) as usize;
+        if all > MOST_ENTRIES as usize * ENTRY_BYTES {
+            return None;
         }
+        entries.resize(all, 0);
+        memory.read_exact_at(&mut entries[known..], addresses.start).ok()?;
     }
     Some(entries)
+}
+
+/// The addresses in a line of `maps`, if it is of a ring's entries. Another line may have a file's name, which is any
+/// bytes, so that the parser of the `procfs` crate would refuse them all. The kernel escapes a newline.
+fn entries_in(line: &[u8]) -> Option<Range<u64>> {
+    let fields = Vec::from_iter(str::from_utf8(line).ok()?.split_ascii_whitespace());
+    let [addresses, _, offset, _, _, "anon_inode:[io_uring]"] = fields[..] else { return None };
+    let (number, (start, end)) =
+        (|it| u64::from_str_radix(it, 16).ok(), addresses.split_once('-')?);
+    (number(offset)? == ENTRIES_OFFSET).then_some(number(start)?..number(end)?)
 }

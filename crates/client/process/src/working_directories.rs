@@ -1,12 +1,13 @@
 //! Where processes work. The kernel tells a file system when one enters a directory, but not when it leaves.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use shoal_proto::HashMap;
 use shoal_vfs::Ino;
 use shoal_vfs::ports::Search;
 
-use crate::fields::{Device, inode_behind, numbered};
+use crate::fields::{Device, inode_behind, numbered, threads, unless_out_of_reach};
 
 /// For each directory that the last search found, the folder in `/proc` of one thread that worked there.
 #[derive(Default)]
@@ -14,26 +15,23 @@ pub struct WorkingDirectories(HashMap<Ino, PathBuf>);
 
 impl WorkingDirectories {
     /// Those below the root of `device`, by the numbers that the kernel shows. May block.
-    pub fn find(&mut self, device: Device, search: Search) -> Vec<Ino> {
+    pub fn find(&mut self, device: Device, search: Search) -> io::Result<Vec<Ino>> {
         let directory_of = |task: &Path| {
-            let (on, ino) = inode_behind(task.join("cwd"))?;
-            Some(Ino(ino)).filter(|it| on == device && *it != Ino::ROOT)
+            let found = unless_out_of_reach(inode_behind(task.join("cwd")))?;
+            let ino = found.filter(|(on, _)| *on == device).map(|(_, ino)| Ino(ino));
+            io::Result::Ok(ino.filter(|it| *it != Ino::ROOT))
         };
-        if search != Search::Known
-            || self.0.iter().any(|(dir, task)| directory_of(task) != Some(*dir))
-        {
-            let mut tasks = Vec::from_iter(numbered("/proc"));
-            if search != Search::Processes {
-                tasks = tasks.iter().flat_map(|process| numbered(process.join("task"))).collect();
-            }
+        let stays = |(dir, task): (&Ino, &PathBuf)| directory_of(task).ok() == Some(Some(*dir));
+        if search != Search::Known || !self.0.iter().all(stays) {
+            let tasks = if search == Search::Processes { numbered("/proc")? } else { threads()? };
+            let mut found = HashMap::default();
             // The oldest thread is the likeliest to stay.
-            self.0 = tasks
-                .into_iter()
-                .rev()
-                .filter_map(|task| Some((directory_of(&task)?, task)))
-                .collect();
+            for task in tasks.into_iter().rev() {
+                found.extend(directory_of(&task)?.map(|dir| (dir, task)));
+            }
+            self.0 = found;
         }
-        self.0.keys().copied().collect()
+        Ok(self.0.keys().copied().collect())
     }
 }
 
@@ -54,14 +52,14 @@ mod tests {
         };
         let (mut first, first_dir) = enter("first");
         let (device, mut known) = (inode_behind(&top).unwrap().0, WorkingDirectories::default());
-        assert!(known.find(device, Search::Threads).contains(&first_dir));
+        assert!(known.find(device, Search::Threads).unwrap().contains(&first_dir));
         // Other processes on this device come and go.
         known.0.retain(|dir, _| *dir == first_dir);
 
         let (mut second, second_dir) = enter("second");
-        assert_eq!(known.find(device, Search::Known), [first_dir]);
+        assert_eq!(known.find(device, Search::Known).unwrap(), [first_dir]);
         first.wait().unwrap();
-        let found = known.find(device, Search::Known);
+        let found = known.find(device, Search::Known).unwrap();
         assert!(found.contains(&second_dir) && !found.contains(&first_dir));
         second.wait().and(std::fs::remove_dir_all(top)).unwrap();
     }

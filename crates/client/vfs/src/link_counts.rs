@@ -25,7 +25,7 @@ pub(crate) async fn keep_from_kernel(sb: &Superblock, ino: Ino, links: u32) {
 async fn before_removal(sb: &Superblock, ino: Ino, links: u32) -> Option<u32> {
     let file = sb.file(ino);
     let removal = sb.inodes().removal(file).filter(|it| it.links > links)?;
-    if sb.processes.is_in(removal.thread, Activity::Removal).await {
+    if sb.processes.is_in(removal.thread, Activity::Removal).await != Some(false) {
         return Some(removal.links);
     }
     sb.inodes().end_removal(file, removal);

@@ -41,7 +41,7 @@ pub(crate) async fn update(sb: &Superblock, caller: &Caller, ino: Ino) -> Result
 /// sees them there, after which it is the older replies that are discarded.
 pub(crate) async fn refresh(sb: &Superblock, uid: u32, ino: Ino) -> Result<(), Errno> {
     for _ in 0..MOST_REFRESHES {
-        let seen = sb.kernel.refresh_owner(uid, ino).await;
+        let seen = sb.kernel.refresh_owner(uid, ino).await?;
         if sb.inodes().observe(ino, seen) {
             return Ok(());
         }

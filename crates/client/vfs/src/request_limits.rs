@@ -1,6 +1,7 @@
 //! How the kernel cuts a read or a write into requests.
 //!
 //! A request holds as many of its caller's pages as make [`IO_BYTES`], however little of each page it uses.
+//! The self-test refuses a kernel that grants fewer.
 
 use rustix::param::page_size;
 
@@ -12,6 +13,9 @@ pub struct RequestLimits {
 }
 
 impl RequestLimits {
+    /// Linux cuts a longer call short.
+    pub const MOST_CALL_BYTES: u64 = 0x7fff_f000;
+
     pub fn of_this_machine() -> Self {
         Self { page_bytes: page_size() }
     }
@@ -37,7 +41,7 @@ impl RequestLimits {
         len >= self.most_pages() / 3 * self.page_bytes
     }
 
-    fn most_pages(self) -> usize {
+    pub fn most_pages(self) -> usize {
         IO_BYTES as usize / self.page_bytes
     }
 }

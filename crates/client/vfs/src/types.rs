@@ -43,7 +43,7 @@ pub type Dentry = (Ino, Name);
 /// What the kernel says of the thread behind a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Thread {
-    /// Zero for the kernel itself, and for a thread outside the daemon's namespace of process ids.
+    /// Zero outside the daemon's namespace of process ids. Such a thread may only look at the root, sync and close.
     pub id: u32,
     pub uid: u32,
     pub gid: u32,

@@ -91,7 +91,8 @@ impl Wire {
         let Some(vfs) = self.vfs.get().filter(|_| !self.disarmed.is_cancelled()) else {
             return is_armed_again;
         };
-        let saved = self.runtime.block_on(self.disarmed.run_until_cancelled(vfs.files.sync_all(0)));
+        let saved =
+            self.runtime.block_on(self.disarmed.run_until_cancelled(vfs.files.sync_all(None)));
         if matches!(saved, Some(Err(_)))
             && let Err(error) = self.fail_all_callers()
         {

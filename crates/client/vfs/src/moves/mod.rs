@@ -49,8 +49,9 @@ impl Moves {
         why: Purpose,
     ) -> Result<(), Errno> {
         if why == Purpose::Walk {
-            let is_rename =
-                async { self.sb.processes.is_in(request.thread.id, Activity::Rename).await };
+            let is_rename = async {
+                self.sb.processes.is_in(request.thread.id, Activity::Rename).await != Some(false)
+            };
             self.gates.pass(&self.sb.client, ino, is_rename).await;
         }
         let may_hold_locks = why == Purpose::Unknown && !request.lookups.is_second_try();

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use shoal_proto::Errno;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::MOST_THREADS;
 use crate::open::OpenFile;
 use crate::ports::Activity;
 use crate::superblock::Superblock;
 use crate::types::{Handle, IO_BYTES};
 
-const MOST_THREADS: usize = 1 << 16;
 /// A request of more may be the first of several.
 const LONG_REQUEST_BYTES: u64 = IO_BYTES as u64 / 2;
 
@@ -57,7 +57,9 @@ impl ShortReads {
         };
         let earlier = earlier.filter(|it| follows(it) && !bytes.is_empty());
         let (start, all) = match earlier {
-            Some(earlier) if sb.processes.waits_in(thread, Activity::RingRead).await => {
+            Some(earlier)
+                if sb.processes.waits_in(thread, Activity::PlainRead).await != Some(true) =>
+            {
                 (earlier.start, Box::pin(earlier.read_again(open, wanted.end)).await?)
             }
             _ => (wanted.start, bytes),

@@ -57,12 +57,12 @@ fn a_read_of_more_pieces_than_fit_in_a_request_shows_one_write() {
 }
 
 /// Has `read` fill a buffer of `len` bytes from a file that has not changed since its open. The call waits for the
-/// buffer's last page while the file is overwritten, and for `stall` more. Returns whether it shows both values.
-fn is_torn_by_a_stall(
+/// buffer's last page while the file is overwritten, and for `stall` more. Returns its count, unless it shows both values.
+fn count_after_a_stall(
     len: usize,
     stall: Duration,
     read: impl FnOnce(&File, &mut [u8]) -> usize + Send,
-) -> bool {
+) -> Option<usize> {
     let cluster = cluster!(mounts: 2);
     let (path, backing) = (cluster.mount(0).join("file"), cluster.mount(1).join("buffer"));
     fs::write(&path, vec![1; len]).and_then(|()| fs::write(&backing, vec![0; len])).unwrap();
@@ -72,14 +72,15 @@ fn is_torn_by_a_stall(
     bytes[..len - PAGE].fill(0);
     let reader = File::open(&path).unwrap();
     cluster.pause("mount1");
-    thread::scope(|threads| {
-        threads.spawn(|| assert_eq!(read(&reader, &mut bytes), len));
+    let count = thread::scope(|threads| {
+        let reading = threads.spawn(|| read(&reader, &mut bytes));
         await_fault_in("fuse_file_read_iter");
         open(&path).write_all_at(&vec![2; len], 0).unwrap();
         thread::sleep(stall);
         cluster.resume("mount1");
+        reading.join().unwrap()
     });
-    bytes.iter().any(|it| *it != bytes[0])
+    bytes[..count].iter().all(|it| *it == bytes[0]).then_some(count)
 }
 
 fn read_in_tiny_pieces(mut file: &File, bytes: &mut [u8]) -> usize {
@@ -88,13 +89,13 @@ fn read_in_tiny_pieces(mut file: &File, bytes: &mut [u8]) -> usize {
 
 #[test]
 fn a_read_of_tiny_pieces_shows_no_part_of_the_first_write_since_its_open() {
-    assert!(!is_torn_by_a_stall(2 * PAGE, Duration::ZERO, read_in_tiny_pieces));
+    assert_eq!(count_after_a_stall(2 * PAGE, Duration::ZERO, read_in_tiny_pieces), Some(2 * PAGE));
 }
 
 #[test]
 fn a_read_that_stalls_for_longer_than_the_readers_grace_shows_one_write() {
     let stall = READER_GRACE + Duration::from_secs(2);
-    assert!(!is_torn_by_a_stall(2 * PAGE, stall, read_in_tiny_pieces));
+    assert_eq!(count_after_a_stall(2 * PAGE, stall, read_in_tiny_pieces), Some(2 * PAGE));
 }
 
 #[test]
@@ -102,13 +103,32 @@ fn a_long_read_through_io_uring_shows_one_write() {
     if Ring::new().is_none() {
         return;
     }
-    let read = |file: &File, bytes: &mut [u8]| Ring::new().unwrap().read(file, bytes) as usize;
-    known_bug::always("long-read-torn", || {
-        match is_torn_by_a_stall(2 * MIB, Duration::ZERO, read) {
-            true => Err("it has parts of two writes".into()),
-            false => Ok(()),
-        }
-    });
+    let read = |file: &File, bytes: &mut [u8]| Ring::new().unwrap().read(file, bytes, 0) as usize;
+    assert_eq!(count_after_a_stall(2 * MIB, Duration::ZERO, read), Some(MIB));
+}
+
+#[test]
+fn long_reads_in_a_row_through_io_uring_are_interrupted_only_if_what_they_have_read_has_changed() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    for (side, name) in ["here", "there"].into_iter().enumerate() {
+        let paths = on_both(&cluster, name);
+        // It begins at a page, so no short request tells where a call ends.
+        let (writer, mut bytes) = (open(&paths[side]), MmapMut::map_anon(MIB).unwrap());
+        let write = |value, at: usize| writer.write_all_at(&[value], (at * MIB) as u64).unwrap();
+        writer.write_all_at(&vec![1; 4 * MIB], 0).unwrap();
+        let reader = File::open(&paths[0]).unwrap();
+        let mut read = |at: usize| (ring.read(&reader, &mut bytes, (at * MIB) as u64), bytes[0]);
+        assert_eq!(read(0), (MIB as i32, 1));
+        write(2, 1);
+        writer.sync_all().unwrap();
+        assert_eq!(read(1), (MIB as i32, 2));
+        write(2, 1);
+        assert_eq!(read(2), (MIB as i32, 1));
+        write(3, 0);
+        writer.sync_all().unwrap();
+        assert_eq!([3; 3].map(|at| read(at).0), [-libc::EINTR, -libc::EINTR, MIB as i32], "{name}");
+    }
 }
 
 /// Reads the file's start by `io_submit`.

@@ -46,6 +46,15 @@ fn a_daemon_that_is_root_only_in_a_user_namespace_refuses_a_writable_mount() {
     assert_refusal(&cluster!(), &["unshare", "--map-root-user"], "cannot read kernel stacks");
 }
 
+/// Only the daemon's own table of mounts has the lower setting.
+#[test]
+fn a_kernel_that_grants_no_request_of_a_whole_mib_gets_no_writable_mount() {
+    let script = "mount -t tmpfs settings /proc/sys/fs; mkdir /proc/sys/fs/fuse
+        echo 15 > /proc/sys/fs/fuse/max_pages_limit; exec \"$0\" \"$@\"";
+    let words = "15 pages, which would tear long writes; set `sysctl fs.fuse.max_pages_limit=";
+    assert_refusal(&cluster!(), &["unshare", "--mount", "sh", "-ec", script], words);
+}
+
 #[test]
 fn a_daemon_that_lacks_a_capability_still_makes_a_read_only_mount() {
     let (cluster, patience) = (cluster!(mounts: 1), Duration::from_secs(60));

@@ -160,7 +160,11 @@ fn a_sole_writers_vector_of_more_pieces_than_fit_in_a_request_is_not_torn() {
 }
 
 /// A ring of one entry, unless the kernel allows none.
-pub struct Ring(File, [u32; 30]);
+pub struct Ring {
+    ring: File,
+    parameters: [u32; 30],
+    is_hidden: bool,
+}
 
 impl Ring {
     pub fn new() -> Option<Self> {
@@ -168,13 +172,22 @@ impl Ring {
         // SAFETY: the parameters have the size of the kernel's, and the descriptor is new.
         unsafe {
             let ring = libc::syscall(libc::SYS_io_uring_setup, 1, &raw mut parameters) as i32;
-            (ring >= 0).then(|| Self(File::from_raw_fd(ring), parameters))
+            (ring >= 0).then(|| Self {
+                ring: File::from_raw_fd(ring),
+                parameters,
+                is_hidden: false,
+            })
         }
+    }
+
+    /// One whose entries the daemon cannot read on any kernel.
+    fn hidden() -> Option<Self> {
+        Some(Self { is_hidden: true, ..Self::new()? })
     }
 
     /// Whether the daemon can read its entries, as from Linux 6.10 on.
     fn shows_in_proc(&self) -> bool {
-        let entries = MmapOptions::new().offset(0x1000_0000).len(4096).map_raw(&self.0).unwrap();
+        let entries = MmapOptions::new().offset(0x1000_0000).len(4096).map_raw(&self.ring).unwrap();
         File::open("/proc/self/mem").unwrap().read_at(&mut [0], entries.as_ptr() as u64).is_ok()
     }
 
@@ -184,10 +197,10 @@ impl Ring {
         self.run_at(IORING_OP_WRITE, file, bytes, offset, flags)
     }
 
-    /// As `pread` at offset 0.
-    pub fn read(&self, file: &File, bytes: &mut [u8]) -> i32 {
+    /// As `pread`.
+    pub fn read(&self, file: &File, bytes: &mut [u8], offset: u64) -> i32 {
         const IORING_OP_READ: u8 = 22;
-        self.run_at(IORING_OP_READ, file, std::ptr::from_mut(bytes), 0, 0)
+        self.run_at(IORING_OP_READ, file, std::ptr::from_mut(bytes), offset, 0)
     }
 
     /// The result of a request that only reads `bytes`.
@@ -203,7 +216,7 @@ impl Ring {
         offset: u64,
         flags: i32,
     ) -> i32 {
-        let Self(ring, parameters) = self;
+        let Self { ring, parameters, is_hidden } = self;
         let [tail, taken, posted, results] = [11, 20, 21, 25].map(|it| parameters[it] as usize);
         // SAFETY: the queues and their entries are laid out as io_uring_setup(2) says. We wait for the request.
         unsafe {
@@ -215,6 +228,7 @@ impl Ring {
             entry[16..24].copy_from_slice(&(bytes.cast::<u8>() as u64).to_ne_bytes());
             entry[24..28].copy_from_slice(&(bytes.len() as u32).to_ne_bytes());
             entry[28..32].copy_from_slice(&flags.to_ne_bytes());
+            let _while_it_runs = (!is_hidden).then_some(entry);
             let result = results + 16 * usize::from(queues[tail] % 2) + 8;
             count_up(&mut queues[tail..]);
             let (enter, ring) = (libc::SYS_io_uring_enter, ring.as_raw_fd());

@@ -10,10 +10,10 @@ use libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use nix::errno::Errno;
 use nix::fcntl::FcntlArg::{self, F_OFD_SETLKW, F_SETLKW};
 use nix::fcntl::fcntl;
-use shoal_testkit::{Role, TestCluster, cluster, known_bug, open};
+use shoal_testkit::{Role, TestCluster, cluster, open};
 
 use super::range;
-use crate::posix::{remount_from_a_container, with_own_descriptors};
+use crate::posix::with_own_descriptors;
 
 /// Time for several reports of a wait.
 const LONG_WAIT: Duration = Duration::from_secs(2);
@@ -127,16 +127,4 @@ fn deadlocks_in_a_cross(
 fn open_files_that_wait_for_each_other_are_in_no_deadlock() {
     let cluster = cluster!(mounts: 2);
     assert_eq!(deadlocks_in_a_cross(&cluster, [0, 1], |it| F_OFD_SETLKW(it), 2 * LONG_WAIT), 0);
-}
-
-/// The daemon gets the same request from both kinds of owner.
-#[test]
-fn outside_the_daemons_container_a_process_is_told_of_a_deadlock_and_an_open_file_is_not() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    assert_eq!(deadlocks_in_a_cross(&cluster, [0, 0], |it| F_OFD_SETLKW(it), 2 * LONG_WAIT), 0);
-    known_bug::always("contained-daemon-misses-deadlocks", || {
-        let told = deadlocks_in_a_cross(&cluster, [0, 1], |it| F_SETLKW(it), 4 * LONG_WAIT);
-        (told > 0).then_some(()).ok_or("nobody is told".to_owned())
-    });
 }

@@ -19,7 +19,7 @@ use shoal_testkit::{Starvation, TestCluster, cluster, eventually, hold, known_bu
 use super::{assert_at_once, exchange};
 use crate::library::{Counts, ROOT};
 use crate::posix::users::as_user;
-use crate::posix::{Daemon, errno, on_both, remount, remount_from_a_container};
+use crate::posix::{Daemon, errno, on_both, remount};
 
 /// What a shell says that works in `old/job`, once the second mount has made `moves`.
 fn after_moves(cluster: &TestCluster, moves: &str, script: &str) -> String {
@@ -185,13 +185,6 @@ fn getcwd_fails_in_a_directory_that_a_bulk_removal_on_its_own_node_has_removed()
     });
 }
 
-#[test]
-fn getcwd_tells_the_new_place_though_the_daemon_cannot_read_stacks() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
-}
-
 /// The kernel has the directory twice: where it was, and where it is.
 #[test]
 fn getcwd_follows_its_own_mounts_rename_of_a_directory_that_another_had_moved() {
@@ -353,22 +346,6 @@ fn getcwd_tells_no_old_place_to_an_idle_thread_with_a_working_directory_of_its_o
     thread::scope(|threads| threads.spawn(story).join().unwrap());
 }
 
-/// The daemon's `/proc` does not show where such a program works.
-#[test]
-fn getcwd_tells_no_old_place_to_an_idle_program_outside_the_daemons_container() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    // So many that the daemon looks for those in which nobody works.
-    (0..100).for_each(|it| fs::create_dir_all(cluster.mount(0).join(format!("{it}/in"))).unwrap());
-    let old = cluster.mount(0).join("old");
-    fs::create_dir(&old).unwrap();
-    let (_idle, link) = idle_in(&old);
-    thread::sleep(Duration::from_secs(15));
-    rename_through_the_second_mount(&cluster, "old");
-    let is_told = || fs::read_link(&link).unwrap() == cluster.mount(0).join("old moved");
-    eventually("the kernel is told", Duration::from_secs(60), is_told);
-}
-
 #[test]
 fn a_lock_on_a_directory_keeps_other_mounts_out() {
     let cluster = cluster!(mounts: 2);
@@ -394,13 +371,6 @@ fn the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options() 
         let _daemon = remount(&cluster, options);
         assert_eq!(beside_a_moved_directory(&cluster), "new\n", "{options}");
     }
-}
-
-#[test]
-fn the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks() {
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    assert_eq!(beside_a_moved_directory(&cluster), "new\n");
 }
 
 #[test]

@@ -166,5 +166,18 @@ fn appends_of_two_lengths_and_many_buffers_land_at_the_end_or_are_refused() {
 #[test]
 fn appends_of_two_lengths_and_megabytes_land_at_the_end_or_are_refused() {
     let outcome = append_to_an_emptied_log(&cluster!(mounts: 2), [(1, 2 * MIB), (1, 3 * MIB)]);
-    known_bug::always("batch-append-misses-the-end", || has_just_the_confirmed_bytes(outcome));
+    has_just_the_confirmed_bytes(outcome).unwrap();
+}
+
+#[test]
+fn an_append_by_flag_is_refused_beside_a_write_of_its_length_at_the_old_end_of_an_emptied_log() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    fs::write(&here, "abc").unwrap();
+    let log = open(&here);
+    fs::write(&there, "").unwrap();
+    let [record, other] = ["r", "o"].map(|it| [IoSlice::new(it.as_bytes())]);
+    let [appended, _] = submit_at([(&log, &record, 0, libc::RWF_APPEND), (&log, &other, 3, 0)]);
+    assert_eq!(appended, i64::from(-libc::EAGAIN));
+    assert!(!fs::read(here).unwrap().contains(&b'r'));
 }

@@ -1,24 +1,22 @@
 //! Writes through io_uring, whose length and flags the daemon cannot see.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::UNIX_EPOCH;
 
 use memmap2::MmapOptions;
-use rustix::fs::{
-    FallocateFlags, IFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr,
-    ioctl_setflags,
-};
-use shoal_testkit::{TestCluster, cluster, eventually, known_bug, open, run};
+use rustix::fs::{FallocateFlags, fallocate, fgetxattr};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use shoal_testkit::{TestCluster, cluster, known_bug, open, run};
 
-use super::{LARGE, MIB, PATIENCE, Ring, await_word_of_eviction, first_committed, on_both, race};
+use super::{LARGE, MIB, Ring, await_word_of_eviction, first_committed, on_both, race};
 use crate::posix::eviction::with_eviction;
-use crate::posix::{await_fault_in, errno, fixture, remount_from_a_container};
+use crate::posix::{await_fault_in, errno, fixture, remount};
 
 /// Tries again after each `EAGAIN`, and returns how many there were.
 fn append(ring: &Ring, file: &File, bytes: &[u8]) -> usize {
@@ -103,13 +101,13 @@ fn racing_appends_by_flag_through_io_uring_are_all_kept_though_others_look_at_th
 #[test]
 fn the_first_append_by_flag_of_each_descriptor_is_kept_though_others_look_at_the_size() {
     const RECORDS: usize = 300;
-    if Ring::new().is_none_or(|it| !it.shows_in_proc()) {
+    if Ring::new().is_none() {
         return;
     }
     let cluster = cluster!(mounts: 2);
     let paths = on_both(&cluster, "log");
     race(|side, letter, barrier| {
-        let (ring, path) = (Ring::new().unwrap(), &paths[side]);
+        let (ring, path) = (Ring::hidden().unwrap(), &paths[side]);
         let watched = open(path);
         barrier.wait();
         thread::scope(|threads| {
@@ -142,9 +140,8 @@ fn an_unseen_write_that_names_its_offset_is_not_refused_at_an_outdated_size() {
 }
 
 #[test]
-fn a_program_outside_the_daemons_container_can_truncate_after_a_write_that_has_failed() {
+fn a_program_can_truncate_after_a_write_that_has_failed() {
     let cluster = cluster!(mounts: 1);
-    let _daemon = remount_from_a_container(&cluster);
     let file = open(cluster.mount(0).join("file"));
     file.write_all_at(b"saved", 0).unwrap();
     for len in [5, 2] {
@@ -155,10 +152,9 @@ fn a_program_outside_the_daemons_container_can_truncate_after_a_write_that_has_f
 }
 
 #[test]
-fn a_refused_append_from_outside_the_daemons_container_cuts_nothing_off() {
-    let Some(ring) = Ring::new() else { return };
+fn a_refused_append_cuts_nothing_off() {
+    let Some(ring) = Ring::hidden() else { return };
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let [here, there] = on_both(&cluster, "log").map(open);
     for round in 0..3 {
         there.write_all_at(b"a", 2 * round).and_then(|()| there.sync_all()).unwrap();
@@ -169,72 +165,83 @@ fn a_refused_append_from_outside_the_daemons_container_cuts_nothing_off() {
 
 #[test]
 fn a_write_through_io_uring_that_fails_cuts_off_nothing_of_another_mounts() {
-    write_from_a_bad_address(&cluster!(mounts: 2));
-}
-
-#[test]
-fn a_write_from_a_bad_address_outside_the_daemons_container_cuts_nothing_off() {
+    let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    write_from_a_bad_address(&cluster);
-
-    let [here, there] = on_both(&cluster, "emptied");
-    let file = open(here);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open_direct(&here);
     fs::write(&there, "saved").unwrap();
-    assert_eq!(errno(file.set_len(0)), libc::EAGAIN);
+    fail_to_write(&ring, &file);
+    assert_eq!(fs::read_to_string(&there).unwrap(), "saved");
     file.set_len(0).unwrap();
     assert_eq!(fs::read_to_string(there).unwrap(), "");
 }
 
 #[test]
-fn a_write_from_a_bad_address_outside_the_daemons_container_undoes_no_truncation() {
+fn a_write_from_a_bad_address_undoes_no_truncation() {
     let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    let [here, there] = on_both(&cluster, "file");
-    let (file, size) = (open_direct(&here), || there.metadata().unwrap().len());
-    let fail_in_emptied_file = || {
-        fs::write(&there, "").unwrap();
-        fail_to_write(&ring, &file);
-        assert_eq!(size(), 0);
-    };
-    file.set_len(50).and_then(|()| fchown(&file, Some(0), None)).unwrap();
-    fail_in_emptied_file();
-    // A rank may size the file as before, after another has emptied it.
-    for _ in 0..2 {
-        fs::write(&there, "").and_then(|()| file.set_len(50)).unwrap();
-        assert_eq!(size(), 50);
-    }
-
-    fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap();
-    file.set_len(60).unwrap();
-    fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap();
-    fail_in_emptied_file();
-    eventually("the truncation passes", PATIENCE, || file.set_len(70).is_ok());
-    assert_eq!(size(), 70);
-}
-
-#[test]
-fn a_write_from_a_bad_address_undoes_no_truncation_after_a_look_at_the_files_capabilities() {
-    let Some(ring) = Ring::new() else { return };
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let [here, there] = on_both(&cluster, "file");
     let file = open_direct(&here);
-    file.set_len(50).and_then(|()| fs::write(&there, "")).unwrap();
-    fgetxattr(&file, "security.capability", &mut [0_u8; 0]).unwrap_err();
-    fail_to_write(&ring, &file);
-    known_bug::always("async-write-truncates", || match there.metadata().unwrap().len() {
-        0 => Ok(()),
-        size => Err(format!("the emptied file has {size} bytes again")),
-    });
+    let preludes: [&dyn Fn(); 3] =
+        [&|| (), &|| fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap(), &|| {
+            _ = fgetxattr(&file, "security.capability", &mut [0_u8; 0]).unwrap_err()
+        }];
+    for prelude in preludes {
+        file.set_len(50).unwrap();
+        prelude();
+        fs::write(&there, "").unwrap();
+        fail_to_write(&ring, &file);
+        assert_eq!(there.metadata().unwrap().len(), 0);
+    }
+}
+
+/// Each look into `/proc` then fails.
+#[test]
+fn a_daemon_that_has_run_out_of_descriptors_neither_truncates_nor_overwrites_by_mistake() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let daemon = remount(&cluster, "rw");
+    let paths = ["file", "log"].map(|name| on_both(&cluster, name));
+    let [file, log] = [open_direct(&paths[0][0]), open(&paths[1][0])];
+    paths.iter().for_each(|[_, there]| fs::write(there, "saved").unwrap());
+    let limit = |it| prlimit(Some(Pid::from_child(&daemon.0)), Resource::Nofile, it).unwrap();
+    let before = limit(Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) });
+    // The daemon has no file of a new thread open yet.
+    let blindly = || {
+        let ring = Ring::new().unwrap();
+        fail_to_write(&ring, &file);
+        ring.write(libc::RWF_APPEND, &log, b"!", 0)
+    };
+    let appended = thread::scope(|threads| threads.spawn(blindly).join());
+    limit(before);
+    assert_eq!(appended.unwrap(), -libc::EAGAIN);
+    append(&Ring::new().unwrap(), &log, b"!");
+    assert_eq!(paths.map(|[here, _]| fs::read_to_string(here).unwrap()), ["saved", "saved!"]);
 }
 
 #[test]
 fn an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end() {
+    let cluster = cluster!(mounts: 2);
+    for ring in [Ring::new(), Ring::hidden()].iter().flatten() {
+        assert_eq!([100, 1].map(|len| size_after_append(&cluster, ring, len)), [101, 2]);
+    }
+}
+
+#[test]
+fn a_ring_is_read_though_its_program_has_mapped_a_file_whose_name_is_any_bytes() {
     let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
     let cluster = cluster!(mounts: 2);
-    assert_eq!([100, 1].map(|len| size_after_append(&cluster, &ring, len)), [101, 2]);
+    let odd = cluster.scratch("").join(OsStr::from_bytes(b"caf\xe9\n anon_inode:[io_uring]"));
+    fs::write(&odd, "x").unwrap();
+    let _mapped = MmapOptions::new().map_raw_read_only(&File::open(odd).unwrap()).unwrap();
+    assert_eq!(size_after_append(&cluster, &ring, 1), 2);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open(here);
+    fs::write(&there, "aa").unwrap();
+    write(&ring, &file, b"b", 0);
+    assert_eq!(fs::read_to_string(there).unwrap(), "ba");
 }
 
 /// Returns the result of a write at the start of a log of "abc" under `O_APPEND`, and the log after a further "d".
@@ -249,8 +256,10 @@ fn decline_to_append(cluster: &TestCluster, ring: &Ring) -> (i32, String) {
 
 #[test]
 fn a_write_through_io_uring_that_declines_to_append_is_not_appended() {
-    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
-    assert_eq!(decline_to_append(&cluster!(mounts: 1), &ring), (-libc::EOPNOTSUPP, "abcd".into()));
+    let cluster = cluster!(mounts: 1);
+    for ring in [Ring::new(), Ring::hidden()].iter().flatten() {
+        assert_eq!(decline_to_append(&cluster, ring), (-libc::EOPNOTSUPP, "abcd".into()));
+    }
 }
 
 #[test]
@@ -267,23 +276,32 @@ fn a_write_through_io_uring_that_declines_to_append_at_an_outdated_size_is_not_a
     assert_eq!(fs::read_to_string(there).unwrap(), "abcd");
 }
 
+/// Its request equals that of an append, which may not be refused.
 #[test]
-fn a_write_from_outside_the_daemons_container_that_declines_to_append_is_not_appended() {
-    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
-    let cluster = cluster!(mounts: 1);
-    let _daemon = remount_from_a_container(&cluster);
-    known_bug::always("ring-noappend-appends", || match &*decline_to_append(&cluster, &ring).1 {
-        "abcd" | "xbcd" => Ok(()),
-        log => Err(format!("the log has {log:?}")),
-    });
+fn a_write_that_declines_to_append_at_an_outdated_size_is_not_appended_though_its_ring_is_hidden() {
+    let Some(ring) = Ring::hidden() else { return };
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    let log = File::options().create(true).append(true).open(&here).unwrap();
+    fs::write(there, "abc").unwrap();
+    // Linux has the flag from 6.9.
+    if crate::posix::kernel_is_at_least(6, 9) {
+        ring.write(libc::RWF_NOAPPEND, &log, b"x", 0);
+        known_bug::always("ring-noappend-appends", || match &*fs::read_to_string(&here).unwrap() {
+            "abc" | "xbc" => Ok(()),
+            log => Err(format!("the log has {log:?}")),
+        });
+    }
 }
 
 #[test]
-fn large_appends_from_outside_the_daemons_container_are_not_torn() {
+fn large_appends_through_io_uring_are_not_torn() {
     const BYTES: usize = 3 * MIB;
     const RECORDS: usize = 24;
+    if Ring::new().is_none() {
+        return;
+    }
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let paths = on_both(&cluster, "log");
     File::create(&paths[0]).unwrap();
     race(|side, letter, barrier| {
@@ -291,9 +309,10 @@ fn large_appends_from_outside_the_daemons_container_are_not_torn() {
         // It begins at a page, so no short request tells where a call ends.
         let mut record = memmap2::MmapMut::map_anon(BYTES).unwrap();
         record.fill(letter);
+        let ring = Ring::hidden().unwrap();
         for _ in 0..RECORDS / logs.len() {
             barrier.wait();
-            logs.iter().for_each(|log| assert_eq!(rustix::io::write(log, &record), Ok(BYTES)));
+            logs.iter().for_each(|log| write(&ring, log, &record, 0));
             logs[0].sync_all().unwrap();
         }
     });
@@ -303,46 +322,11 @@ fn large_appends_from_outside_the_daemons_container_are_not_torn() {
 }
 
 #[test]
-fn no_change_waits_for_a_large_append_from_outside_the_daemons_container_that_has_ended() {
-    let cluster = cluster!(mounts: 1);
-    let _daemon = remount_from_a_container(&cluster);
-    let record = memmap2::MmapMut::map_anon(MIB).unwrap();
-    let changes: [&dyn Fn(&File); 7] = [
-        &|log| log.set_len(1).unwrap(),
-        &|log| log.set_permissions(PermissionsExt::from_mode(0o600)).unwrap(),
-        &|log| fchown(log, Some(5), None).unwrap(),
-        &|log| log.set_modified(UNIX_EPOCH).unwrap(),
-        &|log| fsetxattr(log, "user.a", b"b", XattrFlags::empty()).unwrap(),
-        &|log| fremovexattr(log, "user.a").unwrap(),
-        &|log| ioctl_setflags(log, IFlags::IMMUTABLE).unwrap(),
-    ];
-    let path = cluster.mount(0).join("log");
-    let mut log = File::options().create(true).append(true).open(path).unwrap();
-    for (number, change) in changes.iter().enumerate() {
-        log.write_all(&record).unwrap();
-        change(&log);
-        assert!(!has_stalled(&cluster), "change {number}");
-    }
-}
-
-#[test]
-fn an_append_by_flag_from_outside_the_daemons_container_lands_in_no_hole() {
-    let Some(ring) = Ring::new() else { return };
-    let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
-    known_bug::always("unseen-append", || match size_after_append(&cluster, &ring, 100) {
-        101 => Ok(()),
-        size => Err(format!("an append to 100 bytes has left {size}")),
-    });
-}
-
-#[test]
-fn an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_beside_a_stat() {
+fn an_append_by_flag_through_io_uring_overwrites_nothing_beside_a_stat() {
     if Ring::new().is_none() {
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let ([here, there], source) = (on_both(&cluster, "log"), cluster.mount(1).join("record"));
     let file = open(here);
     fs::write(&there, "a").and_then(|()| fs::write(&source, "b")).unwrap();
@@ -351,39 +335,51 @@ fn an_append_by_flag_from_outside_the_daemons_container_overwrites_nothing_besid
     // So the append takes its offset, and then waits for its bytes.
     cluster.pause("mount1");
     thread::scope(|threads| {
-        threads.spawn(|| append(&Ring::new().unwrap(), &file, &record.unwrap()));
+        threads.spawn(|| append(&Ring::hidden().unwrap(), &file, &record.unwrap()));
         await_fault_in("fuse_file_write_iter");
         assert_eq!(file.metadata().unwrap().len(), 1);
         cluster.resume("mount1");
     });
-    known_bug::always("unseen-append", || match &*fs::read_to_string(there).unwrap() {
-        "ab" => Ok(()),
-        log => Err(format!("the log has {log:?}")),
-    });
+    assert_eq!(fs::read_to_string(there).unwrap(), "ab");
+}
+
+/// Its request equals that of an append by flag.
+#[test]
+fn a_write_of_a_hidden_ring_that_names_an_outdated_size_is_refused_once() {
+    let Some(ring) = Ring::hidden() else { return };
+    let cluster = cluster!(mounts: 2);
+    for offset in [0, 1] {
+        let [here, there] = on_both(&cluster, &format!("file-{offset}"));
+        let file = open(here);
+        open(&there).write_all_at(&b"aa"[offset..], offset as u64).unwrap();
+        assert_eq!(ring.write(0, &file, b"b", 0), -libc::EAGAIN);
+        write(&ring, &file, b"b", 0);
+        assert_eq!(fs::read_to_string(&there).unwrap(), "ba");
+    }
 }
 
 #[test]
-fn a_write_from_outside_the_daemons_container_that_names_an_outdated_size_is_not_refused() {
-    let Some(ring) = Ring::new() else { return };
+fn no_write_of_a_hidden_ring_is_refused_at_a_size_that_its_node_has_changed_or_has_had_before_the_open()
+ {
+    let Some(ring) = Ring::hidden() else { return };
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let [here, there] = on_both(&cluster, "file");
-    let file = open(here);
-    fs::write(&there, "aa").unwrap();
-    let first = ring.write(0, &file, b"b", 0);
-    write(&ring, &file, b"b", 0);
-    assert_eq!(fs::read_to_string(&there).unwrap(), "ba");
-    known_bug::always("unseen-write-eagain", || match -first {
-        libc::EAGAIN => Err("the first try gives EAGAIN".into()),
-        _ => Ok(()),
-    });
+    fs::write(&here, "a").unwrap();
+    let _keeps_the_inode = File::open(&here).unwrap();
+    fs::write(&there, "aaa").unwrap();
+    let file = open(&here);
+    write(&ring, &file, b"b", 1);
+    [4, 6].into_iter().for_each(|len| file.set_len(len).unwrap());
+    [7, 8].into_iter().for_each(|len| fallocate(&file, FallocateFlags::empty(), 0, len).unwrap());
+    (3..10).for_each(|offset| write(&ring, &file, b"c", offset));
+    (7..9).for_each(|offset| write(&ring, &file, b"d", offset));
+    assert_eq!(fs::read_to_string(here).unwrap(), "abaccccddc");
 }
 
 #[test]
-fn a_write_from_outside_the_daemons_container_may_fill_its_slice_or_overwrite_after_a_stat() {
-    let Some(ring) = Ring::new() else { return };
+fn a_write_through_io_uring_may_fill_its_slice_or_overwrite_after_a_stat() {
+    let Some(ring) = Ring::new().filter(|it| it.shows_in_proc()) else { return };
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount_from_a_container(&cluster);
     let [here, there] = on_both(&cluster, "file");
     let file = open(here);
     open(&there).write_all_at(b"a", 1).unwrap();
@@ -404,17 +400,6 @@ fn size_after_append(cluster: &TestCluster, ring: &Ring, len: u64) -> u64 {
     there.metadata().unwrap().len()
 }
 
-fn write_from_a_bad_address(cluster: &TestCluster) {
-    let Some(ring) = Ring::new() else { return };
-    let [here, there] = on_both(cluster, "file");
-    let file = open_direct(&here);
-    fs::write(&there, "saved").unwrap();
-    fail_to_write(&ring, &file);
-    assert_eq!(fs::read_to_string(&there).unwrap(), "saved");
-    file.set_len(0).unwrap();
-    assert_eq!(fs::read_to_string(there).unwrap(), "");
-}
-
 fn open_direct(path: &Path) -> File {
     File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
 }
@@ -431,7 +416,7 @@ fn fail_to_write(ring: &Ring, file: &File) {
 
 #[test]
 fn no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_node_knows_of() {
-    if Ring::new().is_none() {
+    if Ring::new().is_none_or(|it| !it.shows_in_proc()) {
         return;
     }
     let cluster = cluster!(mounts: 2);
