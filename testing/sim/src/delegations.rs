@@ -74,6 +74,22 @@ fn making_or_emptying_a_file_brings_its_write_lock_and_a_flock_takes_one_request
 }
 
 #[test]
+fn a_lone_writer_asks_the_shard_only_for_the_first_two_of_its_flocks() {
+    tell(|cluster, writer, reader| {
+        reader.run(cluster, async |client| drop(open(client, "/file").await));
+        cluster.world.run_for(15_000);
+        writer.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            for round in 0..20 {
+                file.try_lock(FLOCK).await.and(file.write(0, &[round]).await).unwrap();
+                file.try_lock(FileLock { mode: LockMode::Unlocked, ..FLOCK }).await.unwrap();
+            }
+        });
+        assert_eq!(requests(cluster, reader, ["write", "lock", "commit"]), [1, 4, 20]);
+    });
+}
+
+#[test]
 fn what_is_written_after_a_truncation_shows_to_others_whichever_server_fails() {
     tell(|cluster, writer, reader| {
         writer.run(cluster, async |client| drop(open(client, "/file").await));

@@ -199,11 +199,16 @@ fn a_flock_hides_no_evicted_writer_that_had_just_ended_its_own() {
     });
 }
 
-/// The shard cannot tell this writer from one that had ended its `flock`.
+/// It had the write lock before its `flock`. So the shard cannot tell it from a writer that had ended its `flock`.
 #[test]
 fn a_flock_that_only_its_dead_holder_knew_of_fails_the_next_holders_first_sync() {
     tell(|cluster, writer, other| {
-        let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, Some(FLOCK));
+        let ours = other.run(cluster, async |client| open(client, "/file").await);
+        let theirs = write(cluster, writer);
+        let _theirs = writer
+            .run(cluster, async move |_| theirs.try_lock(FLOCK).await.and(Ok(theirs)).unwrap());
+        cluster.world.set_paused(writer.host, true);
+        cluster.world.run_for(45_000);
         let ours =
             other.run(cluster, async move |_| ours.try_lock(FLOCK).await.and(Ok(ours)).unwrap());
         assert_eq!(write_and_sync_twice(cluster, other, ours), [Err(Errno::Io), Ok(())]);
@@ -272,10 +277,13 @@ fn hold_against(
 
 #[test]
 fn a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock_taken_over() {
-    for lock in [None, Some(FLOCK), Some(HEADER)] {
+    let locks = [FLOCK, HEADER].into_iter().flat_map(|it| [(Some(it), false), (Some(it), true)]);
+    for (lock, is_contended) in locks.chain([(None, false)]) {
         tell(|cluster, writer, other| {
-            let _held = lock.map(|lock| hold_against(cluster, (writer, other), lock));
-            let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, None);
+            let contended = lock.filter(|_| is_contended);
+            let _held = contended.map(|lock| hold_against(cluster, (writer, other), lock));
+            let alone = lock.filter(|_| !is_contended);
+            let [ours, _theirs] = open_before_an_eviction(cluster, writer, other, alone);
             other.run(cluster, async move |_| {
                 let empty = SetAttr { size: Some(0), ..SetAttr::default() };
                 match lock {

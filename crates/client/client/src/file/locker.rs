@@ -238,6 +238,18 @@ impl Locker {
         may_have
     }
 
+    /// Has the shard learn of the locks that are held under the delegation, without waiting for that. If this client
+    /// dies with its writes, the next holder of such a lock then knows that it has taken the file over.
+    pub fn disclose(self: &Arc<Self>) {
+        if self.authority.lock().delegation().is_some() && self.held.count() > 0 {
+            let locker = self.clone();
+            self.connection.runtime.spawn(async move {
+                let alone = locker.transition.write().await;
+                let _or_a_sync_tells_of_the_loss = locker.hand_back(&alone, false).await;
+            });
+        }
+    }
+
     /// For a close that promises that its locks are free, whatever becomes of this client.
     pub async fn return_if_unlocked(&self) -> Result<(), Errno> {
         let is_due = || self.authority.lock().is_used() && self.held.count() == 0;

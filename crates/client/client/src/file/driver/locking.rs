@@ -87,6 +87,7 @@ impl OpenInode {
         shares: u32,
     ) -> Result<SemaphorePermit<'_>, Errno> {
         self.common.unlogged_losses.await_logging(self.file).await?;
+        self.locks.disclose();
         let (ended, _request) = {
             let mut state = self.state.lock();
             (state.requests().start, UnderWay(self, state.want(bytes.clone())))
