@@ -21,8 +21,8 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state | expected failure |
 |---|---|---|---|
-| [async-write-truncates](async-write-truncates.md) | list | **given up**; fixed but after a `getxattr` of the capabilities | yes |
-| [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | **given up**; fixed but after a restart of the daemon | yes |
+| [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |  |
+| [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |  |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
 | [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
@@ -36,7 +36,8 @@ Loses confirmed data, or is a serious security hole.
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [unseen-append](unseen-append.md) | list | **given up**; a part is fixed | yes |
+| [failed-look-passes-for-nothing](failed-look-passes-for-nothing.md) | new | fixed in 0.6 |  |
+| [unseen-append](unseen-append.md) | list | fixed in 0.6; its page names a case that is left |  |
 | [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | **not reached**; its orphans are kept | yes |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
@@ -125,18 +126,18 @@ A wrong answer.
 |---|---|---|---|
 | [append-offset](append-offset.md) | list | **given up** | yes |
 | [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
-| [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | **given up**; a part is fixed | yes |
+| [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |  |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
-| [empty-chown](empty-chown-is-not-refused.md) | list | **not reached**; a part is fixed | yes |
+| [empty-chown](empty-chown-is-not-refused.md) | list | fixed in 0.6 |  |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
 | [killed-program-creates-later](killed-program-creates-later.md) | new | fixed |  |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
-| [long-read-torn](long-read-torn.md) | list | **given up** for unseen reads; the rest is fixed | yes |
+| [long-read-torn](long-read-torn.md) | list | **given up** for an unseen vector of tiny pieces; the rest is fixed in 0.6 | yes |
 | [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |  |
 | [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | no bug |  |
 | [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | fixed |  |
-| [ring-noappend-appends](ring-noappend-appends.md) | new | **given up**; refused where the ring can be read | yes |
+| [ring-noappend-appends](ring-noappend-appends.md) | new | **given up** at an outdated size; refused elsewhere in 0.6 | yes |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
@@ -155,7 +156,7 @@ A wrong answer.
 | [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
 | [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |  |
 | [linked-kept-file-holds-the-room](linked-kept-file-holds-the-room.md) | new | fixed |  |
-| [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed; its page names a case that is left |  |
+| [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed in 0.6 |  |
 | [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |  |
 | [lock-file-misses-an-untouched-mapping](lock-file-misses-an-untouched-mapping.md) | new | fixed |  |
 | [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |  |
@@ -193,7 +194,8 @@ A wrong answer.
 | [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
 | [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
-| [stale-mode-detached](stale-mode-detached.md) | list | fixed; its page names a case that is left |  |
+| [small-requests-tear-writes](small-requests-tear-writes.md) | new | fixed in 0.6 |  |
+| [stale-mode-detached](stale-mode-detached.md) | list | fixed in 0.6 |  |
 | [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
 | [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |  |
 | [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
@@ -216,7 +218,7 @@ A crash, a hang, or a stall beyond a promise.
 |---|---|---|---|
 | [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
 | [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
-| [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | **given up** | yes |
+| [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |  |
 | [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | yes |
 | [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | **not reached** | yes |
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
@@ -269,7 +271,7 @@ A crash, a hang, or a stall beyond a promise.
 | [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |  |
 | [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
-| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed; a wait of 1 s is left |  |
+| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed in 0.6 |  |
 | [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
@@ -325,7 +327,7 @@ A wrong error, or another broken promise.
 | [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
 | [old-manager-drops-pool-server](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | fixed in 0.6 |  |
-| [opath-alias](opath-alias.md) | list | **not reached** | yes |
+| [opath-alias](opath-alias.md) | list | fixed in 0.6 |  |
 | [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |
 | [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | fixed |  |
@@ -343,7 +345,7 @@ A wrong error, or another broken promise.
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | yes |
 | [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | **not reached** | yes |
-| [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** | yes |
+| [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** |  |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
@@ -622,7 +624,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | bug | breaks | state |
 |---|---|---|
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **partly fixed** |
-| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | **partly fixed** |
+| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | fixed |
 | [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **partly fixed** |
 | [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) | P2 | **partly fixed** |
 | [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |

@@ -1,6 +1,8 @@
 # A failed asynchronous write undid another node's truncation
 
-Rank 1. Breaks P13, P27. Fixed, but for one case that is given up. That case makes a file longer.
+Rank 1. Breaks P13, P27. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** It was what [an earlier fix](failed-asynchronous-write-truncates.md) had left, by the account of its developer (a model). Another mount emptied a file of 50 bytes.
 A program outside the daemon's namespace of process ids then wrote from a bad address through io_uring, and the file had 50 zeros again. By reading, the file could also be cut, if the kernel's size changed while its truncation was on its way.

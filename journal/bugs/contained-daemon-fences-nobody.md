@@ -1,6 +1,8 @@
 # A daemon in a container fenced no program outside it
 
-Rank 1. Breaks P13, P45, P46. Fixed for an eviction, and given up for a restart of the daemon.
+Rank 1. Breaks P13, P45, P46. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** An independent tester of the clients (a model) ran a daemon in its own PID namespace, and SQLite outside it. After the mount's eviction, SQLite overwrote 300 rows that another node had committed.
 

@@ -1,6 +1,8 @@
 # A deadlock of locks goes unnoticed if a member is outside the daemon's container
 
-Rank 3. Breaks P107. Given up. Found by an independent tester of the clients (a model).
+Rank 3. Breaks P107. Fixed in 0.6. Found by an independent tester of the clients (a model).
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** A daemon had its own namespace of process ids. A program outside it and one on another node each held a byte by `lockf`, and waited for the other's. Both still waited after 30 s. With the daemon on the host, one got `EDEADLK`.
 

@@ -1,6 +1,8 @@
 # A stranger's `chown(-1, -1)` of a setuid file succeeded
 
-Rank 3. Breaks P24. Fixed, but for a program outside the daemon's container whose node has the file open for writing.
+Rank 3. Breaks P24. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** In a comparison with ext4, which gives `EPERM`, as the call would clear the bit. Here it succeeded and changed nothing.
 

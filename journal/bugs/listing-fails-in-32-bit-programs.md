@@ -1,6 +1,8 @@
 # 32-bit programs saw every directory as empty
 
-Rank 2. Breaks P2. Fixed, and in no release.
+Rank 2. Breaks P2. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** An independent tester of the new fixes (a model) listed directories with an i386 program. `readdir` gave `EOVERFLOW` after `..`.
 

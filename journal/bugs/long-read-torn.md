@@ -1,6 +1,9 @@
 # Three kinds of long read could mix two writes
 
-Rank 2. Breaks P39. Two are fixed, and the third is given up.
+Rank 2. Breaks P39. Fixed in 0.6, but for an unseen vector of tiny pieces.
+
+The proof below is wrong: [a long unseen read now ends short](../callers-in-doubt.md#a-long-unseen-read), which `a_long_read_through_io_uring_shows_one_write` tests.
+A request of under 340 KiB is still taken for a whole call, or every small read in order could be interrupted. Its expected failure is `a_read_of_tiny_pieces_through_io_uring_shows_one_write`. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** The developer of [an earlier fix](long-read-is-torn.md) (a model) listed them. Each tears every time if a page of its buffer comes from a paused mount, and the file is overwritten meanwhile.
 

@@ -1,6 +1,8 @@
 # An outsider's `O_PATH` descriptor cannot be opened
 
-Rank 4. Breaks P32. Open.
+Rank 4. Breaks P32. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** [The cure for two mappings of one file](hard-link-mappings.md) left it, and a reader of the journal (a model) listed it. A program outside the daemon's container holds a file by `O_PATH`, another node renames the file, and the program holds it by the new name. To open that descriptor gives `ESTALE`.
 

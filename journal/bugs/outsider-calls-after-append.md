@@ -1,6 +1,8 @@
 # Calls waited 3 s after a large append from outside the daemon's container
 
-Rank 3. Breaks P95. Fixed, but for a wait of 1 s. Found by an independent tester of the newest fixes (a model), in a fix that no release had.
+Rank 3. Breaks P95. Fixed in 0.6. Found by an independent tester of the newest fixes (a model), in a fix that no release had.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** After an append of 512 KiB, `fchmod`, `fchown`, `futimens`, `fsetxattr` and `ftruncate` each took 3.1 s. By reading, an append that paused for 3 s in mid-call could be torn, where 10 s are promised.
 

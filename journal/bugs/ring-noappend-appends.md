@@ -1,6 +1,9 @@
 # An unseen write with `RWF_NOAPPEND` was appended
 
-Rank 2. Breaks P33. Refused where the daemon can read the ring or the batch, and given up elsewhere. Found by an independent tester of the clients (a model).
+Rank 2. Breaks P33. Refused in 0.6, but at exactly an outdated size. Found by an independent tester of the clients (a model).
+
+[A write in doubt is now refused](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). An offset that the kernel has not held as its size shows the flag, whether or not the ring can be read.
+At an outdated size the request equals an append, which P29 forbids to refuse. Its expected failure is `a_write_that_declines_to_append_at_an_outdated_size_is_not_appended_though_its_ring_is_hidden`. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** A program rewrote a log's header through io_uring, on a descriptor with `O_APPEND`. The write succeeded, and its bytes were at the log's end.
 

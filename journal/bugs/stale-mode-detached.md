@@ -1,6 +1,8 @@
 # After `umount -l` a call could be checked by the old mode
 
-Rank 2. Broke P50. Fixed, unless only programs outside the daemon's container hold the mount.
+Rank 2. Broke P50. Fixed in 0.6.
+
+[Programs outside the daemon's container are now refused](../callers-in-doubt.md), which `posix::names::outsiders` tests. The rest of this page tells of release 0.5 and its tests.
 
 **How it showed.** The page of [the race's first cure](stale-mode-race.md) named it as a limit, and a reader of the journal (a model) listed it. In the new test the first open went by the mode from before a `chmod`.
 

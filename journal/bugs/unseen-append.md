@@ -1,6 +1,9 @@
 # An unseen append by `RWF_APPEND` can miss the file's end
 
-Rank 1. Breaks P27, P29. Given up.
+Rank 1. Breaks P27, P29. Fixed in 0.6, but for a ring whose entry is reused.
+
+[A write in doubt is now refused](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). `an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end` and `an_append_by_flag_through_io_uring_overwrites_nothing_beside_a_stat` test that.
+By reading, an append still passes if its program has put another write into the same entry before the daemon looks, and that write could have sent the request. The rest of this page tells of release 0.5 and its tests.
 
 **How it shows.** It is what [an earlier fix](append-by-flag.md) has left, by the account of its developer (a model). Both cases need an append that the daemon cannot find in a ring, as from outside its namespace of process ids.
 

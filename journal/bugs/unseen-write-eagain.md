@@ -2,6 +2,8 @@
 
 Rank 4. Breaks P27. Given up.
 
+[A write in doubt is now refused](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). So this is the price of every ring that the daemon cannot read, which `a_write_of_a_hidden_ring_that_names_an_outdated_size_is_refused_once` requires. The rest of this page tells of release 0.5 and its tests.
+
 **How it shows.** It is the cost of [an earlier fix](append-by-flag.md), which its developer (a model) recorded. Another mount fills a file that this one knows as empty. A program outside the daemon's namespace of process ids writes at offset 0 through io_uring, and its first try gives `EAGAIN`.
 
 **Cause.** Its request is the same to the byte as that of an append by `RWF_APPEND`, and nothing in `/proc` shows its thread. To serve it would let such appends overwrite saved bytes.
