@@ -94,12 +94,16 @@ async fn run(seed: u64) {
         }
         assert_eq!(file.size(), model.own.len() as u64, "seed {seed}, step {step}");
     }
-    // A pool of two takes no writes without either, but must serve all reads.
-    (count == 2).then(|| servers.kill(0));
     writer.assert_holds(&model.own).await;
     reader.assert_holds(&model.committed).await;
     // Those two may have had it from their caches.
     Handle::open(&servers, &shard).assert_holds(&model.committed).await;
+    // A pool of two takes no writes without either, but must serve all reads.
+    if count == 2 {
+        writer.commit().await.unwrap();
+        servers.kill(0);
+        Handle::open(&servers, &shard).assert_holds(&model.own).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
