@@ -23,6 +23,7 @@ Loses confirmed data, or is a serious security hole.
 |---|---|---|---|
 | [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |  |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |  |
+| [evicted-holders-child-overwrites](evicted-holders-child-overwrites.md) | new | fixed in 0.6 |  |
 | [first-old-mount-unheard](../failover-in-a-second.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
 | [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
@@ -31,7 +32,7 @@ Loses confirmed data, or is a serious security hole.
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
-| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | **not reached**; a part is fixed | yes |
+| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed in 0.6 |  |
 | [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | fixed in 0.6 |  |
 | [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
 | [two-winners-beside-0.3](../five-replicas.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
@@ -47,7 +48,7 @@ Loses confirmed data, or is a serious security hole.
 | [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
 | [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
 | [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
-| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed |  |
+| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed in 0.6 |  |
 | [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
 | [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | fixed |  |
 | [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
@@ -73,7 +74,7 @@ Loses confirmed data, or is a serious security hole.
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
 | [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
-| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed; its page names a case that is left | yes |
+| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed in 0.6 |  |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
 | [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
@@ -166,7 +167,7 @@ A wrong answer.
 | [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
 | [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
 | [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |  |
-| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed |  |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed in 0.6 |  |
 | [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |  |
 | [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
@@ -175,7 +176,7 @@ A wrong answer.
 | [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |  |
 | [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
 | [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
-| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed; its page names a case that is left | yes |
+| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed in 0.6 |  |
 | [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
 | [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
 | [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
@@ -299,18 +300,19 @@ A wrong error, or another broken promise.
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | new | **not reached**; a part is fixed | yes |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
-| [bystander-fenced](bystander-fenced.md) | list | **not reached** | yes |
+| [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |  |
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
+| [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | new | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
 | [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | new | **not reached** | yes |
 | [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
-| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | **not reached** | yes |
+| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | refused in 0.6 |  |
 | [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
-| [innocent-stores-fail](innocent-stores-fail.md) | list | **given up** | yes |
+| [innocent-stores-fail](innocent-stores-fail.md) | list | refused in 0.6 |  |
 | [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
 | [kept-files-pass-quota](kept-files-pass-quota.md) | list | **given up** | yes |
 | [late-quota](late-quota.md) | list | **not reached**; a part is fixed | yes |
@@ -333,7 +335,7 @@ A wrong error, or another broken promise.
 | [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | fixed |  |
 | [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
 | [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | list | **not reached** | yes |
-| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | **given up**; a part is fixed | yes |
+| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | gone in 0.6 |  |
 | [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
 | [simulator-fault-tests-failed](simulator-fault-tests-failed.md) | list | **not reached**; its build and seeds are unknown | none |
 | [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
@@ -350,7 +352,7 @@ A wrong error, or another broken promise.
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
 | [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
 | [backlog-enomem](backlog-enomem.md) | list | no bug |  |
-| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed but on a starved node; the slowness stays as a cost |  |
+| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed in 0.6 |  |
 | [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |  |
 | [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
 | [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
@@ -429,7 +431,9 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | 813c1adf: no test of `getcwd` across a change of leader | fixed, and so is [its bug](getcwd-old-path.md) |
 | 9034213f: a test accepted `ESTALE` from a create | fixed; it is [an expected failure](create-meets-symlink.md) |
 | 2480f821: a test waits up to 60 s for `getcwd` | fixed; it [requires the answer at once](getcwd-late-after-an-exchange.md) |
-| 690e1386: `evict` in `posix/eviction.rs` has the mount learn of its eviction, so no story shows what a mount does just after it wakes | **given up**. Without that step, 42 tests ran 20 times under load, with 1 failure in 840. In `a_close_that_nobody_hears_of_hides_no_loss_from_a_sync` a write just after the wake succeeded. P35 allows that if a later call reports the loss |
+| 690e1386: `evict` in `posix/eviction.rs` has the mount learn of its eviction, so no story shows what a mount does just after it wakes | fixed in 0.6: that step has gone. A mount doubts its session only after a pause of 20 s, and `shoal evict` needs none. So a write just after the wake can be buffered, as P35 allows. The one test that required `EIO` from such a write now has its mount hear of the eviction first |
+| 31536981: the judge of shared files excused an eviction that only the file's shard had made | [fixed in 0.6](judge-asks-the-wrong-shard.md) |
+| b93f4075: the test of a take-over had no delegated lock | [fixed in 0.6](fsync-hides-a-dead-delegate.md) |
 | 0a6ecef9: 13 s in place of 5 s after a power cut | **not reached** |
 | 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
 | 3a4621ed: only the quicker of two walks is timed | **not reached** |

@@ -1,6 +1,8 @@
 # A process that only had a locked file open is fenced
 
-Rank 4. Breaks P44. Open.
+Rank 4. Breaks P44. Fixed in 0.6.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): what a process has open no longer matters. The lock's own user is fenced by design, and another is spared, as `a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go` shows. The rest of this page tells of release 0.5.
 
 **How it showed.** The authors of [two](restarted-mount-forgets-locks.md) [fences](orphan-outlives-its-lock.md) (models) named it as a cost. In the test, such a process gets `EIO` after a restart of the daemon. It did so after an eviction too, if the thread that had opened the file was gone. It ends when the process closes the file.
 

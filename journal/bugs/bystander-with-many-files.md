@@ -1,6 +1,8 @@
 # Beside a lost lock, a program with many descriptors was slow, and got `EIO`
 
-Rank 4. Breaks P44. The error is fixed but on a starved node, and the slowness stays as a cost. Found by an independent tester of the newest fixes (a model), in a fix that no release had.
+Rank 4. Breaks P44. Fixed in 0.6. Found by an independent tester of the newest fixes (a model), in a fix that no release had.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): no change looks at its caller's descriptors. The rest of this page tells of release 0.5.
 
 **How it showed.** One process kept a lost `flock`. A stranger with 15,000 descriptors then took 37 s to create 512 files, where it had taken 1.2 s.
 On three busy cores, a stranger with 19,000 descriptors wrote from 1,024 threads at once, and 897 of them got `EIO`.

@@ -1,6 +1,8 @@
 # A former lock holder whose first thread had ended was not fenced
 
-Rank 1. Breaks P13, P45 and P46. Fixed. Found by an independent tester of the clients (a model).
+Rank 1. Breaks P13, P45 and P46. Fixed; wholly in 0.6. Found by an independent tester of the clients (a model).
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): no search is left to miss a descriptor. The rest of this page tells of release 0.5.
 
 **How it showed.** A program took a `flock`, started a worker, and ended its first thread by `pthread_exit`. Its daemon was killed and started again. The worker then saved a stale counter over its successor's, with no error.
 

@@ -14,3 +14,11 @@ In `a_sync_tells_of_no_evicted_writer_once_the_file_has_been_emptied_or_its_lock
 
 **Cost.** A node dies with a `flock` that no other node had asked for, while it writes that file. The next holder's first `fsync` gives `EIO`, if its descriptor was open before the death. Its own writes are saved.
 The same goes for an `fcntl` lock of a mount of 0.4, as an independent tester (a model) showed in 2 of 2 runs. That tester also found the changed takeover test weaker, as it no longer has a delegated lock.
+
+**Since 0.6** that test takes over a delegated lock again, and failed until this was built: a client that asks for the write lock while it holds a delegated `flock` hands the delegation back. So the shard knows the lock of a job that opens a file, locks it and writes.
+The cost above is left for a client that had the write lock first, as a file's creator has. To tell the shard then too would add two requests to each file of an HDF5 checkpoint.
+
+| 20 rounds of `flock` and `write` by one client, in the simulator | requests for locks, before | after |
+|---|---|---|
+| Through one descriptor | 1 | 4 |
+| With an open and a close in each | 20 | 60 |

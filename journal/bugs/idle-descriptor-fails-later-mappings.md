@@ -1,6 +1,8 @@
 # After an eviction, an idle descriptor fails every later mapping of its file
 
-Rank 4 (model-labelled). Breaks P35, P44. Open: no cure has been built.
+Rank 4 (model-labelled). Breaks P35, P44. Refused since 0.6.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): an `O_RDWR` open gives `EIO` while its stores would be dropped. The test is `an_open_for_mapping_fails_beside_a_descriptor_that_was_mapped_before_an_eviction`. The rest of this page tells of release 0.5.
 
 **How it shows.** An independent tester of the promises (a model) had a service map a file, unmap it and keep its `O_RDWR` descriptor. The node was evicted with no lock and nothing unsaved.
 Three of three later programs mapped the file and stored, and got `EIO` from `msync`.

@@ -1,6 +1,8 @@
 # A bystander's stores fail beside a descriptor that has lost its lock
 
-Rank 4 (model-labelled). Breaks P44. Given up.
+Rank 4 (model-labelled). Breaks P44. Refused since 0.6.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): an `O_RDWR` open gives `EIO` while its stores would be dropped. The test is `an_open_for_mapping_fails_beside_a_descriptor_that_has_lost_its_lock`. The rest of this page tells of release 0.5.
 
 **How it shows.** It is the stated cost of [two](fenced-process-maps.md) earlier [fixes](evicted-mapping-beside-a-new-one.md), and a developer (a model) staged it. A process loses its lock, and keeps the file open to read and write.
 Another process on that node maps the file and stores, and its `msync` gives `EIO`.

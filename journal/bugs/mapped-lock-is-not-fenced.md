@@ -1,6 +1,8 @@
 # A lock that only a mapping kept fenced nobody
 
-Rank 1. Breaks P45, P46. Fixed.
+Rank 1. Breaks P45, P46. Fixed; wholly in 0.6.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): what was left is cured, and its expected failure is a plain test. The rest of this page tells of release 0.5.
 
 **How it showed.** An independent tester of bytes and locks (a model) found it. A program took a `flock`, mapped the file and closed it. After its mount's eviction it overwrote what its successor had saved, with no error.
 

@@ -1,6 +1,8 @@
 # An orphaned job that polled the locked file was not fenced
 
-Rank 2. Breaks P45. Fixed. Found by an independent tester of the clients' fixes (a model).
+Rank 2. Breaks P45. Fixed; wholly in 0.6. Found by an independent tester of the clients' fixes (a model).
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): no search is left to miss a descriptor. `a_job_is_fenced_while_the_lost_lock_is_on_its_way_through_a_socket` tests one that moves. The rest of this page tells of release 0.5.
 
 **How it showed.** One thread of an evicted job opened and closed the locked file every millisecond. Another saved 89 to 296 of 300 guarded writes.
 

@@ -1,6 +1,8 @@
 # After a remount, a process that only maps a locked file is fenced
 
-Rank 4. Breaks P44. Partly fixed. Found by an independent tester of the clients' fixes (a model).
+Rank 4. Breaks P44. Gone in 0.6. Found by an independent tester of the clients' fixes (a model).
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): what a process has mapped no longer matters. The lock's own user is fenced by design, and another is spared, as `a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon` shows. The rest of this page tells of release 0.5.
 
 **How it showed.** One process held a shared lock, and another user's had a private mapping. After the daemon's restart, the second got `EIO` for an unrelated create.
 

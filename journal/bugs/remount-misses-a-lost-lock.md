@@ -1,6 +1,8 @@
 # A new mount did not fence two kinds of holders of a lost lock
 
-Rank 2. Breaks P45, P46. Fixed.
+Rank 2. Breaks P45, P46. Fixed; wholly in 0.6.
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): the new mount fences the users who have locks on the replaced one, whether its daemon lives or not. The expected failure is a plain test. The rest of this page tells of release 0.5.
 
 **How it showed.** An independent tester of the clients (a model) mounted again before killing a hung daemon. In another trial only a mapping kept a `flock` when the daemon died. Each former holder overwrote its successor's saved bytes, in 2 of 2 runs.
 

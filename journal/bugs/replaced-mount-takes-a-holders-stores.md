@@ -1,6 +1,8 @@
 # A new mount took the stores of one who had lost a lock with the old daemon
 
-Rank 1. Breaks P45 and P46. A part is fixed; the rest is not reached. Found by an independent tester of the clients (a model).
+Rank 1. Breaks P45 and P46. Fixed in 0.6. Found by an independent tester of the clients (a model).
+
+**Since 0.6,** with [the fence by user](../fence-by-user.md): the holder's user can open no file `O_RDWR` on the new mount, and the replaced daemon grants no more locks. The test is `a_holder_on_a_replaced_mount_cannot_open_a_file_for_mapping_on_the_next`. The rest of this page tells of release 0.5.
 
 **How it showed.** A daemon hung, and [the node was mounted again](remount-misses-a-lost-lock.md). The holder of a `flock` mapped a counter on the new mount, and then the old daemon was killed. The holder's `mkdir` gave `EIO`, but its store and `msync` overwrote its successor's saved counter, in 2 of 2 runs.
 
