@@ -67,6 +67,30 @@ fn names_without_inodes_can_be_moved_replaced_and_removed_and_each_time_the_shar
     world.assert_sound();
 }
 
+#[test]
+fn a_leap_closes_a_shard_until_the_managers_have_said_since_that_it_awaits_no_repair() {
+    let (mut world, shard) = (World::new(1, 1), ROOT.shard());
+    let is_open_after = |world: &mut World, word: Option<(bool, Time)>| {
+        word.into_iter()
+            .for_each(|(is_so, asked)| world.input(shard, Input::AwaitsRepair { is_so, asked }));
+        world.pass(SETTLING);
+        assert!(world.query(shard, Query::Report).is_ok());
+        world.query(shard, Query::Xattrs(ROOT)).err() != Some(Refusal::Overloaded)
+    };
+    let (before, disk) = (world.now, world.copy_disk(shard));
+    world.go_back_closed(shard, disk);
+    assert!(!is_open_after(&mut world, Some((false, before))));
+    world.fail_over_knowing(shard, 0);
+    assert!(!is_open_after(&mut world, None));
+    world.tell_of_shards(shard, 1);
+    for is_so in [true, false] {
+        let asked = world.now;
+        assert_eq!(is_open_after(&mut world, Some((is_so, asked))), !is_so);
+    }
+    world.fail_over(shard);
+    assert!(is_open_after(&mut world, None));
+}
+
 /// A file of one link, named `final` in the root and `staged` in the returned directory.
 fn undo_half_a_rename(world: &mut World) -> (FileId, FileId) {
     let dir = far_dir(world);

@@ -255,8 +255,17 @@ impl World {
         self.servers[usize::from(id.0)].store.clone()
     }
 
-    /// The shard goes on from an old disk, as after a vouch.
+    /// The shard goes on from an old disk, and is open, as after a vouch at level 5.
     pub fn go_back(&mut self, id: ShardId, disk: MemoryStore) {
+        self.go_back_closed(id, disk);
+        self.tick();
+        self.input(id, Input::AwaitsRepair { is_so: false, asked: self.now });
+        while !self.has_applied_all(id) {
+            self.tick();
+        }
+    }
+
+    pub fn go_back_closed(&mut self, id: ShardId, disk: MemoryStore) {
         let server = &mut self.servers[usize::from(id.0)];
         (server.store, server.log) = (disk, Vec::new());
         server.term.0 += shoal_state_machine::VOUCH_LEAP;
