@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use shoal_testkit::{cluster, hold, known_bug};
+use shoal_testkit::{Role, cluster, hold, known_bug, run};
 
 use super::moves::idle_in;
 use crate::posix::on_both;
@@ -28,7 +28,11 @@ fn handle_of(path: &Path) -> FileHandle {
 
 /// Opens on the mount at `root` what `path` leads to on any mount.
 pub fn open_by_handle(root: &Path, path: &Path, flags: i32) -> std::io::Result<File> {
-    let (root, handle) = (File::open(root)?, handle_of(path));
+    open_handle(root, handle_of(path), flags)
+}
+
+fn open_handle(root: &Path, handle: FileHandle, flags: i32) -> std::io::Result<File> {
+    let root = File::open(root)?;
     // SAFETY: the kernel has filled `handle`, and the new descriptor is ours.
     unsafe {
         let opened = libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), &handle, flags);
@@ -52,4 +56,33 @@ fn getcwd_still_works_in_a_moved_directory_that_is_opened_by_another_nodes_handl
         (told == new[0]).then_some(()).ok_or(format!("the working directory is {told:?}"))
     };
     known_bug::always("forged-handle-detaches-mounts", || (0..3).try_for_each(open_and_check));
+}
+
+/// A restore may give a lost file's number to a new one.
+#[test]
+fn no_handle_outlives_a_restore_and_each_outlives_a_remount() {
+    let cluster = cluster!(mounts: 1);
+    let (root, backup) = (cluster.mount(0), cluster.scratch("backup"));
+    let local = |verb: &str| {
+        let mut command = cluster.tool(&format!("local {verb} --dir"));
+        command.arg(cluster.local().dir());
+        command
+    };
+    let open =
+        |handle| open_handle(&root, handle, libc::O_RDONLY).err().and_then(|it| it.raw_os_error());
+    fs::write(root.join("file"), "saved").unwrap();
+    run(cluster.shoal("backup").arg(&backup));
+    let mut handles = Vec::new();
+    for _ in 0..2 {
+        handles.push(handle_of(&root.join("file")));
+        run(&mut local("down"));
+        let servers = [Role::Manager, Role::Meta].into_iter().flat_map(|role| cluster.names(role));
+        servers.for_each(|server| cluster.wipe(server));
+        run(local("up").arg("--restore").arg(&backup));
+        handles.iter().for_each(|old| assert_eq!(open(*old), Some(libc::ESTALE)));
+    }
+    let new = [&root, &root.join("file")].map(|path| handle_of(path));
+    run(&mut local("down"));
+    run(&mut local("up"));
+    assert_eq!(new.map(open), [None; 2]);
 }
