@@ -12,4 +12,4 @@ Rank 1. Breaks P21. Fixed.
 
 **Cost.** The epoch is then 199 days ahead, so a restore within that time takes a vouch too.
 
-**Left.** A clock that is behind, but still later than the first restore, shows nothing. It leaps by the time that it tells.
+**Left.** A clock that is behind, but still later than the first restore, shows nothing. It leaps by the time that it tells, so numbers can repeat. From level 6 on [no old file handle opens them](ids-repeat-after-vouches.md).

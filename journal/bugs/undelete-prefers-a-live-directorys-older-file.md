@@ -1,6 +1,6 @@
 # Undelete preferred an older directory's file
 
-Rank 2. Breaks P114. Fixed for right wall clocks, and given up for wrong ones. Found by an independent tester of the fixes to undelete (a model).
+Rank 2. Breaks P114. Fixed. From release 0.6 on the command fails where only wall clocks tell. Found by an independent tester of the fixes to undelete (a model).
 
 **How it showed.** A user set a directory aside, made and removed another of its name, and put the first back. A file had been deleted in both. The older one came back.
 
@@ -12,7 +12,8 @@ Rank 2. Breaks P114. Fixed for right wall clocks, and given up for wrong ones. F
 
 **Cost.** One byte in each deletion, and about nine in a directory's. Where a new directory is made first and then renamed into a removed one's place, wall clocks now decide, and did not before.
 
-**Given up.** Of two directories that exist at once, each may lose a file by one entry in another shard's log. Neither entry refers to the other, and both logs are the same in either order. So no log can tell the later, unless every unlink in a keeping project passes one shard.
-A second undelete brings the other file. `the_latest_file_comes_back_after_a_staged_directory_has_taken_a_name_whatever_the_clocks_say` is expected to fail.
+**No order.** Of two directories that exist at once, each may lose a file by one entry in another shard's log. Neither entry refers to the other, and both logs are the same in either order. So no log can tell the later, unless every unlink in a keeping project passes one shard.
+So the command restores the file that the clocks choose, names the other, and exits 1. A second undelete brings the other file.
+`of_two_files_that_no_log_orders_one_comes_back_and_the_other_is_named` replaces the expected failure. Restoring neither file was weighed, but no command could then get at either.
 
 **Rejected.** Ages by the shards' retention clocks. Each failover takes seconds off those, so they would be wrong more often than wall clocks are.

@@ -123,6 +123,18 @@ pub fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
     })?
 }
 
+/// For a cluster that lacks servers, and so cannot become healthy.
+#[cfg(test)]
+pub fn repair_at_once(cluster: &mut Cluster) -> Repairs {
+    let repair = async |client: &Client, operator: &Operator| {
+        let mut repairs = Repairs::default();
+        let findings = shoal_fsck::repair(client, operator, Options::default(), &mut repairs).await;
+        assert!(findings.unwrap().is_sound());
+        repairs
+    };
+    operate(cluster, repair).unwrap()
+}
+
 /// Runs the world until a new operator has done `work`.
 pub fn operate<T: 'static>(
     cluster: &mut Cluster,

@@ -435,11 +435,7 @@ fn a_vouch_for_a_lost_server_calls_for_a_repair_if_another_has_lost_its_disk() {
                 }
             }
             assert_status_says(cluster, "shoal fsck --repair");
-            let repair = async |client: &_, operator: &_| {
-                shoal_fsck::repair(client, operator, Default::default(), &mut Default::default())
-                    .await
-            };
-            assert!(crate::backups::operate(cluster, repair).unwrap().unwrap().is_sound());
+            assert_eq!(crate::backups::repair_at_once(cluster), Default::default());
             reader.check(cluster);
         });
     }

@@ -59,7 +59,8 @@ impl Cluster {
     /// What `shoal status` says while a repair is due.
     pub fn damage_problems(&self) -> impl Iterator<Item = String> {
         let closed = Vec::from_iter(self.closed.iter().map(ShardId::to_string)).join(", ");
-        let closed = (!closed.is_empty()).then(|| format!("shards {closed} {}", Status::CLOSED));
+        let shards = if self.closed.len() == 1 { "shard" } else { "shards" };
+        let closed = (!closed.is_empty()).then(|| format!("{shards} {closed} {}", Status::CLOSED));
         closed.into_iter().chain(self.needs_repair().then(|| PROBLEM.into()))
     }
 

@@ -266,6 +266,7 @@ fn restored_servers_that_start_after_their_vouch_form_no_second_group() {
         old[..2].iter().for_each(|&server| cluster.operate(server, Verb::Vouch));
         cluster.world.run_for(wait);
         if wait > 10_000 {
+            assert_eq!(repair_at_once(cluster), Repairs::default());
             saved.insert(as_new_client(cluster, async |client| {
                 client.paths(&Caller::root()).mkdir("/alone", 0o755).await.unwrap().file
             }));

@@ -59,6 +59,33 @@ fn a_shard_on_two_old_disks_waits_for_the_latest_though_the_managers_are_away() 
 }
 
 #[test]
+fn after_a_vouch_for_two_empty_disks_programs_wait_for_the_repair_and_find_every_file() {
+    let cluster = cluster!(mounts: 2);
+    save_all(&cluster.mount(0));
+    cluster.wait_until_healthy();
+    cluster.kill("meta2");
+    ["meta0", "meta1"].iter().for_each(|server| cluster.wipe(server));
+    cluster.names(Role::Meta).iter().for_each(|server| cluster.restart(server));
+    let says = |command: &str, words: &str| {
+        String::from_utf8_lossy(&cluster.shoal(command).output().unwrap().stdout).contains(words)
+    };
+    let waits = "programs wait there until you run `shoal fsck --repair`";
+    eventually("the vouch asks for a repair", TIMEOUT, || says("server vouch meta0", waits));
+    eventually("every shard has a leader", TIMEOUT, || {
+        // A shard that says only now that it has stopped takes another vouch.
+        cluster.shoal("server vouch meta0").output().unwrap();
+        !says("status", "has no leader")
+    });
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| check_saved(&cluster.mount(1), FILES));
+        assert_eq!(cluster.json("fsck")["files"], FILES);
+        assert!(says("status", waits) && !reader.is_finished());
+        assert_eq!(cluster.json("fsck --repair")["mended_flaws"], 0);
+    });
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn managers_stop_on_perfect_copies_and_go_on_by_themselves_on_the_originals() {
     let cluster = cluster!();
     let managers = cluster.names(Role::Manager);
