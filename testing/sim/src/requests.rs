@@ -1,9 +1,12 @@
 //! What calls cost, counted at the shards. On the simulator's clock no lease lapses by chance.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures_util::future::join_all;
-use shoal_client::{Client, OpenFlags};
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::data::INLINE_BYTES;
+use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, Name};
@@ -44,6 +47,10 @@ fn cost(cluster: &mut Cluster, observer: &User, act: impl FnOnce(&mut Cluster)) 
     let before = observer.run(cluster, counts_so_far);
     act(cluster);
     cluster.world.run_for(LEASE.as_millis() as Millis);
+    counts_since(cluster, observer, &before)
+}
+
+fn counts_since(cluster: &mut Cluster, observer: &User, before: &Counts) -> Counts {
     let mut counts = observer.run(cluster, counts_so_far);
     counts.retain(|verb, count| {
         *count -= before.get(verb).unwrap_or(&0);
@@ -173,8 +180,6 @@ fn only_one_create_goes_astray_in_a_directory_that_has_split() {
     });
 }
 
-/// Its locks go back to the directory's shard in one hop, and the removal gets there in two. Between real
-/// processes the removal can come first.
 #[test]
 fn a_client_is_not_called_back_for_its_own_removal_of_a_directory() {
     tell(|cluster, client, observer| {
@@ -193,5 +198,134 @@ fn a_client_is_not_called_back_for_its_own_removal_of_a_directory() {
         });
         assert!(shards.iter().any(|it| *it != shoal_proto::FileId::ROOT.shard()));
         assert_eq!(counts.get("recall"), None, "{counts:?}");
+    });
+}
+
+/// A call of one user's on a path.
+type Step<'a> = (&'a User, Call);
+
+#[derive(Clone, Copy)]
+enum Call {
+    Touch,
+    Save(usize),
+    /// Any request to the file's shard takes the `Write` lock back with it.
+    LookBeside,
+    Size(u64),
+    Read(OpenFlags, usize),
+}
+
+impl Call {
+    async fn make(self, client: &Client, path: &str) {
+        let root = Caller::root();
+        let paths = client.paths(&root);
+        match self {
+            Self::Touch => paths.open(path, NEW_FILE).await.unwrap().close().await.unwrap(),
+            Self::Save(size) => {
+                let file = paths.open(path, NEW_FILE).await.unwrap();
+                file.write(0, &vec![7; size]).await.and(file.close().await).unwrap();
+            }
+            Self::LookBeside => drop(paths.stat(format!("{path}.absent")).await.unwrap_err()),
+            Self::Size(size) => assert_eq!(paths.stat(path).await.unwrap().size, size),
+            Self::Read(how, size) => {
+                let file = paths.open(path, how).await.unwrap();
+                assert_eq!(file.read(0, 1 << 24).await.unwrap(), vec![7; size]);
+                file.close().await.unwrap();
+            }
+        }
+    }
+}
+
+fn take_steps(cluster: &mut Cluster, path: &'static str, steps: &[Step]) {
+    for &(user, call) in steps {
+        user.run(cluster, async move |client| call.make(client, path).await);
+    }
+}
+
+/// Has `user` make and cache the directory of `path`, once all older leases have lapsed.
+fn enter_anew(cluster: &mut Cluster, user: &User, path: &'static str) {
+    cluster.world.run_for(2 * LEASE.as_millis() as Millis);
+    user.run(cluster, async move |client| {
+        let dir = path.rsplit_once('/').unwrap().0;
+        client.paths(&Caller::root()).mkdir(dir, 0o755).await.unwrap();
+        client.paths(&Caller::root()).stat(format!("{dir}/absent")).await.unwrap_err();
+    });
+}
+
+/// What the shards have counted by the time that `act` ends.
+fn prompt_cost(
+    cluster: &mut Cluster,
+    observer: &User,
+    act: impl FnOnce(&mut Cluster),
+) -> Vec<(String, u64)> {
+    let before = observer.run(cluster, counts_so_far);
+    act(cluster);
+    Vec::from_iter(counts_since(cluster, observer, &before))
+}
+
+fn counts<const N: usize>(counts: [(&str, u64); N]) -> Vec<(String, u64)> {
+    counts.map(|(verb, count)| (verb.into(), count)).into()
+}
+
+#[test]
+fn a_small_file_costs_one_request_a_step_and_no_object_server() {
+    tell_of(0..4, |cluster| {
+        cluster.inline_bytes = INLINE_BYTES as usize;
+        cluster.world.run_for(40_000);
+        let [client, other] = &["client", "other"].map(|it| User::on_new_host(cluster, it));
+        cluster.hosts_of(Some(Role::Object)).into_iter().for_each(|server| cluster.kill(server));
+        let mut cost = |path, prepare: &[Step], call| {
+            enter_anew(cluster, client, path);
+            take_steps(cluster, path, prepare);
+            prompt_cost(cluster, other, |cluster| take_steps(cluster, path, &[(client, call)]))
+        };
+        let (stat, read) = (Call::Size(4096), Call::Read(OpenFlags::READ, 4096));
+        let by_another = [(other, Call::Save(4096)), (other, Call::LookBeside), (client, stat)];
+        assert_eq!(cost("/a/file", &[], Call::Touch), counts([("create", 1)]));
+        assert_eq!(cost("/b/file", &[], Call::Save(4096)), counts([("commit", 1), ("create", 1)]));
+        assert_eq!(cost("/c/file", &by_another[..2], read), counts([("open", 1)]));
+        assert_eq!(cost("/d/file", &by_another, stat), []);
+    });
+}
+
+async fn open_to_write(client: &Client, path: &str, bytes: &[u8]) -> Arc<File> {
+    let file = client.paths(&Caller::root()).open(path, OpenFlags::READ_WRITE).await.unwrap();
+    file.write(0, bytes).await.unwrap();
+    file.into()
+}
+
+/// A child that shares a descriptor closes it as its parent does.
+#[test]
+fn two_closes_at_once_announce_their_version_once() {
+    const PATH: &str = "/dir/file";
+    tell(|cluster, client, other| {
+        enter_anew(cluster, client, PATH);
+        take_steps(cluster, PATH, &[(other, Call::Save(3))]);
+        let counts = cost(cluster, other, |cluster| {
+            let file =
+                client.run(cluster, async |client| open_to_write(client, PATH, b"new").await);
+            // Whoever recalls the write lock may be a mapper.
+            take_steps(cluster, PATH, &[(other, Call::Size(3))]);
+            client.run(cluster, async move |_| {
+                file.flush().await.unwrap();
+                join_all([(); 2].map(|()| file.announce(tokio::time::Instant::now()))).await;
+            });
+        });
+        assert_eq!(counts["pages"], 1);
+    });
+}
+
+#[test]
+fn opening_to_read_and_write_leaves_other_readers_their_caches_until_the_first_write() {
+    const PATH: &str = "/dir/file";
+    tell(|cluster, client, other| {
+        enter_anew(cluster, client, PATH);
+        take_steps(cluster, PATH, &[(client, Call::Save(3)), (other, Call::Size(3))]);
+        let only_read = [(client, Call::Read(OpenFlags::READ_WRITE, 3)), (other, Call::Size(3))];
+        let cost = prompt_cost(cluster, other, |cluster| take_steps(cluster, PATH, &only_read));
+        assert_eq!(cost, counts([("open", 1)]));
+
+        let file = client.run(cluster, async |client| open_to_write(client, PATH, b"longer").await);
+        take_steps(cluster, PATH, &[(other, Call::Size(6))]);
+        client.run(cluster, async move |_| drop(file));
     });
 }

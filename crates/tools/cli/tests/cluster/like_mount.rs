@@ -187,7 +187,7 @@ fn the_ranks_of_a_mount_can_have_the_preload_library() {
         let mount = mount.display();
         let logs = cluster.scratch(name);
         fs::create_dir(&logs).unwrap();
-        let mut bench = cluster.tool(&format!(
+        let mut bench = cluster.shoal(&format!(
             "bench replay {workload} --history {history} --mount {mount} --json {option}"
         ));
         let summary = run(bench.env("LD_DEBUG", "files").env("LD_DEBUG_OUTPUT", logs.join("log")));

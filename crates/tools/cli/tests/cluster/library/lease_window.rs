@@ -2,6 +2,7 @@
 //!
 //! A lease ends with its leader's own, so its length depends on how late the followers answer. No constant gives it.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -11,6 +12,13 @@ use shoal_proto::meta::Query;
 use shoal_proto::timeouts::{LEASE, RENEWAL_LEAD};
 
 use super::{Counts, ROOT};
+
+/// A test tries again after a window that was too short, and fails after so many in a row.
+const MOST_MISSES: u32 = 100;
+
+thread_local! {
+    static MISSES: Cell<u32> = const { Cell::new(0) };
+}
 
 pub struct LeaseWindow<'a> {
     observer: &'a Client,
@@ -42,6 +50,13 @@ impl<'a> LeaseWindow<'a> {
 
     /// `None` if a lease may have lapsed, or a new leader has voided it.
     pub async fn close(self) -> Option<Leases> {
+        let leases = self.leases().await;
+        MISSES.set(if leases.is_some() { 0 } else { MISSES.get() + 1 });
+        assert!(MISSES.get() < MOST_MISSES, "no trial's calls have fitted into a lease");
+        leases
+    }
+
+    async fn leases(&self) -> Option<Leases> {
         // A client counts from the sending of its request, so it also loses the time that the request took.
         let left = self.lease.checked_sub(2 * self.opened.elapsed())?;
         let leases = if left > RENEWAL_LEAD { Leases::Fresh } else { Leases::Ageing };

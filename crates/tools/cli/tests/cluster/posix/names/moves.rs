@@ -322,9 +322,14 @@ async fn getcwd_tells_the_new_place_on_a_node_whose_open_files_have_used_up_thei
     paths.iter().for_each(|it| fs::write(it, "").unwrap());
     let _open = as_user(1000, || Vec::from_iter(paths.iter().map(|it| File::open(it).unwrap())));
     let observer = cluster.client().await;
-    while Counts::take(&observer).await.0.get("watch") < Some(&2048) {
-        tokio::time::sleep(LEASE).await;
-    }
+    let used_up = async {
+        while Counts::take(&observer).await.0.get("watch") < Some(&2048) {
+            tokio::time::sleep(LEASE).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), used_up)
+        .await
+        .expect("the files are not watched");
     assert_at_once_after_a_chdir(&cluster, |name| rename_through_the_second_mount(&cluster, name));
 }
 
