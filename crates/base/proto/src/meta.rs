@@ -168,7 +168,9 @@ impl Body {
                 | Query::Glance { .. }
                 | Query::OwnNames { .. } => "list",
                 Query::TestLock { .. } | Query::Waiting(_) | Query::TakenOver { .. } => "testlock",
-                Query::Watch(_) | Query::Alert(_) => "watch",
+                Query::Watch(_) | Query::Alert(_) | Query::Watched(_) | Query::MoveTurn(_) => {
+                    "watch"
+                }
                 Query::Renew { .. }
                 | Query::Hold { .. }
                 | Query::AwaitEnd(_)

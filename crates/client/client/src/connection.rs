@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
+use shoal_proto::level::Level;
 use shoal_proto::lock::{Challenge, Generation, Releases};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::timeouts::{DOWN_AFTER, STUCK_CLIENT_LIMIT};
@@ -149,7 +150,13 @@ impl Connection {
         let topic = Topic::of_change(change);
         let released = self.with_cache(|cache, _| {
             cache.make_way_for(change);
-            cache.take_releases(shard)
+            let released = cache.take_releases(shard);
+            if self.session.map().has_level(Level::SIX) {
+                while let Some((other, locks)) = cache.poll_release() {
+                    self.session.release(shard, Releases::Onward(other, locks));
+                }
+            }
+            released
         });
         let outcome = self.session.change(shard, caller.clone(), released, change.clone());
         let result = self.learn(shard, topic, true, outcome).await;

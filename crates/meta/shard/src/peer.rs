@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
 use shoal_proto::SessionId;
-use shoal_proto::lock::Stamp;
+use shoal_proto::lock::{Release, Stamp};
 use shoal_proto::quota::{Account, Amount, Usage};
 
 use crate::claims::Age;
@@ -54,6 +54,8 @@ pub enum Message {
     WriteRefused(shoal_proto::pool::PoolName),
     /// From level 6 on. As `Prepare`, for an operator's order, which a closed shard takes too.
     PrepareOrder(Age, Option<SessionId>, Vec<Step>),
+    /// From level 6 on. Passes on a session's [`Onward`](shoal_proto::lock::Releases::Onward), and is not repeated.
+    Released(SessionId, Vec<Release>),
 }
 
 #[test]

@@ -122,7 +122,7 @@ fn request_bytes(request @ Request { caller, released, body, .. }: &Request) -> 
 
 fn releases_bytes(releases: &Releases) -> usize {
     match releases {
-        Releases::CacheLocks(locks) => held(locks),
+        Releases::CacheLocks(locks) | Releases::Onward(_, locks) => held(locks),
         Releases::Files(files) | Releases::Delegations(files) => held(files),
         _ => 0,
     }

@@ -119,6 +119,8 @@ pub enum Answer {
         unmoved: Vec<FileId>,
     },
     Files(Vec<FileId>),
+    /// How many come first. With none, it is the asker's turn.
+    Ahead(u32),
 }
 
 impl Answer {

@@ -191,6 +191,11 @@ pub enum Query {
     /// From level 5 on. The committed extents within `bytes`, all in one answer. Answer: `Segments` that have only
     /// those, or `EFBIG` if they do not fit.
     Extents { capability: Capability, bytes: Range<u64> },
+    /// From level 6 on. Those of these directories that another session watches. Answer: `Files`.
+    Watched(Vec<FileId>),
+    /// From level 6 on, to the root's shard. Keeps this place in the line of those who would move a watched directory
+    /// for one more lease, or joins that line. Answer: `Ahead`.
+    MoveTurn(u64),
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).

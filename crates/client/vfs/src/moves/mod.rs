@@ -34,20 +34,27 @@ pub(crate) struct Moves {
     sb: Arc<Superblock>,
     moving: Moving,
     gates: Gates,
+    /// Each move that has lasted a [`TICK`] has a copy.
+    slow: Arc<()>,
 }
 
 impl Moves {
     pub fn new(sb: Arc<Superblock>) -> Self {
-        Self { sb, moving: Moving::default(), gates: Gates::default() }
+        Self { sb, moving: Moving::default(), gates: Gates::default(), slow: Arc::default() }
     }
 
     /// Before what may be a step out of `ino`, and so to its `..`.
     pub async fn step_out(
         &self,
-        request: &Request<'_>,
+        request: &mut Request<'_>,
         ino: Ino,
         why: Purpose,
     ) -> Result<(), Errno> {
+        // The first step of a second try holds no lock.
+        if let Some(turn) = request.lookups.awaited_turn.take() {
+            Box::pin(turn.wait()).await;
+            request.lookups.turn = Some(turn);
+        }
         if why == Purpose::Walk {
             let is_rename = async {
                 self.sb.processes.is_in(request.thread.id, Activity::Rename).await != Some(false)
@@ -58,6 +65,7 @@ impl Moves {
         let holds = if may_hold_locks { Holds::MaybeLocks } else { Holds::Nothing };
         match self.follow(&request.caller, ino, holds).await {
             Err(Errno::Stale) if may_hold_locks => Err(request.retry(Retry::Moved)),
+            Err(Errno::Stale) => Err(self.sb.lookups.note_stale(request.thread.id)),
             followed => followed,
         }
     }
@@ -69,9 +77,9 @@ impl Moves {
         self.gates.are_all_open() && place.is_none_or(has_dir)
     }
 
-    /// Whether some move waits for the kernel's locks.
+    /// Whether some move has taken so long that it may be waiting for the kernel's locks.
     pub fn is_blocked(&self) -> bool {
-        !self.gates.are_all_open()
+        Arc::strong_count(&self.slow) > 1
     }
 
     /// Has `getcwd` in the directory `ino` tell where it is, or fail.
@@ -170,10 +178,12 @@ impl Moves {
     ) -> Result<bool, Errno> {
         let mut tries = pin!(self.keep_trying(waiter, ino, is_done));
         let mut patience = Patience::new(holds, Headway::of(&self.sb.client));
+        let mut _slow;
         loop {
             if let Ok(outcome) = timeout(TICK, &mut tries).await {
                 return outcome;
             }
+            _slow = self.slow.clone();
             match patience.tick(Headway::of(&self.sb.client)) {
                 Verdict::Wait => {}
                 Verdict::Refused => return Ok(false),

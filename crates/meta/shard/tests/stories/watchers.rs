@@ -111,3 +111,55 @@ fn a_move_just_after_a_failover_waits_for_the_last_leaders_watchers_to_come_back
         world.assert_sound();
     }
 }
+
+#[test]
+fn a_mover_learns_whether_another_session_watches_its_directory() {
+    let mut world = world_with_watcher(true);
+    let dir = world.view(ROOT.shard()).entry(ROOT, &name("old")).unwrap().file;
+    for (asker, watched) in [(world.session, vec![dir]), (WATCHER, vec![])] {
+        world.session = asker;
+        assert_eq!(world.query(dir.shard(), Query::Watched(vec![dir])), Ok(Answer::Files(watched)));
+    }
+}
+
+#[test]
+fn movers_get_their_turns_in_order_and_a_silent_one_loses_its_place_after_a_lease() {
+    let mut world = World::new(1, 1);
+    let ahead = |world: &mut World, place| match world.query(ROOT.shard(), Query::MoveTurn(place)) {
+        Ok(Answer::Ahead(ahead)) => ahead,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([1, 2, 3, 1].map(|place| ahead(&mut world, place)), [0, 1, 2, 0]);
+    world.release(ROOT.shard(), WATCHER, Releases::MoveTurn(2));
+    world.release(ROOT.shard(), world.session, Releases::MoveTurn(1));
+    assert_eq!([3, 2].map(|place| ahead(&mut world, place)), [1, 0]);
+    for due in [1, 0] {
+        world.pass(LEASE * 2 / 3);
+        assert_eq!(ahead(&mut world, 3), due);
+    }
+}
+
+#[test]
+fn locks_that_go_the_way_of_a_removal_are_not_recalled_for_it() {
+    for is_sent_on in [false, true] {
+        let mut world = World::new(2, 1);
+        let mut made =
+            ["a", "b", "c", "d", "e", "f"].map(|text| (text, world.mkdir(ROOT, text))).into_iter();
+        let (text, dir) = made.find(|it| it.1.shard() != ROOT.shard()).unwrap();
+        world.pass(2 * LEASE);
+        let stat = Query::Inode { file: dir, intent: Intent::Stat, silent: Vec::new() };
+        let stat = world.send(dir.shard(), Body::Query(stat));
+        let grant = world.finish(&stat).1.unwrap();
+        let locks = grant.locks.iter().map(|&key| lock::Release { key, stamp: grant.stamp });
+        if is_sent_on {
+            world.release(
+                ROOT.shard(),
+                world.session,
+                Releases::Onward(dir.shard(), locks.collect()),
+            );
+        }
+        world.begin(Change::RemoveDir { dir: ROOT, name: name(text), only: None });
+        world.pass(LEASE / 10);
+        assert_eq!(world.recalls.is_empty(), is_sent_on);
+    }
+}

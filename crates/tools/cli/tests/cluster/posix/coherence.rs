@@ -162,10 +162,20 @@ fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
         );
         assert_eq!(held.get_xattr("user.label").unwrap().unwrap(), b"kept");
         assert_eq!(held.get_xattr("shoal.layout").unwrap(), None);
-        held.set_modified(UNIX_EPOCH).and(held.set_xattr("user.new", b"set")).unwrap();
-        held.remove_xattr("user.label").unwrap();
-        assert_eq!(held.metadata().unwrap().mtime(), 0);
-        assert_eq!(Vec::from_iter(held.list_xattr().unwrap()), ["user.new"]);
+        let changes = [
+            held.set_modified(UNIX_EPOCH),
+            held.set_permissions(Permissions::from_mode(0o777)),
+            std::os::unix::fs::fchown(&held, Some(1000), None),
+            held.set_xattr("user.new", b"set"),
+            held.remove_xattr("user.label"),
+            held.remove_xattr("system.posix_acl_default"),
+            held.set_xattr("shoal.project", b"7"),
+            fs::set_permissions(shoal_testkit::path_of(&held), Permissions::from_mode(0o777)),
+        ];
+        assert_eq!(changes.map(errno), [libc::ENOENT; 8]);
+        let now = held.metadata().unwrap();
+        assert_eq!((now.modified().unwrap(), now.mode(), now.uid()), (last, found.mode(), 0));
+        assert_eq!(Vec::from_iter(held.list_xattr().unwrap()), ["user.label"]);
     }
 }
 
@@ -181,6 +191,9 @@ fn a_directory_that_keeps_being_replaced_always_has_a_layout() {
         let ask = |name| assert!(xattr::get(&here, name).unwrap().is_some(), "{name}");
         while !replacer.is_finished() {
             ["shoal.layout", "shoal.project", "shoal.stripes"].into_iter().for_each(ask);
+            // The name is never absent, though the directory that a change has found may be gone.
+            chmod(&here, 0o755);
+            xattr::set(&here, "user.label", b"").unwrap();
         }
     });
 }

@@ -1,6 +1,7 @@
 //! A directory that another mount moves while calls on this one queue for the kernel's locks.
 
 use std::fs::{self, DirEntry, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -220,6 +221,49 @@ fn steps_out_of_moved_directories_wait_for_a_shard_that_is_away_for_long() {
         majority.iter().for_each(|server| cluster.resume(server));
         followers.into_iter().try_for_each(|it| it.join().unwrap().map(drop)).unwrap();
     });
+}
+
+/// Each mount moves the other's working directory at the same moment, by `change`. Each call holds kernel locks that
+/// its node needs to follow the other's. Tells how many looks just after the call found the old place.
+fn cross(cluster: &TestCluster, change: fn(&Path, &Path) -> io::Result<()>) -> usize {
+    const TURNS: usize = 10;
+    let roots = &[0, 1].map(|it| cluster.mount(it));
+    let (top, together) = (cluster.mount(0).read_dir().unwrap().count(), &Barrier::new(2));
+    let place = |parent: &str, mount: usize, turn: usize| format!("{top}/{parent}/{mount}.{turn}");
+    fs::create_dir_all(roots[0].join(format!("{top}/done"))).unwrap();
+    let mut late = 0;
+    for turn in 0..TURNS {
+        let idle = [0, 1].map(|mount| {
+            let dir = roots[mount].join(place("running", mount, turn));
+            fs::create_dir_all(&dir).unwrap();
+            (idle_in(&dir), dir)
+        });
+        late += thread::scope(|threads| {
+            let movers = [(0, 1), (1, 0)].map(|(mover, other)| {
+                let ((_, link), old) = &idle[other];
+                let [from, to] =
+                    ["running", "done"].map(|it| roots[mover].join(place(it, other, turn)));
+                threads.spawn(move || {
+                    together.wait();
+                    change(&from, &to).unwrap();
+                    fs::read_link(link).unwrap() == *old
+                })
+            });
+            movers.into_iter().map(|it| usize::from(it.join().unwrap())).sum::<usize>()
+        });
+    }
+    late
+}
+
+#[test]
+fn getcwd_is_right_at_once_on_two_mounts_that_move_or_remove_each_others_working_directories() {
+    let cluster = cluster!(mounts: 2);
+    let late = [
+        cross(&cluster, |from, to| fs::rename(from, to)),
+        cross(&cluster, |from, to| fs::create_dir(to).and_then(|()| fs::rename(from, to))),
+        cross(&cluster, |from, _| fs::remove_dir(from)),
+    ];
+    assert_eq!(late, [0; 3]);
 }
 
 /// Each rename holds its kernel's rename lock, which that node needs to follow the other's.
