@@ -131,12 +131,12 @@ fn a_directory_that_another_mount_has_removed_is_empty_and_never_stale() {
     fs::create_dir(&there).unwrap();
     let successor = fs::metadata(&there).unwrap();
 
-    held.set_permissions(Permissions::from_mode(0o500)).unwrap();
-    held.set_xattr("user.label", b"gone").unwrap();
+    assert_eq!(errno(held.set_permissions(Permissions::from_mode(0o500))), libc::ENOENT);
+    assert_eq!(errno(held.set_xattr("user.label", b"gone")), libc::ENOENT);
     assert_eq!(held.get_xattr("user.other").unwrap(), None);
     held.list_xattr().unwrap();
     assert_eq!(held.metadata().unwrap().nlink(), 0);
-    let script = "cd /proc/self/fd/0 && test -r . && touch . && ls -A && ! touch new";
+    let script = "cd /proc/self/fd/0 && test -r . && touch . 2>&1 | grep -q 'No such file' && ls -A && ! touch new";
     assert_eq!(run(Command::new("bash").args(["-ec", script]).stdin(held)), "");
     assert_eq!(fs::metadata(&here).unwrap().mode(), successor.mode());
 }
