@@ -384,6 +384,8 @@ A wrong error, or another broken promise.
 | [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
 | [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
 | [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | **open** | yes |
+| [crossing-moves-wait-twice](crossing-moves-wait-twice.md) | script | fixed |  |
+| [removed-directory-changes-on-one-node](removed-directory-changes-on-one-node.md) | list | fixed |  |
 | [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |  |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
 | [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |

@@ -17,3 +17,5 @@ So the tests that compare with a real mount now run in a process with its own na
 **Test.** Those tests themselves.
 
 **Cost.** None.
+
+**Since release 0.6** no such test repeats without end. Three of `library::requests` count on the simulator's clock, and the count of recalls needs no window. The rest need a real kernel, and fail after 100 windows in a row that were too short.

@@ -17,4 +17,4 @@ Both facts are in the status file that the daemon already reads for each request
 
 **Test.** `a_sandbox_that_needs_no_privilege_holds_for_a_preloaded_program` failed without the fix. `a_preloaded_program_makes_no_file_that_landlock_forbids` is an expected failure for what is left.
 
-**Cost.** Ranks in a container with `no_new_privs` or a seccomp filter run at the speed of a plain mount, and so does `shoal rm`. `shoal purge` fails there, and says why: see `under_no_new_privs_a_purge_says_why_it_is_refused_and_the_other_tools_work`.
+**Cost.** Ranks in a container with `no_new_privs` or a seccomp filter run at the speed of a plain mount, and so does `shoal rm`. `shoal purge` failed there, and works since release 0.6: see `the_tools_work_under_no_new_privs`.

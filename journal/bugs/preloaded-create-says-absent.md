@@ -9,6 +9,6 @@ Rank 3. Breaks P58, P59. Fixed.
 
 **Fix.** A create whose file is made, and cannot be fetched by either name, gives `ECONNABORTED` in place of `ENOENT` or `EACCES`. That says that it may have taken effect. The probe then got no `ENOENT` in 192 creates.
 
-**Test.** `a_create_whose_daemon_dies_once_the_file_is_made_does_not_call_it_absent`.
+**Test.** `a_create_succeeds_though_its_daemon_dies_once_the_file_is_made`.
 
 **Cost.** None.

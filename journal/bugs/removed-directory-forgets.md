@@ -7,7 +7,7 @@ Rank 3. Breaks P24. Fixed.
 **Cause.** Shards kept nothing of a removed directory. The daemon answered from what it had last told the kernel, and an `opendir` fetches only the mode and owner.
 
 **Fix.** From level 3 on a shard keeps a removed directory's last attributes for 45 s, in a table that no plan reads. A daemon fetches them when it is asked, and by itself in the [sweep for held files](unlinked-fifo.md): it has its kernel drop idle directories, and asks about all that are left, whatever holds them.
-It keeps them until the kernel forgets the inode, and applies its own node's changes to them.
+It keeps them until the kernel forgets the inode. Until release 0.6 it [applied its own node's changes](removed-directory-changes-on-one-node.md) to them.
 
 Extended attributes beyond 4 KiB count against their quotas until the 45 s are over.
 
