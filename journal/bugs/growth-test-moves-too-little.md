@@ -12,6 +12,8 @@ The balance went through the groups by number, so the first groups served every 
 
 **Test.** `every_group_gives_newcomers_their_share_at_whatever_pace_those_report` fails without the fix. The first test has its small files again, and a twin has full objects.
 
+**What it brought out.** With the new order, `files_survive_any_domain_though_the_third_is_too_small_if_the_others_have_room` failed. A tiny disk now had several objects to rewrite, and its server paced them by a hundredth of its own size, which was one in 45 s. A server whose rewrites go to other disks now paces them by those.
+
 **First answer.** Release 0.5 called the test weak, and changed its workload to a full object in each group. That hid the uneven moves.
 
 **Wrong guesses.** [The entering of stray holders](restore-after-growth-hides-files.md) and [the bar on bare disks](restore-admits-bare-mount-points.md) were suspected. Neither acts before the restore.

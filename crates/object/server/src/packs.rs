@@ -198,11 +198,15 @@ impl<'a> Packs<'a> {
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
     /// Says whether there is room for one more. Every server is a keeper, so each goes by its own disk.
-    /// One that `writes_elsewhere` counts on a hundredth of a disk however full its own is.
+    /// One that `writes_elsewhere` counts on a hundredth of another's disk, however small or full its own is.
     pub fn advance(&self, pack: ObjectId, bytes: u64, writes_elsewhere: bool) -> bool {
         let space = |is_freeing| self.server.store.space_for(is_freeing).unwrap_or_default();
         let (freeing, usual) = (space(true), space(false));
-        let least = if writes_elsewhere { usual.total_bytes / 100 } else { 0 };
+        let least = if writes_elsewhere {
+            self.smallest_other_disk().unwrap_or(usual.total_bytes) / 100
+        } else {
+            0
+        };
         let room = freeing.free_bytes.saturating_sub(usual.free_bytes / 4 * 3).max(least);
         let (mut advances, now) = (self.advances.lock(), Instant::now());
         advances.retain(|id, (_, until)| now < *until && *id != pack);
@@ -212,6 +216,18 @@ impl<'a> Packs<'a> {
             advances.insert(pack, (bytes, now + READER_GRACE));
         }
         has_room
+    }
+
+    /// The bytes of the smallest disk in this server's pool that takes its writes.
+    fn smallest_other_disk(&self) -> Option<u64> {
+        let (map, me) = (self.server.map()?, self.server.me);
+        let pool = map.groups.pool_of_server(me);
+        let others = map
+            .groups
+            .servers
+            .iter()
+            .filter(|(id, it)| **id != me && it.pool == pool && !it.is_full);
+        others.map(|(_, it)| u64::from(it.weight) << 20).min()
     }
 
     /// The server seals its own capabilities. Were it to open the files, it would be at the mercy of
