@@ -15,7 +15,7 @@ Each page records one design decision: the problem, the options that were tried,
 | Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
 | Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [the fence by user](fence-by-user.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
 | The mount | [Decisions over two ports](vfs.md), [cheaper crossings](crossings.md), [the preload library](preload.md), [whose socket makes no file](socket-makes-nothing.md), [its reads from shared memory](mirrors.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [refusing callers in doubt](callers-in-doubt.md), [departures in names](departures.md), [turns for moves](move-turns.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |
-| Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
+| Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a shard that has gone back](closed-shards.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
 | Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | **In part:** [the cost of a silent death](failover.md), by a failover in a second |
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
 | File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | **In part:** [writing and reading](data-path.md), in its read-ahead, by the cache of objects |

@@ -28,7 +28,7 @@ Loses confirmed data, or is a serious security hole.
 | [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
 | [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |  |
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | **given up**; fixed from the repair on, at level 5 | yes |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | fixed in 0.6; from level 6 on |  |
 | [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
 | [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
@@ -39,7 +39,7 @@ Loses confirmed data, or is a serious security hole.
 | [unlogged-mappers-lose-stores](../file-uses.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [failed-look-passes-for-nothing](failed-look-passes-for-nothing.md) | new | fixed in 0.6 |  |
 | [unseen-append](unseen-append.md) | list | fixed in 0.6; its page names a case that is left |  |
-| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | **not reached**; its orphans are kept | yes |
+| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | fixed in 0.6; its page names a case that is left |  |
 | [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
 | [capability-exchange](capability-exchange.md) | list | fixed |  |
 | [contained-msync-confirms-lost-stores](contained-msync-confirms-lost-stores.md) | new | fixed |  |
@@ -62,7 +62,7 @@ Loses confirmed data, or is a serious security hole.
 | [write-beside-full-disks-keeps-one-parity](write-beside-full-disks-keeps-one-parity.md) | new | fixed |  |
 | [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
 | [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
-| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed; its page names a case that is left |  |
+| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed in 0.6; numbers can repeat, but no old handle opens them |  |
 | [killed-backup-verifies](killed-backup-verifies.md) | new | fixed |  |
 | [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; its page names a case that is left |  |
 | [killed-rm](killed-rm.md) | new | fixed |  |
@@ -73,7 +73,7 @@ Loses confirmed data, or is a serious security hole.
 | [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |  |
 | [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
 | [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
-| [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed; from level 5 on, and its page names a case that is left |  |
+| [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed in 0.6; from level 6 on |  |
 | [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed in 0.6 |  |
 | [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
 | [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
@@ -93,8 +93,8 @@ Loses confirmed data, or is a serious security hole.
 | [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
 | [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
 | [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
-| [restore-clock](restore-clock.md) | new | fixed; its page names a case that is left |  |
-| [restore-drops-all-kept-files](restore-drops-all-kept-files.md) | new | fixed; from level 5 on |  |
+| [restore-clock](restore-clock.md) | new | fixed in 0.6; numbers can repeat, but no old handle opens them |  |
+| [restore-drops-all-kept-files](restore-drops-all-kept-files.md) | new | fixed in 0.6; from level 6 on |  |
 | [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
 | [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
 | [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
@@ -145,7 +145,7 @@ A wrong answer.
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | fixed for writes; no bug for stores |  |
 | [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
 | [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
-| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | **given up**; fixed for right wall clocks | yes |
+| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | fixed in 0.6 |  |
 | [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |  |
 | [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
 | [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed |  |
