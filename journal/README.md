@@ -19,7 +19,7 @@ Each page records one design decision: the problem, the options that were tried,
 | Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | **In part:** [the cost of a silent death](failover.md), by a failover in a second |
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
 | File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | **In part:** [writing and reading](data-path.md), in its read-ahead, by the cache of objects |
-| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [backup and repair](backup.md), [jobs, networks, kernels and NFS](site.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
+| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [jobs, networks, kernels and NFS](site.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
 | Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md), [removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
 | An old, large file system | [What grew with age](age.md), [scans](scan.md), [listings](listings.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md) | |

@@ -59,5 +59,4 @@ Two refusals were missing from the changelog: a soft limit above its hard limit,
 
 ## Left
 
-- No build has dropped a level yet. The first that does must also have its clients refuse a cluster whose active level is one that it has dropped.
 - The simulator runs one build, so upgrades meet no random faults.
