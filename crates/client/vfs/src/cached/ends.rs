@@ -12,38 +12,48 @@ const MOST_SIZES: usize = 32;
 /// Invariant: it has each size that the kernel holds, may yet take from a reply, or has held since the last
 /// [`Self::keep`] or [`Self::raise`].
 #[derive(Debug)]
-pub struct Ends(Vec<RangeInclusive<u64>>);
+pub struct Ends {
+    sizes: Vec<RangeInclusive<u64>>,
+    /// The latest end of a write. A smaller size may overtake that write's reply, and then be raised to it.
+    written: u64,
+}
 
 impl Ends {
     pub fn new(size: u64) -> Self {
-        Self(vec![size..=size])
+        Self { sizes: vec![size..=size], written: 0 }
     }
 
     pub fn contains(&self, offset: u64) -> bool {
-        self.0.iter().any(|it| it.contains(&offset))
+        self.sizes.iter().any(|it| it.contains(&offset))
     }
 
     pub fn is_certain(&self) -> bool {
-        matches!(&self.0[..], [only] if only.start() == only.end())
+        matches!(&self.sizes[..], [only] if only.start() == only.end())
     }
 
     /// The kernel may take this size.
     pub fn add(&mut self, size: u64) {
+        self.insert(size);
+        self.insert(size.max(self.written));
+    }
+
+    fn insert(&mut self, size: u64) {
         if self.contains(size) {
             return;
         }
-        if self.0.len() < MOST_SIZES {
-            return self.0.push(size..=size);
+        if self.sizes.len() < MOST_SIZES {
+            return self.sizes.push(size..=size);
         }
-        let bounds = self.0.drain(..).flat_map(|it| [*it.start(), *it.end()]);
+        let bounds = self.sizes.drain(..).flat_map(|it| [*it.start(), *it.end()]);
         let (least, most) = bounds.fold((size, size), |(a, b), it| (a.min(it), b.max(it)));
-        self.0.push(least..=most);
+        self.sizes.push(least..=most);
     }
 
     /// The kernel may take this size if it holds a smaller one.
     pub fn add_unless_larger(&mut self, size: u64) {
-        if self.0.iter().any(|it| *it.start() < size) {
-            self.add(size);
+        self.written = size;
+        if self.sizes.iter().any(|it| *it.start() < size) {
+            self.insert(size);
         }
     }
 
@@ -55,7 +65,7 @@ impl Ends {
 
     /// No append is under way, and the kernel's size is among `sizes`.
     pub fn keep(&mut self, sizes: RangeInclusive<u64>) {
-        self.0.retain_mut(|it| {
+        self.sizes.retain_mut(|it| {
             *it = *it.start().max(sizes.start())..=*it.end().min(sizes.end());
             !RangeInclusive::is_empty(it)
         });
@@ -83,10 +93,18 @@ mod tests {
     }
 
     #[test]
+    fn the_end_of_a_write_counts_once_a_smaller_size_may_overtake_its_reply() {
+        let mut ends = Ends::new(100);
+        ends.raise(50);
+        ends.add(0);
+        assert_eq!(all(&ends), [0, 50, 100]);
+    }
+
+    #[test]
     fn no_size_is_forgotten_for_want_of_room() {
         let mut ends = Ends::new(5);
         (1..100).for_each(|it| ends.add(10 * it));
-        assert!(ends.0.len() <= MOST_SIZES);
+        assert!(ends.sizes.len() <= MOST_SIZES);
         assert!(ends.contains(5) && (1..100).all(|it| ends.contains(10 * it)));
     }
 }

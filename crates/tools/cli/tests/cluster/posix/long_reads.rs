@@ -108,6 +108,24 @@ fn a_long_read_through_io_uring_shows_one_write() {
 }
 
 #[test]
+fn a_read_of_tiny_pieces_through_io_uring_shows_one_write() {
+    const IORING_OP_READV: u8 = 1;
+    if Ring::new().is_none() {
+        return;
+    }
+    let read = |file: &File, bytes: &mut [u8]| {
+        let pieces = Vec::from_iter(bytes.chunks_mut(8).map(IoSliceMut::new));
+        // SAFETY: the list has more bytes than pieces. The ring takes this length for their count.
+        let list = unsafe { std::slice::from_raw_parts(pieces.as_ptr().cast(), pieces.len()) };
+        Ring::new().unwrap().run(IORING_OP_READV, file, list, 0) as usize
+    };
+    known_bug::always("long-read-torn", || {
+        let count = count_after_a_stall(2 * PAGE, Duration::ZERO, read);
+        count.map(drop).ok_or("it has parts of two writes".into())
+    });
+}
+
+#[test]
 fn long_reads_in_a_row_through_io_uring_are_interrupted_only_if_what_they_have_read_has_changed() {
     let Some(ring) = Ring::new() else { return };
     let cluster = cluster!(mounts: 2);

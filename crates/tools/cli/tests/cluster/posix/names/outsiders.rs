@@ -74,6 +74,8 @@ fn a_descriptor_that_is_passed_outside_the_daemons_container_can_only_be_synced_
     let process = pidfd_open(Pid::from_child(&opener), PidfdFlags::empty()).unwrap();
     let [file, dir] =
         [3, 4].map(|it| File::from(pidfd_getfd(&process, it, PidfdGetfdFlags::empty()).unwrap()));
+    // Or after a failure the daemon would wait for ever for its container to empty.
+    assert!(opener.wait().unwrap().success());
     let mut room = [std::mem::MaybeUninit::uninit(); 1024];
     assert_refused([
         file.read_exact_at(&mut [0], 0),
@@ -91,7 +93,6 @@ fn a_descriptor_that_is_passed_outside_the_daemons_container_can_only_be_synced_
     }
     file.sync_all().unwrap();
     nix::unistd::close(file).unwrap();
-    assert!(opener.wait().unwrap().success());
     assert_eq!(fs::read_to_string(cluster.mount(1).join("file")).unwrap(), "saved");
 }
 

@@ -121,6 +121,40 @@ fn the_first_append_by_flag_of_each_descriptor_is_kept_though_others_look_at_the
     assert_eq!(fs::read(&paths[0]).unwrap().len(), 2 * RECORDS);
 }
 
+/// An offset that the daemon does not know as one of the kernel's sizes would be taken for `RWF_NOAPPEND`.
+#[test]
+fn no_append_of_a_hidden_ring_is_refused_under_o_append_while_both_mounts_change_the_size() {
+    if Ring::new().is_none() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    race(|side, letter, barrier| {
+        let (path, file) = (&paths[side], open(&paths[side]));
+        let log = File::options().append(true).open(path).unwrap();
+        let changes: [&(dyn Fn(u64) + Sync); 5] = [
+            &|_| _ = file.metadata().and(path.metadata()).unwrap(),
+            &|_| drop(open(path)),
+            &|turn| file.set_len(turn * 37 % 5000).unwrap(),
+            &|turn| file.write_all_at(b"x", turn * 53 % 5000).unwrap(),
+            &|turn| fallocate(&file, FallocateFlags::empty(), turn * 71 % 5000, 1).unwrap(),
+        ];
+        let is_done = &AtomicBool::new(false);
+        barrier.wait();
+        let results = thread::scope(|threads| {
+            for change in changes {
+                threads
+                    .spawn(move || (0..).take_while(|_| !is_done.load(Relaxed)).for_each(change));
+            }
+            let ring = Ring::hidden().unwrap();
+            let results = Vec::from_iter((0..200).map(|_| ring.write(0, &log, &[letter; 7], 0)));
+            is_done.store(true, Relaxed);
+            results
+        });
+        assert_eq!(results, [7; 200]);
+    });
+}
+
 #[test]
 fn an_unseen_write_that_names_its_offset_is_not_refused_at_an_outdated_size() {
     /// The program's status on a machine that lacks its call.
