@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use shoal_testkit::{cluster, known_bug, open};
+use shoal_testkit::{cluster, open};
 
 use super::mappings::map;
 use super::{can_map_shared, on_both, with_own_descriptors};
@@ -28,7 +28,7 @@ fn a_close_changes_none_of_the_times_that_a_stat_has_shown() {
 }
 
 #[test]
-fn an_msync_changes_none_of_the_times_that_a_stat_has_shown() {
+fn a_store_has_moved_the_times_for_good_once_its_msync_returns() {
     if !can_map_shared() {
         return;
     }
@@ -38,16 +38,14 @@ fn an_msync_changes_none_of_the_times_that_a_stat_has_shown() {
         fs::write(&path, "text").unwrap();
         let file = open(&path);
         let mut mapping = map(&file);
-        // The kernel may write any one store back before the `stat`.
-        let is_moved = |value| {
+        let mut saved = times(&path);
+        for value in 0..10 {
             mapping[0] = value;
-            let before = times(&path);
             mapping.flush().unwrap();
-            times(&path) != before
-        };
-        known_bug::always("times-change-at-commit", || match (0..10).any(is_moved) {
-            true => Err("the write-back has moved them".into()),
-            false => Ok(()),
-        });
+            let before = std::mem::replace(&mut saved, times(&path));
+            assert!(before < saved, "{before:?} became {saved:?}");
+        }
+        drop((mapping, file));
+        assert_eq!(times(&path), saved);
     });
 }
