@@ -40,6 +40,8 @@ pub const DOWN_AFTER: Duration = Duration::from_secs(3);
 pub const GONE_AFTER: Duration = Duration::from_secs(60);
 /// The silence after which a session is evicted.
 pub const EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// About the longest that a write stays unflushed.
+pub const COMMIT_PERIOD: Duration = Duration::from_secs(30);
 /// How long a handshake may take. A dialer may be one of thousands that all connect at once.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -235,3 +237,11 @@ const _: () = assert!(fit(&[TRASH_PATIENCE, TRASH_PERIOD], CHANGE_LIFETIME));
 pub const MOST_SKEW: Duration = scale(LEASE, 1, 4);
 /// The same for how long one copy of a commit may be on its way.
 pub const LONGEST_WAY: Duration = scale(CONNECTION_TIMEOUT, 3, 1);
+
+// Quotas.
+
+/// For how long a client buffers writes on a shard's word of what the quotas have left. A busy writer's commits renew that.
+pub const QUOTA_ROOM_LIFETIME: Duration = scale(COMMIT_PERIOD, 4, 3);
+/// From so long before the end of a grace, shards tell clients of no room, so that no write is unflushed at that end.
+pub const GRACE_NOTICE: Duration = scale(COMMIT_PERIOD, 3, 1);
+const _: () = assert!(fit(&[QUOTA_ROOM_LIFETIME, COMMIT_PERIOD], GRACE_NOTICE));

@@ -4,6 +4,7 @@ use shoal_testkit::known_bug;
 
 use super::*;
 use crate::eviction::tell;
+use crate::user::{tell_of, users};
 
 const LIMIT: u64 = 1_000_000;
 const OWNER: u32 = 1000;
@@ -116,5 +117,40 @@ fn a_create_that_needs_a_deleted_files_quota_waits_for_no_eviction_amid_failover
                 assert_eq!(made.try_recv(), Ok(Ok(())), "server {nth}");
             });
         }
+    }
+}
+
+#[test]
+fn a_lone_writer_whose_grace_ends_is_refused_by_a_write_and_keeps_all_earlier_ones() {
+    // A grace that is shorter than a write stays unflushed, and a longer one. A busy writer, and an idle one.
+    for (grace_s, pause_s) in [(4, 1), (4, 20), (120, 1), (120, 200)] {
+        tell_of(0..1, |cluster| {
+            let [user] = users(cluster);
+            limit(cluster, &user, 1, 9);
+            let mut ended = user.begin(async move |client| {
+                let grace_time = [Some(Duration::from_secs(grace_s)), None];
+                let times = SetPolicy { grace_time, ..SetPolicy::default() };
+                let soft = SetPolicy { soft: [Some(1000), None], ..SetPolicy::default() };
+                for (uid, policy) in [(0, Some(times)), (OWNER, Some(soft))] {
+                    let set = SetLimit { policy, ..SetLimit::hard(Account::User(uid), None, None) };
+                    client.set_limit(&Caller::root(), set).await.unwrap();
+                }
+                let file = create(client, OWNER, "output").await.unwrap();
+                file.write(0, &[1; 2000]).await.and(file.sync().await).unwrap();
+                let mut written = file.size();
+                let refusal = loop {
+                    sleep(Duration::from_secs(pause_s)).await;
+                    match file.write(written, b"more").await {
+                        Ok(()) => written += 4,
+                        Err(errno) => break errno,
+                    }
+                };
+                let (id, closed) = (file.id(), file.close().await);
+                let size = client.stat(&Caller::root(), id).await.unwrap().size;
+                (refusal, closed, written - size)
+            });
+            assert!(cluster.world.run_until(500_000, || !ended.is_empty()));
+            assert_eq!(ended.try_recv(), Ok((Errno::OverQuota, Ok(()), 0)), "{grace_s}, {pause_s}");
+        });
     }
 }

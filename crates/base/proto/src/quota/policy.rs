@@ -1,5 +1,5 @@
 //! Soft limits, grace times and defaults. Only the quota master knows them: shards keep to one
-//! [working limit](Policy::working_limit), which it derives.
+//! [working limit](Policy::working_limit), which it derives, and hear [when that may fall](Policy::grace_end).
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Amount;
 use crate::Timestamp;
+use crate::timeouts::GRACE_NOTICE;
 
 /// What holds for one account: the rule for its bytes, and that for its inodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,19 @@ impl Policy {
     /// What the account may use for good.
     pub fn lasting_limit(self) -> Amount {
         self.0.map(|rule| rule.hard.min(rule.soft)).into()
+    }
+
+    /// A time until which the working limit on bytes will not fall to the soft one, if it can fall at all.
+    ///
+    /// A grace that has not begun may do so at any moment. If it is longer than the [`GRACE_NOTICE`], there is time
+    /// to tell the shards then.
+    pub fn grace_end(self) -> Option<Timestamp> {
+        let [rule, _] = self.0;
+        (rule.soft < rule.working_limit()).then(|| match rule.grace {
+            Grace::Since(since) => since + rule.grace_time,
+            _ if rule.grace_time <= GRACE_NOTICE => Timestamp::default(),
+            _ => Timestamp::default() + Duration::MAX,
+        })
     }
 
     pub fn graces(self) -> [Grace; 2] {

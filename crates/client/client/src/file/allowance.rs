@@ -2,12 +2,15 @@
 //!
 //! A shard tells each file all that its accounts have left, and sets nothing aside. So what a session writes
 //! to any file counts against the allowance of all its open files that share a limited account with that one.
+//! A limit may fall, so what a shard has told lasts for the [`QUOTA_ROOM_LIFETIME`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_proto::quota::{Account, BytesLeft};
+use shoal_proto::timeouts::QUOTA_ROOM_LIFETIME;
 use shoal_proto::{Access, HashMap};
 
 /// What has been written to one account's files while it had a limit.
@@ -41,7 +44,7 @@ impl Tallies {
             Share { account, tally, limit: None, counted: 0 }
         };
         let shares = Account::all_of(access).map(share);
-        Allowance { shares, taken: 0, all_settled: self.all_settled.clone() }
+        Allowance { shares, taken: 0, age: Duration::ZERO, all_settled: self.all_settled.clone() }
     }
 }
 
@@ -49,6 +52,8 @@ impl Tallies {
 pub struct Allowance {
     shares: [Share; 3],
     taken: u64,
+    /// Of what the shard has last told.
+    age: Duration,
     all_settled: Arc<AtomicU64>,
 }
 
@@ -108,9 +113,23 @@ impl Allowance {
 
     /// Takes in what a shard has `left` of each account.
     pub fn tell(&mut self, left: BytesLeft, known: Known) {
+        self.age = Duration::ZERO;
         for ((share, left), known) in self.shares.iter_mut().zip(left.0).zip(known.0) {
             share.limit = left.map(|left| left.saturating_add(known));
         }
+    }
+
+    pub fn pass(&mut self, span: Duration) {
+        self.age += span;
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.age >= QUOTA_ROOM_LIFETIME && self.is_limited()
+    }
+
+    /// As [`Self::tell`], with only the least that is `left` of any account.
+    pub fn renew(&mut self, left: Option<u64>, known: Known) {
+        self.tell(BytesLeft(self.shares.each_ref().map(|it| it.limit.and(left))), known);
     }
 
     /// Takes in that a shard has at least so much `left` of every account.

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS, Query};
-use shoal_proto::timeouts::LEASE;
+use shoal_proto::timeouts::{COMMIT_PERIOD, LEASE};
 use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
 use tokio::time::{sleep, timeout};
 
@@ -22,8 +22,6 @@ use super::write_lock::HeldBytes;
 use crate::connection::Connection;
 
 const TICK: Duration = Duration::from_secs(1);
-/// The longest that a write stays unflushed, to the nearest tick.
-const COMMIT_PERIOD: Duration = Duration::from_secs(30);
 
 pub struct OpenFiles {
     pub(super) sightings: Sightings,
@@ -246,6 +244,7 @@ impl OpenFiles {
     fn tidy(&self, inode: Arc<OpenInode>) {
         let connection = &self.common.connection;
         let is_due = |span| span + TICK / 2 >= COMMIT_PERIOD;
+        inode.state.lock().allowance.pass(TICK);
         if inode.failure().is_some() {
             connection.runtime.spawn(async move { inode.write_off().await });
         } else if !inode.data.is_dirty() {

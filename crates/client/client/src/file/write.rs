@@ -284,6 +284,12 @@ impl File {
             if awaits_long_writes {
                 inode.commit_if_scattered(call.began).await?;
             }
+            if inode.state.lock().allowance.is_outdated() {
+                match Box::pin(inode.renew_allowance(link)).await {
+                    Err(_) if binding.has_ended() => continue,
+                    renewed => renewed?,
+                }
+            }
             let fits = inode.state.lock().allowance.fits(len);
             let is_alone = !fits || matches!(edit, Edit::Merge { .. });
             let _lull = match !fits && awaits_long_writes {

@@ -134,7 +134,11 @@ impl Turn<'_, '_> {
                 now: rights.contains(Rights::WRITE).then_some(self.cx.wall),
                 owes_atime: is_preview && atimes::is_due(&attr, self.cx.wall),
                 room: self.namespace.ledger().room(&attr.access),
-                bytes_left: self.namespace.ledger().bytes_left(&attr.access).map(Box::new),
+                bytes_left: self
+                    .namespace
+                    .ledger()
+                    .bytes_left(&attr.access, self.cx.wall)
+                    .map(Box::new),
                 has_writers: self.is_open_to_other_writers(&inode, session)
                     || riders().any(|it| self.leader.openers.has_other(file, it)),
             }

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_namespace::{Count, Record, Round, View};
+use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, Grace, QUOTA_MASTER};
@@ -90,7 +91,12 @@ impl Master {
     }
 
     /// Returns the graces that the last round's counts have ended.
-    fn begin_round(&mut self, stamp: Stamp, view: View<'_>) -> Vec<(Account, [Grace; 2])> {
+    fn begin_round(
+        &mut self,
+        stamp: Stamp,
+        view: View<'_>,
+        level: Level,
+    ) -> Vec<(Account, [Grace; 2])> {
         let follows = std::mem::replace(&mut self.stamp, stamp);
         let round = Round { stamp, follows, ..Round::default() };
         let empty = Allotment { round, verdicts: Vec::new() };
@@ -107,7 +113,9 @@ impl Master {
         self.holdings.clear();
         self.falls = vec![Amount::ZERO; self.counting.len()];
         for (count, _) in &mut self.counting {
-            count.limit = view.policy(count.account).working_limit();
+            let policy = view.policy(count.account);
+            count.limit = policy.working_limit();
+            count.grace_end = policy.grace_end().filter(|_| level >= Level::SIX);
             if let Account::Project(project) = count.account {
                 count.retention = view.retention_setting(project);
             }
@@ -199,7 +207,7 @@ impl Master {
 
 /// Its limit is filled in for each round.
 fn count(account: Account) -> Count {
-    Count { account, limit: Amount::ZERO, is_recall: false, retention: None }
+    Count { account, limit: Amount::ZERO, is_recall: false, retention: None, grace_end: None }
 }
 
 /// What to add to each shard's allowance, given what it has left and may need, and whether that meets
@@ -246,7 +254,11 @@ impl Turn<'_, '_> {
         }
         if master.is_ready() {
             let stamp = self.new_txn().stamp;
-            let graces = self.leader.quotas.master.begin_round(stamp, View(self.cx.store));
+            let graces = self.leader.quotas.master.begin_round(
+                stamp,
+                View(self.cx.store),
+                self.config.level,
+            );
             self.log_graces(graces);
         } else if master.awaited.is_empty() || now < master.resend_at {
             return;

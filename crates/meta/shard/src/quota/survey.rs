@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_namespace::Record;
+use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, Grace, Usage};
@@ -157,6 +158,12 @@ impl Turn<'_, '_> {
             let policy = self.view().policy(account);
             let after = policy.after(used, self.cx.wall);
             graces.extend((after != policy).then_some((account, after.graces())));
+            // A grace time or a default has changed, or the level.
+            if self.config.level >= Level::SIX
+                && policy.grace_end() != self.namespace.ledger().grace_end(account)
+            {
+                self.leader.quotas.master.announce(account);
+            }
             if let Account::Project(id) = account {
                 projects.insert(id, used);
             }

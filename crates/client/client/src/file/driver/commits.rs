@@ -129,6 +129,16 @@ impl OpenInode {
         unpack!(answer, Room(left) => left)
     }
 
+    pub async fn renew_allowance(&self, by: ShardLink<'_>) -> Result<(), Errno> {
+        let known = self.state.lock().allowance.settled_and_own(0);
+        let left = match self.left_after(by, 0, 0).await {
+            Err(Errno::OverQuota) => Some(0),
+            left => left?,
+        };
+        self.state.lock().allowance.renew(left, known);
+        Ok(())
+    }
+
     /// A quota may refuse a write beyond the allowance. So it gets a commit of its own, whose refusal comes from
     /// that very call and takes no earlier write along. For that the caller has the gate alone.
     /// Those commits would cut a long write in two, so they come only where it meets the limit.
