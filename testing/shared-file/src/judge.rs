@@ -4,8 +4,8 @@
 //! that an append got. Some changes are *due* to a look: it must show each of them, or what another
 //! change may have made of it since. Which ones are is all that sets a read-only descriptor apart.
 //!
-//! A look need not show one instant, as it need not on ext4. But all looks together must agree on one
-//! order of the changes. Every cell names its write, so that order needs no search.
+//! A look that shows a change must also show those that had returned before that one began. And all looks together
+//! must agree on one order of the changes. Every cell names its write, so that order needs no search.
 
 mod changes;
 mod look;
@@ -70,9 +70,9 @@ pub fn judge(calls: &[Call], cell_bytes: u64, silences: &[Silence]) -> Result<Ta
         let mut lasting = vec![false; changes.len()];
         for &index in indexes {
             let call = &calls[index];
-            let mut due = Vec::new();
+            let (mut due, instant) = (Vec::new(), earliest_instant(call, &changes, cell_bytes));
             for (stays_due, change) in lasting.iter_mut().zip(&changes) {
-                let is_due = *stays_due || is_due(change, call, writes, silences);
+                let is_due = *stays_due || is_due(change, (call, instant), writes, silences);
                 // A read asks only the writers of its own bytes.
                 *stays_due |= is_due && !matches!(call.op, Op::Read { .. });
                 due.extend(is_due.then_some(change));
@@ -85,9 +85,31 @@ pub fn judge(calls: &[Call], cell_bytes: u64, silences: &[Silence]) -> Result<Ta
     Ok(tally)
 }
 
-/// Whether this call must show `change`.
-fn is_due(change: &Change, call: &Call, writes: bool, silences: &[Silence]) -> bool {
-    if !change.is_kept() || change.end >= call.start {
+/// A call's answer is of no time before its start, nor before that of a change which it shows.
+fn earliest_instant(call: &Call, changes: &[Change], cell_bytes: u64) -> Nanos {
+    let Some(answer) = &call.answer else { return call.start };
+    let shown = match (call.op, answer.bytes) {
+        (Op::Read { .. }, _) => {
+            let is_read = |it: &&Change| answer.cells.iter().any(|cell| it.stamps().contains(cell));
+            changes.iter().filter(is_read).map(|it| it.start).max()
+        }
+        (Op::Size, Some(size @ 1..)) => {
+            let may_explain = |it: &&Change| it.cells.is_none() || it.reach() * cell_bytes == size;
+            changes.iter().find(may_explain).map(|it| it.start)
+        }
+        _ => None,
+    };
+    shown.map_or(call.start, |it| it.clamp(call.start, call.end))
+}
+
+/// Whether this call must show `change`, if its answer is of `instant` or later.
+fn is_due(
+    change: &Change,
+    (call, instant): (&Call, Nanos),
+    writes: bool,
+    silences: &[Silence],
+) -> bool {
+    if !change.is_kept() || change.end >= instant {
         return false;
     }
     let may_pass_over =

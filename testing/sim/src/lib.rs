@@ -26,6 +26,8 @@ mod growth;
 mod history;
 #[cfg(test)]
 mod hot_spots;
+#[cfg(test)]
+mod instants;
 mod job;
 #[cfg(test)]
 mod launches;

@@ -155,7 +155,10 @@ impl Body {
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } | Query::Extents { .. } => "segments",
                 Query::Write { .. } | Query::Room { .. } => "write",
-                Query::Flush { .. } | Query::IsSilent(_) | Query::ReportLoss { .. } => "flush",
+                Query::Flush { .. }
+                | Query::AtRest { .. }
+                | Query::IsSilent(_)
+                | Query::ReportLoss { .. } => "flush",
                 Query::BeginUse { .. } | Query::EndUse { .. } => "use",
                 Query::CaughtUp { .. }
                 | Query::Acknowledge { .. }

@@ -139,7 +139,8 @@ impl Turn<'_, '_> {
         Ok(Answer::Locked { attr: inode.attr.clone(), token, lock, ahead, has_mappers })
     }
 
-    fn clear(
+    /// As [`Self::await_writes`], for the writes of all sessions but `spared`.
+    pub fn clear(
         &mut self,
         id: OpId,
         holdings: &mut Holdings,

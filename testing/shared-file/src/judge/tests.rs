@@ -85,6 +85,23 @@ fn a_writer_reads_the_last_write_that_has_returned() {
 }
 
 #[test]
+fn a_slow_look_shows_no_write_without_one_that_had_returned_before_it() {
+    let read = |cells: &[Stamp]| {
+        let answer = Answer { cells: cells.into(), ..Answer::default() };
+        let story = Story::new().write(A, 0, 10, 2..3).write(B, 1, 20, 3..4);
+        story.told(READER, Op::Read { first: 0, len: 9 }, 1..5, answer).verdict()
+    };
+    assert_eq!([read(&[]), read(&[10]), read(&[10, 20])], [KEPT; 3]);
+    assert_eq!(read(&[HOLE, 20]), ZEROS);
+
+    let size = |size, second| {
+        Story::new().write(A, 1, 10, 2..4).write(B, 0, 20, second).size(C, size, 1..6).verdict()
+    };
+    assert_eq!([size(0, 4..5), size(2, 4..5), size(1, 3..5)], [KEPT; 3]);
+    assert_eq!(size(1, 4..5), SHORT);
+}
+
+#[test]
 fn writes_that_overlap_in_time_have_either_order_but_only_one() {
     let story = || Story::new().write(A, 0, 10, 1..3).write(B, 0, 20, 2..4).read(C, &[10], 5);
     assert_eq!(story().read(B, &[10], 6).verdict(), KEPT);

@@ -196,6 +196,9 @@ pub enum Query {
     /// From level 6 on, to the root's shard. Keeps this place in the line of those who would move a watched directory
     /// for one more lease, or joins that line. Answer: `Ahead`.
     MoveTurn(u64),
+    /// From level 6 on. The file at an instant when no session, not even this one, has unflushed writes that a `read`
+    /// of these bytes would show, or else a `stat`. Answer: as to `Extents`, and for a `stat` without any.
+    AtRest { file: FileId, read: Option<(Capability, Range<u64>)>, awaits_silent: bool },
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).

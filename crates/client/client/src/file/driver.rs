@@ -6,9 +6,11 @@
 
 mod commits;
 mod dropping;
+mod instants;
 mod link;
 mod locking;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
@@ -20,7 +22,7 @@ use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use self::dropping::UnloggedLosses;
-pub use self::link::ShardLink;
+pub use self::link::{AtRest, ShardLink};
 pub use self::locking::Span;
 use super::allowance::Tallies;
 use super::latest::Latest;
@@ -39,12 +41,14 @@ pub struct Common {
     pub latest: Mutex<Latest>,
     pub unlogged_losses: UnloggedLosses,
     pub tallies: Tallies,
+    /// How many writes have begun.
+    pub writes: AtomicU64,
 }
 
 impl Common {
     pub fn new(connection: Arc<Connection>) -> Arc<Self> {
-        let (latest, unlogged_losses, tallies) = Default::default();
-        Arc::new(Self { connection, latest, unlogged_losses, tallies })
+        let (latest, unlogged_losses, tallies, writes) = Default::default();
+        Arc::new(Self { connection, latest, unlogged_losses, tallies, writes })
     }
 }
 

@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use shoal_file_data::{Snapshot, Sought};
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::Intent;
 use shoal_proto::{Attr, Errno, Rights};
 
+use super::driver::AtRest;
 use super::handle::File;
 use super::table::Binding;
 
@@ -51,8 +53,8 @@ impl File {
     /// What [`Self::read_whole`] would give now, for a caller who takes it in pieces.
     pub async fn snapshot(&self, offset: u64, len: usize) -> Result<Snapshot, Errno> {
         let bytes = &self.readable(offset, len)?;
-        let take = |binding: Arc<Binding>| async move {
-            binding.inode.data.snapshot(&binding.link(), bytes.clone()).await
+        let take = |binding: Arc<Binding>, at_rest| async move {
+            binding.inode.data.snapshot(&binding.link().showing(at_rest), bytes.clone()).await
         };
         self.look_in_a_lull(bytes.clone(), || self.look_at(self.due(), bytes.clone(), take)).await
     }
@@ -75,8 +77,8 @@ impl File {
     /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
     pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
         let from = from.min(MAX_FILE_BYTES);
-        self.look_at(self.due(), from..MAX_FILE_BYTES, |binding| async move {
-            binding.inode.data.seek(&binding.link(), from, sought).await
+        self.look_at(self.due(), from..MAX_FILE_BYTES, |binding, at_rest| async move {
+            binding.inode.data.seek(&binding.link().showing(at_rest), from, sought).await
         })
         .await
     }
@@ -109,8 +111,12 @@ impl File {
     }
 
     async fn read_as(&self, due: Due, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        self.look_at(due, self.readable(offset, len)?, |binding| async move {
-            binding.inode.data.read(&binding.link(), self.flags.caching, offset, len).await
+        self.look_at(due, self.readable(offset, len)?, |binding, at_rest| async move {
+            binding
+                .inode
+                .data
+                .read(&binding.link().showing(at_rest), self.flags.caching, offset, len)
+                .await
         })
         .await
     }
@@ -138,22 +144,30 @@ impl File {
         &self,
         due: Due,
         bytes: Range<u64>,
-        look: impl Fn(Arc<Binding>) -> F,
+        look: impl Fn(Arc<Binding>, Option<AtRest>) -> F,
     ) -> Result<T, Errno> {
         let due = if bytes.is_empty() { Due::Known } else { due };
         loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
-            let look = || look(binding.clone());
-            let look_after = async |intent| {
-                self.learn(&binding, intent).await?;
-                look().await
+            let (inode, link) = (&binding.inode, binding.link());
+            let look = |at_rest| look(binding.clone(), at_rest);
+            let flush = async {
+                let intent = match due {
+                    Due::Known => return Ok(0),
+                    Due::Committed => Intent::Walk,
+                    Due::Live => Intent::Read { start: bytes.start, end: bytes.end },
+                    Due::Written => {
+                        let flushed = link.flushed(bytes.clone()).await?.attr;
+                        inode.data.refresh(&flushed, None);
+                        return Ok(flushed.version);
+                    }
+                };
+                self.learn(&binding, intent).await
             };
             let found = match due {
-                Due::Known => look().await,
-                Due::Committed => look_after(Intent::Walk).await,
-                Due::Live => look_after(Intent::Read { start: bytes.start, end: bytes.end }).await,
-                Due::Written => {
-                    binding.inode.look_past_writers(binding.link(), bytes.clone(), look).await
+                Due::Known | Due::Committed => flush.and_then(|_| look(None)).await,
+                Due::Live | Due::Written => {
+                    inode.look_past_writers(link, bytes.clone(), flush, look).await
                 }
             };
             // A session that has ended may not have heard of its last commit.
@@ -163,9 +177,9 @@ impl File {
         }
     }
 
-    /// Brings the file's data up to the shard's answer to `intent`. Every commit and every grant of
+    /// Brings the file's data up to the shard's answer to `intent`, and gives its version. Every commit and every grant of
     /// a write lock first recalls the inode's cache lock, so a file that nobody writes takes no request.
-    pub(super) async fn learn(&self, binding: &Binding, intent: Intent) -> Result<(), Errno> {
+    pub(super) async fn learn(&self, binding: &Binding, intent: Intent) -> Result<u64, Errno> {
         let Binding { inode, permit, .. } = binding;
         let node = match binding.link().cached() {
             Some(node) => Ok(node),
@@ -173,8 +187,8 @@ impl File {
         };
         match node {
             // A file that has been reaped takes no more commits.
-            Err(Errno::Stale) => Ok(()),
-            node => node.map(|node| inode.data.refresh(&node.attr, None)),
+            Err(Errno::Stale) => Ok(u64::MAX),
+            node => node.inspect(|it| inode.data.refresh(&it.attr, None)).map(|it| it.attr.version),
         }
     }
 }

@@ -28,9 +28,9 @@ pub struct FileState {
     unclosed_writers: usize,
     /// That of any of them, or of the author of an unflushed write that clears more.
     permit: Option<Permit>,
-    /// How many writes have begun.
-    writes: u64,
-    /// When the latest of them began.
+    /// The number of the latest write to have begun, among those to all of the session's files.
+    last_write: u64,
+    /// When it began.
     written_at: Time,
     /// When the first write since the last commit began.
     dirty_since: Option<Time>,
@@ -90,7 +90,7 @@ impl FileState {
             writers: 0,
             unclosed_writers: 0,
             permit: None,
-            writes: 0,
+            last_write: 0,
             written_at: Time::default(),
             dirty_since: None,
             requests: 0..0,
@@ -236,8 +236,8 @@ impl FileState {
     }
 
     /// A write begins. It `is_first` if no other is unflushed or under way.
-    pub fn on_write(&mut self, now: Time, by: &Permit, is_first: bool) {
-        (self.writes, self.written_at) = (self.writes + 1, now);
+    pub fn on_write(&mut self, now: Time, number: u64, by: &Permit, is_first: bool) {
+        (self.last_write, self.written_at) = (number, now);
         self.dirty_since.get_or_insert(now);
         let so_far = self.permit.as_ref().map(|it| it.clearing);
         if so_far.is_some_and(|it| it < by.clearing || it > by.clearing && is_first) {
@@ -249,8 +249,8 @@ impl FileState {
         self.written_at
     }
 
-    pub fn writes(&self) -> u64 {
-        self.writes
+    pub fn last_write(&self) -> u64 {
+        self.last_write
     }
 
     /// Counts so many more bytes, if they may be left unflushed.

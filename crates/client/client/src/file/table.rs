@@ -1,6 +1,7 @@
 //! Which files a session has open, and what it has to do for them by the clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -121,6 +122,20 @@ impl OpenFiles {
                 attr.changed = attr.changed.max(written);
             }
         }
+    }
+
+    /// How many writes the session has begun.
+    pub fn writes(&self) -> u64 {
+        self.common.writes.load(SeqCst)
+    }
+
+    /// Whether `attr` lacks any change of ours to the file's bytes.
+    pub fn is_ahead_of(&self, attr: &Attr) -> bool {
+        // In this order, as in `reconcile`.
+        let is_dirty = self.get(attr.file).is_some_and(|it| it.data.is_dirty());
+        let mut latest = attr.clone();
+        self.common.latest.lock().catch_up(&mut latest);
+        is_dirty || latest.version > attr.version
     }
 
     /// Whether we have nothing to add to `attr`, and no handle that could change that.

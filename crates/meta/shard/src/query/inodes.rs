@@ -18,6 +18,8 @@ use crate::waits::OpId;
 
 /// The largest first segment that comes with an open.
 const HEAD_BYTES: u64 = 2 * INLINE_BYTES;
+/// The most that the extents of one read may take. A frame has room for it.
+const EXTENTS_BYTES: u64 = 16 << 20;
 
 impl Turn<'_, '_> {
     /// A running program cannot be opened to write. A descriptor from before its start can be reopened.
@@ -158,6 +160,37 @@ impl Turn<'_, '_> {
         self.await_writes(id, reader, &inode, bytes, Purpose::Read)?;
         self.offer_lock(reader, &inode);
         Ok(Node::new(inode.attr, inode.target))
+    }
+
+    pub(super) fn at_rest(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        file: FileId,
+        read: Option<&(Capability, Range<u64>)>,
+        awaits_silent: bool,
+    ) -> Answering {
+        self.admit_readers(id, [reader.asker.session].into_iter(), Some(file))?;
+        let (inode, bytes, shown) = match read {
+            None => (self.settled(id, reader, file)?, 0..0, WHOLE_FILE),
+            Some((capability, _)) if capability.file != file => return Err(Errno::Invalid.into()),
+            Some((capability, bytes)) => {
+                let inode = self.opened(id, reader, capability, Rights(0))?;
+                let shown = shown_by_read(within_file(bytes)?, &inode.attr);
+                (inode, bytes.clone(), shown)
+            }
+        };
+        if self.has_writers(&inode) {
+            let purpose = if awaits_silent { Purpose::Read } else { Purpose::Inquire(&[]) };
+            self.clear(id, &mut reader.holdings, &inode, shown, None, purpose)?;
+        }
+        self.extents(inode, &bytes)
+    }
+
+    pub(super) fn extents(&self, inode: Inode, bytes: &Range<u64>) -> Answering {
+        let found = self.view().extents(&inode, bytes, EXTENTS_BYTES);
+        let (segments, next) = found.ok_or(Errno::TooLarge)?;
+        Ok(Answer::Segments { attr: inode.attr, segments, next })
     }
 
     pub(super) fn attrs(

@@ -25,6 +25,13 @@ pub struct ShardLink<'a> {
     /// When the call began, if that was before it came to this client.
     pub began: Option<Instant>,
     pub(super) closing: Option<&'a Closing>,
+    /// Its reads show the file [at rest](Query::AtRest).
+    pub(super) at_rest: Option<AtRest>,
+}
+
+#[derive(Clone, Copy)]
+pub struct AtRest {
+    pub awaits_silent: bool,
 }
 
 /// Has a commit deregister the session as well.
@@ -36,7 +43,11 @@ pub(super) struct Closing {
 
 impl<'a> ShardLink<'a> {
     pub fn new(common: &'a Common, inode: Option<&'a OpenInode>, permit: &'a Permit) -> Self {
-        Self { common, inode, permit, began: None, closing: None }
+        Self { common, inode, permit, began: None, closing: None, at_rest: None }
+    }
+
+    pub fn showing(self, at_rest: Option<AtRest>) -> Self {
+        Self { at_rest, ..self }
     }
 
     pub async fn query(self, query: Query) -> Result<Answer, Errno> {
@@ -48,6 +59,14 @@ impl<'a> ShardLink<'a> {
         unpack!(self.query(query).await?, Segments { attr, segments, next } => {
             SegmentPage { attr, segments, next }
         })
+    }
+
+    /// `None` if the extents do not fit in one answer.
+    async fn whole_page(self, query: Query) -> Result<Option<SegmentPage>, Errno> {
+        match self.page(query).await {
+            Err(Errno::TooLarge) => Ok(None),
+            page => page.map(Some),
+        }
     }
 
     /// The file as last committed, if the cache has it. A shard lets us cache an inode only while
@@ -80,10 +99,15 @@ impl Link for ShardLink<'_> {
     }
 
     async fn extents(&self, bytes: Range<u64>) -> Result<Option<SegmentPage>, Errno> {
-        match self.page(Query::Extents { capability: self.capability(), bytes }).await {
-            Err(Errno::TooLarge) => Ok(None),
-            page => page.map(Some),
-        }
+        self.whole_page(Query::Extents { capability: self.capability(), bytes }).await
+    }
+
+    async fn at_rest(&self, bytes: Range<u64>) -> Result<Option<SegmentPage>, Errno> {
+        let Some(AtRest { awaits_silent }) = self.at_rest.filter(|_| !bytes.is_empty()) else {
+            return Ok(None);
+        };
+        let (file, read) = (self.capability().file, Some((self.capability(), bytes)));
+        Box::pin(self.whole_page(Query::AtRest { file, read, awaits_silent })).await
     }
 
     async fn commit(&self, mut commit: Commit) -> Result<Committed, Errno> {

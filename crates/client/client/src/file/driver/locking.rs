@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::FutureExt;
 use shoal_file_data::Link;
@@ -71,7 +72,7 @@ impl OpenInode {
             && !state.is_committing()
             && !self.data.is_dirty();
         let now = self.connection().now();
-        state.on_write(now, by.permit, is_first);
+        state.on_write(now, self.common.writes.fetch_add(1, SeqCst) + 1, by.permit, is_first);
         if let Span::Tail = span {
             state.append_turn.on_append(now);
         }
@@ -233,41 +234,5 @@ impl OpenInode {
     pub fn leave_if_saved(&self) -> Option<Generation> {
         let is_registered = self.state.lock().write_lock.may_be_registered();
         (is_registered && !self.is_unsettled()).then(|| self.deregister())
-    }
-
-    /// Has `look` see `bytes` as of one instant, with every write that has returned on any client.
-    ///
-    /// Others commit what they have written there. But a write of ours or another's commit that comes
-    /// after that may follow another's next write, and must not show without it. Then we take the lock on them.
-    pub async fn look_past_writers<T, F: Future<Output = Result<T, Errno>>>(
-        &self,
-        by: ShardLink<'_>,
-        bytes: Range<u64>,
-        look: impl Fn() -> F,
-    ) -> Result<T, Errno> {
-        let progress = |bytes: &Range<u64>| {
-            let state = self.state.lock();
-            (state.writes(), state.write_lock.tenure(bytes))
-        };
-        // Past the end, any later write decides whether these bytes are a hole or not there at all.
-        let end = if bytes.end > self.data.size() { WHOLE_FILE.end } else { bytes.end };
-        let shown = bytes.start..end;
-        let ((writes, tenure), known) = (progress(&shown), *self.data.versions().end());
-        let flushed = by.flushed(bytes).await?.attr;
-        self.data.refresh(&flushed, None);
-        let found = look().await?;
-        let (writes_now, tenure_now) = progress(&shown);
-        let was_ours = tenure.is_some() && tenure == tenure_now;
-        if was_ours
-            || (writes_now == writes && *self.data.versions().start() <= known.max(flushed.version))
-        {
-            return Ok(found);
-        }
-        shoal_proto::mark!("a read that writes had overtaken took the write lock");
-        let again = async {
-            let _gate = self.hold(by, &Span::Bytes(shown, Ahead::default()), 1, false).await?;
-            look().await
-        };
-        Box::pin(again).await
     }
 }
