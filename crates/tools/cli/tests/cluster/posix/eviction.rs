@@ -19,7 +19,7 @@ use memmap2::Advice;
 use nix::errno::Errno;
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::fcntl;
-use shoal_testkit::{TestCluster, chmod, cluster, eventually, open, run};
+use shoal_testkit::{TestCluster, chmod, cluster, eventually, known_bug, open, run};
 
 use super::locks::range;
 use super::mappings::map;
@@ -385,5 +385,22 @@ fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
         paths.iter().for_each(|[_, there]| assert_eq!(fs::read(there).unwrap(), b"newer"));
 
         store(&open(&since)).flush().expect("it may start afresh");
+    });
+}
+
+#[test]
+fn a_lost_lock_stops_no_other_users_thread_of_a_gateway() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "database");
+    chmod(&cluster.mount(0), 0o777);
+    with_eviction(&cluster, &there, |await_eviction| {
+        let holder = open(&here);
+        fcntl(&holder, F_SETLK(&range(F_WRLCK, 0, 1))).unwrap();
+        await_eviction();
+        known_bug::always("one-lost-lock-fails-a-whole-gateway", || {
+            let made = super::users::as_user(1000, || fs::write(here.with_file_name("new"), ""));
+            made.inspect_err(|it| assert_eq!(it.raw_os_error(), Some(EIO)))
+                .map_err(|it| it.to_string())
+        });
     });
 }

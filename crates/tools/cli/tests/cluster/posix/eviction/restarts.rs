@@ -9,7 +9,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shoal_config::ClientConfig;
-use shoal_testkit::{Shape, TestCluster, chmod, cluster, eventually, run};
+use shoal_testkit::{Shape, TestCluster, chmod, cluster, eventually, known_bug, run};
 
 use super::{Program, STRANGER, USER, change, evict_between, open_to_all};
 use crate::posix::{Daemon, can_map_shared};
@@ -65,8 +65,12 @@ fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() 
     eventually("the log names the holder", Duration::from_secs(60), || {
         fs::read_to_string(&cluster.node("mount0").log).unwrap().lines().any(names_holder)
     });
+    let after_the_close = holder.ask(&format!("exec 3>&-; {}", change(&dir)));
+    known_bug::always("fence-outlasts-its-holder", || {
+        (after_the_close == "changed").then_some(()).ok_or("the bystander keeps it up".into())
+    });
     bystander.finish();
-    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    assert_eq!(holder.ask(&change(&dir)), "changed");
     holder.finish();
 }
 

@@ -57,6 +57,8 @@ fn a_close_that_nobody_hears_of_hides_no_loss_from_a_sync() {
         let [output, first] = [&replaced, &served].map(open);
         [&output, &first].iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
         await_eviction();
+        // A mount that has not heard of its eviction buffers a write. From a change it surely hears.
+        let _may_be_refused = std::os::unix::fs::chown(cluster.mount(0), Some(0), None);
         assert_eq!(errno(first.write_at(b"more", 0)), EIO);
         // As at an exit, the kernel drops the error.
         rustix::io::dup2(File::open("/dev/null").unwrap(), &mut output.into()).unwrap();
