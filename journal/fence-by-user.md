@@ -38,6 +38,10 @@ A dead mount reports no `close`. Its folder in `/sys/class/bdi` lasts for as lon
 | **Mount, and fence the users who had locks until then** | Chosen. All can read, and other users can write. |
 | Keep the dead mount's channel open in another process, to hear its releases | Not built. It needs a second server that outlives every way to kill the first. |
 
+**That sign is not always given.** In a run of the promise checker, root stayed fenced for over two minutes though no process used the old mount. The likely cause is another mount namespace on that machine: a container's private copy keeps a dead mount for as long as the container lives.
+So one search has stayed, for that case alone. While a dead mount is in some namespace's table, the fence ends once two searches in a row have found no descriptor and no mapping of it. A failed search finds nothing out.
+By reading, that search misses a descriptor that is under way in a socket, or only registered with io_uring, during both looks.
+
 A mount that was replaced while its daemon lives may be evicted unawares, so its users are fenced at once on the next mount. That daemon grants no more locks, or a user could map a file on the new mount first.
 A mount that still shows elsewhere, or belongs to another mount namespace, is not replaced. Its users are fenced once its daemon is dead.
 
@@ -45,6 +49,7 @@ A mount that still shows elsewhere, or belongs to another mount namespace, is no
 
 - On a login node, a user must end the holder before writing again. Where all runs as root, one lost lock stops every change on that mount. Checks that kept a holder alive and then wrote as root had to change.
 - After a restart the fence [can outlast its holder](bugs/fence-outlasts-its-holder.md), and a mount that finds such users waits up to 3 s.
+- The promise checker runs everything as root, and allows `EIO` for only 2 s after a mount's eviction or restart. One run of 100 s, on a busy machine, had 17 faults of mounts and 121,779 calls. It lost no update and let no evicted holder through, but it blamed about 280 calls for the fence's `EIO`. That was before the search above.
 - A refused call takes 250 ms.
 - By counting: a user's first lock makes one file in `/run`, where each handle's made one. Each lock takes one `stat` there.
 - A descriptor that is passed to another ordinary user fails by itself, and fences that user only if that user has locked through it.

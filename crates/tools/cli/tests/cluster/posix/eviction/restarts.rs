@@ -23,6 +23,11 @@ fn changes(user: u32, dir: &Path) -> bool {
     !Command::new("sh").args(["-c", &change(dir)]).uid(user).output().unwrap().stdout.is_empty()
 }
 
+/// Any namespace of the machine may have a copy of the dead mount, and then a search must end the fence.
+fn await_change(user: u32, dir: &Path) {
+    eventually("the fence ends", Duration::from_secs(60), || changes(user, dir));
+}
+
 fn restart(cluster: &TestCluster) {
     cluster.kill("mount0");
     cluster.up();
@@ -70,7 +75,7 @@ fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() 
         (after_the_close == "changed").then_some(()).ok_or("the bystander keeps it up".into())
     });
     bystander.finish();
-    assert_eq!(holder.ask(&change(&dir)), "changed");
+    await_change(USER, &dir);
     holder.finish();
 }
 
@@ -87,8 +92,29 @@ fn a_holder_is_fenced_whose_flock_went_with_a_daemon_of_the_previous_release() {
     eventually("it is mounted", Duration::from_secs(60), || dir.join("lock").exists());
     assert_eq!(holder.ask(&change(&dir)), "");
     assert!(changes(STRANGER, &dir));
-    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    holder.ask("exec 3>&-");
+    await_change(USER, &dir);
     holder.finish();
+}
+
+#[test]
+fn a_containers_copy_of_a_dead_mount_keeps_no_fence_up() {
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    fs::write(dir.join("mapped"), "0").unwrap();
+    let mut holder = holder(USER, &dir);
+    let mut mapper = can_map_shared().then(|| mapper(&dir, 0, "mapped", ""));
+    let container = Program::start(Command::new("unshare").args(["--mount", "sh"]), "echo");
+    restart(&cluster);
+    assert_eq!(holder.ask(&change(&dir)), "");
+    holder.finish();
+    if let Some(mapper) = &mut mapper {
+        // Each refusal takes as long as the pause between two searches.
+        assert_eq!([(); 4].map(|()| changes(USER, &dir)), [false; 4]);
+        mapper.0.kill().and_then(|()| mapper.0.wait()).unwrap();
+    }
+    await_change(USER, &dir);
+    container.finish();
 }
 
 #[test]
@@ -139,8 +165,8 @@ fn a_replaced_daemon_grants_no_lock_and_its_holders_are_fenced_before_and_after_
     latecomer.finish();
     kill_replaced_daemon(&cluster, old);
 
-    assert_eq!(holder.ask(&change(&dir)), "");
-    assert_eq!(holder.ask(&format!("exec 3>&-; {}", change(&dir))), "changed");
+    assert_eq!(holder.ask(&format!("{}; exec 3>&-", change(&dir))), "");
+    await_change(USER, &dir);
     holder.finish();
 }
 
@@ -191,8 +217,7 @@ except OSError as error: print(errno.errorcode[error.errno])";
     assert_eq!(fs::read_to_string(counter).unwrap(), "1");
 }
 
-/// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change, and another
-/// after the `munmap`.
+/// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change.
 fn mapper(dir: &Path, uid: u32, name: &str, locking: &str) -> Program {
     const MAPS: &str = "
 import ctypes, errno, fcntl, mmap, os, sys
@@ -206,8 +231,6 @@ exec(input())
 pages = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, lock, ctypes.c_long(0))
 os.close(lock)
 input('locked\\n')
-change()
-assert libc.munmap(ctypes.c_void_p(pages), 4096) == 0
 change()";
     let mut python = Command::new("python3");
     Program::start(python.args(["-Ic", MAPS]).arg(dir).arg(dir.join(name)).uid(uid), locking)
@@ -231,8 +254,9 @@ fn a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon() {
             program.send("");
             program.finish()
         };
-        other_user.map(finish).inspect(|it| assert_eq!(it, "changed\nchanged\n"));
-        assert_eq!(finish(holder), "EIO\nchanged\n");
+        other_user.map(finish).inspect(|it| assert_eq!(it, "changed\n"));
+        assert_eq!(finish(holder), "EIO\n");
+        await_change(uid, &dir);
     }
 }
 
@@ -245,7 +269,7 @@ def change():
     except OSError as error: print(errno.errorcode[error.errno], flush=True)
 def work():
     input(); input('ready\\n')
-    change(); ctypes.CDLL(None).close(lock); change(); os._exit(0)
+    change(); os._exit(0)
 lock = os.open(sys.argv[1] + '/lock', os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
 threading.Thread(target=work).start()
@@ -253,7 +277,11 @@ ctypes.CDLL(None).pthread_exit(0)";
     let cluster = cluster!(mounts: 1);
     let mut python = Command::new("python3");
     let mut holder = Program::start(python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)), "");
+    // Its copy of the mount leaves it to a search to find the holder.
+    let container = Program::start(Command::new("unshare").args(["--mount", "sh"]), "echo");
     restart(&cluster);
     holder.send("");
-    assert_eq!(holder.finish(), "EIO\nchanged\n");
+    assert_eq!(holder.finish(), "EIO\n");
+    await_change(0, &cluster.mount(0));
+    container.finish();
 }
