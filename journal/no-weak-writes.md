@@ -26,3 +26,4 @@ Packs, compaction, migration and the object servers' rewrites all store through 
 ## The cost
 
 A pool of two servers takes no write while either is down, and gives `EIO` after 120 s. Its reads go on. Nothing changes for a write while all servers are up.
+That also holds when one of its two disks hangs, which release 0.5 wrote around.

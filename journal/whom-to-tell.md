@@ -20,7 +20,16 @@ Release 0.5 made two guesses about who must hear of lost writes, and each was so
 A descriptor from `open_by_handle_at` saves each write and each `fallocate`, as under `O_DSYNC`. Ganesha creates a file by its name, and nothing tells that descriptor from a local program's. So the guide mounts a gateway with `sync`.
 A loss that is on record still fails a gateway's next sync once, for the sake of a gateway that was mounted without `sync`.
 
-**Cost,** by counting: one commit for each NFS write.
+Ganesha 4.3 then served 100 writes of 3,000 bytes to libnfs, with no commit, and its mount was killed. This is one run of a debug build on a busy machine.
+
+| mount options | file | time for each write | bytes left of 300,000 |
+|---|---|---|---|
+| `sync` | old | 4.5 ms | 300,000 |
+| `sync` | new | 4.2 ms | 300,000 |
+| without `sync` | old | 5.2 ms | 300,000 |
+| without `sync` | new | 0.4 ms | 0 |
+
+**Cost:** one commit for each NFS write. The last row shows what a buffered write takes.
 
 ## Silent writers
 

@@ -13,6 +13,6 @@ A census for full disks cannot wait that long after every failover, as [writers 
 
 **Test.** `a_census_frees_the_quota_but_keeps_the_file_of_a_client_that_is_between_two_sessions`, and `so_does_the_census_of_a_leader_that_has_never_served_that_client`. For full disks, `full_disks_after_a_failover_wait_for_a_client_that_has_just_been_evicted` and `a_follower_that_takes_over_on_full_disks_waits_only_for_a_reader_that_has_just_been_evicted` failed without the fix.
 
-**Cost.** A shard cannot tell an eviction from an unmount, so after either, and after a failover, such files take their room on the disks for the usual 45 s. On full disks a writer then waits up to 45 s more, also if the new leader has just started. A second such failover can use up its 120 s.
+**Cost.** A shard cannot tell an eviction from an unmount, so after either, and after a failover, such files take their room on the disks for the usual 45 s. On full disks a writer then waits up to 45 s more, also if the new leader has just started. Below level 6, [a second such failover can use up its 120 s](two-restarts-fail-a-waiting-write.md).
 
 **Not chosen.** If no census deleted, any user could always have a file's room twice, through an `O_PATH` descriptor.

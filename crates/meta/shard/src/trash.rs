@@ -176,8 +176,10 @@ impl Turn<'_, '_> {
     /// A new leader begins every grace period afresh, which is longer than a writer can go on waiting. So while
     /// room is needed, it asks the clients which unlinked files they have open.
     fn hasten_reaping(&mut self) {
-        let trash = &self.leader.trash;
-        if trash.search.is_some() && self.cx.now < trash.inherited_until && self.may_begin_census()
+        if self.leader.trash.search.is_some()
+            && !self.await_ended_readers()
+            && self.cx.now < self.leader.trash.inherited_until
+            && self.may_begin_census()
         {
             self.begin_census(self.leader.quotas.unlinked.unheld_files(|_| true), true);
         }

@@ -395,11 +395,28 @@ fn a_follower_that_takes_over_on_full_disks_waits_only_for_a_reader_that_has_jus
 #[test]
 fn failovers_in_a_row_do_not_keep_room_from_a_writer_for_longer_than_it_waits() {
     let (mut world, file) = fill_after_an_eviction();
-    for _ in 0..3 {
-        world.fail_over(ShardId(0));
-        be_refused_for(&mut world, READER_GRACE * 8 / 9);
-    }
-    shoal_testkit::known_bug::always("two-restarts-fail-a-waiting-write", || {
-        (!is_there(&world, file)).then_some(()).ok_or("the file has its room after 120 s".into())
-    });
+    world.fail_over(ShardId(0));
+    be_refused_for(&mut world, READER_GRACE * 8 / 9);
+    world.fail_over(ShardId(0));
+    be_refused_for(&mut world, READER_GRACE / 9 - TRASH_PERIOD);
+    assert!(is_there(&world, file), "its reader has not had its time");
+    be_refused_for(&mut world, READER_GRACE * 4 / 9);
+    assert!(!is_there(&world, file));
+}
+
+#[test]
+fn the_wait_for_one_evicted_reader_takes_nothing_from_the_time_of_the_next() {
+    let (mut world, file) = fill_after_an_eviction();
+    world.fail_over(ShardId(0));
+    be_refused_for(&mut world, READER_GRACE * 7 / 9);
+    let present = std::mem::replace(&mut world.session, SessionId(78));
+    world.make(ROOT, "read", Kind::File);
+    world.session = present;
+    let ended = std::iter::once(77..79).collect();
+    let fences = shoal_proto::map::Fences { version: 3, ended, ..Default::default() };
+    world.input(ShardId(0), Input::Fences(fences.into()));
+    world.pass(TRASH_PERIOD);
+    world.fail_over(ShardId(0));
+    be_refused_for(&mut world, READER_GRACE * 8 / 9);
+    assert!(is_there(&world, file));
 }
