@@ -346,7 +346,7 @@ A wrong error, or another broken promise.
 | [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
 | [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
 | [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | yes |
-| [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | **not reached** | yes |
+| [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | fixed in 0.6; from level 6 on |  |
 | [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** |  |
 | [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
 | [xfstests-failures](../xfstests.md) | list | **not reached** | none |
