@@ -25,10 +25,10 @@ async fn store(client: &Client, path: &str, bytes: usize) -> Result<(), Errno> {
     file.write(0, &vec![1; bytes]).await.and(file.close().await)
 }
 
-fn keep_two_deleted_files(cluster: &mut Cluster) {
+fn keep_two_deleted_files(cluster: &mut Cluster, seconds: u64) {
     cluster.world.run_for(15_000);
-    let keep = async |client: &Client, _: &Operator| {
-        client.set_retention(&Caller::root(), 0, Duration::from_secs(3600)).await
+    let keep = async move |client: &Client, _: &Operator| {
+        client.set_retention(&Caller::root(), 0, Duration::from_secs(seconds)).await
     };
     operate(cluster, keep).unwrap().unwrap();
     write(cluster, 0..2, 0);
@@ -63,7 +63,7 @@ fn undelete_all(cluster: &mut Cluster) -> usize {
 fn kept_files_give_way_after_a_restore_only_once_that_frees_room() {
     tell_of(0..1, |cluster| {
         let dir = tempfile::tempdir().unwrap();
-        keep_two_deleted_files(cluster);
+        keep_two_deleted_files(cluster, 3600);
         let backup = back_up(cluster, dir.path(), LIMIT);
         restore(cluster, |_| &backup);
         repair(cluster).unwrap();
@@ -79,7 +79,8 @@ fn kept_files_give_way_after_a_restore_only_once_that_frees_room() {
 fn no_kept_file_gives_way_to_the_orphans_of_a_restore() {
     tell_of(0..1, |cluster| {
         let dir = tempfile::tempdir().unwrap();
-        keep_two_deleted_files(cluster);
+        // They will be over half their time, so they would give way within seconds.
+        keep_two_deleted_files(cluster, 300);
         let backup = back_up(cluster, dir.path(), LIMIT);
         let store_many = async |client: &Client, _: &Operator| {
             // Enough for every disk to stop being full without them.
