@@ -22,7 +22,7 @@ Each page records one design decision: the problem, the options that were tried,
 | Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [jobs, networks, kernels and NFS](site.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
 | Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md), [removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
 | An old, large file system | [What grew with age](age.md), [scans](scan.md), [listings](listings.md) | |
-| Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md) | |
+| Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md) | |
 | Testing | [The simulator](simulator.md), [its checkpoint](main-job.md), [its old leases](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | |
 
 ## Reviews
