@@ -9,6 +9,8 @@ Beside such writers, 40 of 56,527 calls of `fstat` told the end of the later and
 
 **Fix.** A call that is overtaken in that way [asks for the file at rest](../one-instant.md).
 
-**Test.** The three stories in `testing/sim/src/instants.rs`, which failed without the fix. The judge of shared files holds every read and size to the same rule, under faults.
+That cured the reads, and left 33 wrong sizes in 73,572. A mount that found the file to have shrunk since the answer replaced that answer by the latest committed version. It now asks anew.
+
+**Test.** The three stories in `testing/sim/src/instants.rs`, which failed without the fix, and `a_stat_beside_two_writers_and_a_truncation_shows_no_size_that_the_file_never_had` on real mounts. The judge of shared files holds every read and size to the same rule, under faults.
 
 **Cost.** One more request for a call that is overtaken.

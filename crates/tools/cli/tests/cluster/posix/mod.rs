@@ -20,6 +20,7 @@ mod queue;
 mod quotas;
 pub mod readers;
 mod shared_pages;
+mod sizes;
 mod splices;
 mod stopping;
 pub mod suites;
