@@ -133,7 +133,7 @@ pub struct Outcome {
     /// When an `fsync` returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub synced: Option<Nanos>,
-    /// When each write of a dictation returned.
+    /// When each write of a save or a dictation returned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub written: Vec<Nanos>,
     /// From the return of a lock to the call that frees it, or from the last open to the first close.
@@ -258,7 +258,7 @@ impl Action {
             Self::Save { path, stamp, blocks, manner: Manner::Replace | Manner::ReplaceLate } => {
                 let draft = format!("{path}.{stamp:x}");
                 let fill = async |file: &_| {
-                    fill(calls, file, *stamp, *blocks).await?;
+                    fill(calls, file, *stamp, *blocks, || got.written.push(clock.now())).await?;
                     sleep(self.idles());
                     Ok(())
                 };
@@ -267,7 +267,7 @@ impl Action {
             }
             Self::Save { path, stamp, blocks, manner } => {
                 let overwrite = async |file: &_| {
-                    fill(calls, file, *stamp, *blocks).await?;
+                    fill(calls, file, *stamp, *blocks, || got.written.push(clock.now())).await?;
                     if *manner == Manner::Sync {
                         calls.sync(file).await?;
                         got.synced = Some(clock.now());
@@ -395,11 +395,13 @@ pub async fn fill<C: Calls>(
     file: &C::File,
     stamp: Stamp,
     blocks: u64,
+    mut on_written: impl FnMut(),
 ) -> Result<(), Errno> {
     let step = blocks.div_ceil(WRITES_TO_A_FILE).min(CHUNK_BYTES / BLOCK_BYTES);
     for first in (0..blocks).step_by(step as usize) {
         let bytes = blocks::make(stamp, first..blocks.min(first + step));
         calls.write(file, first * BLOCK_BYTES, &bytes).await?;
+        on_written();
         sleep(BETWEEN_WRITES);
     }
     Ok(())

@@ -182,7 +182,7 @@ impl Verdict {
                 faults.map(|it| (it.end.min(to) - it.start.max(from)).max(0)).sum();
             to - from - excused
         };
-        // A dictation is a thousand calls, and none of them spans the return of one of its writes.
+        // A save or a dictation is many calls, and none of them spans the return of one of its writes.
         let marks = record.outcome.written.iter().copied();
         let spans = [record.start].into_iter().chain(marks.clone()).zip(marks.chain([end]));
         let stall = spans.map(stall).max().unwrap_or(0) - nanos(record.action.idles());

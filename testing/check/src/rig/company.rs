@@ -18,8 +18,9 @@ use shoal_local::{Node, Role as NodeRole};
 use super::Rig;
 use crate::{Error, Repertoire, Role, Way};
 
-/// A call that has not returned by then is left unanswered in the history, as a stall.
-const LAST_CALLS: Duration = Duration::from_secs(65);
+/// An action that has not ended by then is left unanswered in the history, as a stall. It is no limit for one call,
+/// which the verdict holds to 60 s: an actor's last actions may be a hundred calls, on a starved machine.
+const LAST_CALLS: Duration = Duration::from_secs(300);
 
 /// Who plays what, beside an actor on each mount.
 #[derive(Clone, Copy)]

@@ -95,7 +95,7 @@ impl Scene<'_> {
 
         let draft = Mount::block(self.holder.open(DRAFT, Opening::Write))?;
         Mount::block(self.holder.try_lock(&draft))?;
-        Mount::block(fill(&self.holder, &draft, NEW, DRAFT_BLOCKS))?;
+        Mount::block(fill(&self.holder, &draft, NEW, DRAFT_BLOCKS, || ()))?;
         questions().iter().for_each(|question| drop(Mount::block(question.perform(&self.holder))));
         let paused = Instant::now();
         rig.cluster.pause("mount0")?;
