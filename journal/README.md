@@ -13,7 +13,7 @@ Each page records one design decision: the problem, the options that were tried,
 | A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
 | Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
 | Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
-| Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [the fence by user](fence-by-user.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
+| Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [reads of one instant](one-instant.md), [dating writes](dating-writes.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [the fence by user](fence-by-user.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
 | The mount | [Decisions over two ports](vfs.md), [cheaper crossings](crossings.md), [the preload library](preload.md), [whose socket makes no file](socket-makes-nothing.md), [its reads from shared memory](mirrors.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [refusing callers in doubt](callers-in-doubt.md), [departures in names](departures.md), [turns for moves](move-turns.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |
 | Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a shard that has gone back](closed-shards.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
 | Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | **In part:** [the cost of a silent death](failover.md), by a failover in a second |

@@ -130,6 +130,7 @@ A wrong answer.
 | [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |  |
 | [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
 | [empty-chown](empty-chown-is-not-refused.md) | list | fixed in 0.6 |  |
+| [follower-reads-zeros](follower-reads-zeros.md) | new | fixed in 0.6 |  |
 | [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
 | [killed-program-creates-later](killed-program-creates-later.md) | new | fixed |  |
 | [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
@@ -144,7 +145,7 @@ A wrong answer.
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | fixed for writes; no bug for stores |  |
 | [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
-| [times-change-at-commit](times-change-at-commit.md) | list | **not reached** for stores and for the order of two files; fixed for writes | yes |
+| [times-change-at-commit](times-change-at-commit.md) | list | fixed in 0.6; no bug for stores |  |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | fixed in 0.6 |  |
 | [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |  |
 | [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
@@ -303,6 +304,7 @@ A wrong error, or another broken promise.
 | [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |  |
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
+| [ended-grace-refuses-only-the-close](ended-grace-refuses-only-the-close.md) | new | fixed in 0.6 |  |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
 | [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | new | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
