@@ -374,6 +374,7 @@ A wrong error, or another broken promise.
 | [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
 | [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |  |
 | [judge-favours-holes](judge-favours-holes.md) | new | fixed |  |
+| [starved-actors-pass-for-hung](starved-actors-pass-for-hung.md) | new | fixed in 0.6 |  |
 | [killed-purge](killed-purge.md) | new | fixed |  |
 | [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
 | [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
