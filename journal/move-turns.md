@@ -46,4 +46,9 @@ A place lapses a lease after its last renewal, so a silent mover holds the line 
 
 **What is left.** A mover can still [wait 2 s for its own watch](bugs/getcwd-late-after-an-exchange.md), which is presumably why 4 of 500 turns of `benchmarks/late-getcwd.py --movers 0 1` took over half a lease. `getcwd` was late after none of the others.
 
+In a storm, nine programs on three mounts make, enter, rename and remove the same four directories for 35 s. With turns 929 calls succeeded, 107 calls took over 1.5 s, and the longest 6.0 s. Before, 136 succeeded, 55 were that slow, and the longest took 11.0 s.
+No call gave `ESTALE`. Each is one run at a load average of 500, and the slow calls were not traced.
+
+**A mistake.** The first version asked for an `rmdir`'s directory while it held the table of inodes, which hung the daemon below an alias. `directories_that_other_mounts_move_and_replace_never_turn_stale` found that.
+
 **Cost.** An `rmdir` or a directory's `rename` takes one more query, on a node that watches anything. For a directory that another node watches it takes two, and such calls go one at a time in the whole cluster.
