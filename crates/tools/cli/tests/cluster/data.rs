@@ -191,9 +191,10 @@ fn an_overwrite_whose_client_is_paused_until_evicted_is_dropped_whole() {
     assert!(!writer.close() || is_late && holds(&ours.join("state"), NEW, 256 * MIB));
     assert!(is_as_committed(&ours));
     assert!(is_as_committed(&theirs));
+    // Its lost lock fences root.
+    locker.wait().unwrap();
     write(&theirs.join("state"), NEW, 16 * MIB);
     assert!(holds(&ours.join("state"), NEW, 16 * MIB));
-    locker.wait().unwrap();
 }
 
 #[test]
