@@ -49,7 +49,7 @@ A mount that still shows elsewhere, or belongs to another mount namespace, is no
 
 - On a login node, a user must end the holder before writing again. Where all runs as root, one lost lock stops every change on that mount. Checks that kept a holder alive and then wrote as root had to change.
 - After a restart the fence [can outlast its holder](bugs/fence-outlasts-its-holder.md), and a mount that finds such users waits up to 3 s.
-- The promise checker runs everything as root, and allows `EIO` for only 2 s after a mount's eviction or restart. One run of 100 s, on a busy machine, had 17 faults of mounts and 121,779 calls. It lost no update and let no evicted holder through, but it blamed about 280 calls for the fence's `EIO`. That was before the search above. The same run with that search blamed 91 of 146,244 calls, and none long after a fault.
+- The promise checker runs everything as root, and allows `EIO` for only 2 s after a mount's eviction or restart. One run of 100 s, on a busy machine, had 17 faults of mounts and 121,779 calls. It lost no update and let no evicted holder through, but it blamed about 280 calls for the fence's `EIO`. That was before the search above. The same run with that search blamed 91 of 146,244 calls.
 - A refused call takes 250 ms.
 - By counting: a user's first lock makes one file in `/run`, where each handle's made one. Each lock takes one `stat` there.
 - A descriptor that is passed to another ordinary user fails by itself, and fences that user only if that user has locked through it.
