@@ -18,9 +18,11 @@ Rank 1 (model-labelled). Broke P13, P29 and P100. Fixed in 0.6. Found by a revie
 | A lock's call | a process's lock | It takes no part in the search for deadlocks. |
 | Working directories | nobody's | All watches stay. |
 | The way to an inode whose mode is outdated | an inode that the kernel has dropped | `EIO` |
-| The kernel's size before a short fetch | a size that is small enough | The daemon goes by the largest that it has sent. |
+| The kernel's size before a short fetch | a size that is small enough | The daemon goes by the last that it has sent. |
 | A caller's groups under `hidepid` | a thread that has ended | `EIO` |
 | SELinux's policy, `protected_hardlinks`, `protected_regular` | none | the strictest |
 | The kernel's version | an old one | It comes from `uname`. |
 
 **Tests.** `a_ring_is_read_though_its_program_has_mapped_a_file_whose_name_is_any_bytes`, `a_daemon_that_has_run_out_of_descriptors_neither_truncates_nor_overwrites_by_mistake` and `a_threads_name_may_be_any_bytes`. The other rows rest on reading.
+
+One failed look still passes: if the daemon cannot reach an inode, it does not wait for the reply to a `chmod` to land before it sends a later size. No run has shown harm from that.
