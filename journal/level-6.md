@@ -38,4 +38,4 @@ No call failed, and each comparison was exact: 23,556 files after a roll-back fr
 Release 0.6 refused a disk and a backup of level 4, and left the disk as it was. It turned a mount of 0.4 away. That disk of level 4 came back into the cluster at level 6, and caught up.
 Two trees of 3,083 names, deleted at levels 4 and 5, came back whole. After the loss of all metadata disks the backup of level 5 was restored: all its 23,556 files were exact, and both trees came back again.
 
-That run, which took 23 minutes, had one gap. The mount of 0.4 had not yet heard of the new pool, so only the files of level 5 were sent to it. The script now waits for the pool, and checks where the bytes are.
+That run, which took 23 minutes, had one gap. The mount of 0.4 had not yet heard of the new pool, so only the files of level 5 were sent to it. The script now waits for the pool, and checks where the bytes are. A second run, with 7a45ecf5 as the last build, had files of both levels in the pool. It passed every step too, and compared 27,957 files after the restart and 23,564 after the restore.
