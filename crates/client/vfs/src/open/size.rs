@@ -2,7 +2,8 @@
 //! Under pages, a notification makes the inode longer.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use shoal_proto::Errno;
@@ -17,15 +18,21 @@ use crate::types::{Ino, WHOLE_FILE};
 /// How long writes pause at most for a try at a size. It doubles whenever it is too short.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A try that has lasted so long may be waiting for the pages of a fetch, and that fetch for a smaller size.
+const JOIN_AFTER: Duration = Duration::from_millis(20);
+
+/// The lock on `resizing`, which several tries at a smaller size may share.
+type Turn = Arc<OwnedMutexGuard<()>>;
 
 #[derive(Default)]
 pub struct Resizer {
     /// Held while the kernel takes a new size. It comes before `writes`.
     resizing: Arc<Mutex<()>>,
+    turn: parking_lot::Mutex<Weak<OwnedMutexGuard<()>>>,
     /// Each write shares this, so that a probe of the size can pause them.
     writes: RwLock<()>,
     is_frozen: watch::Sender<bool>,
-    /// How many truncations this node has made. Held while the kernel is notified of a larger size.
+    /// Counts the cuts that may overtake a growth. Held while the kernel is notified of a larger size.
     cuts: Mutex<u64>,
     pub own_changes: OwnChanges,
 }
@@ -49,7 +56,7 @@ impl Probe {
     }
 
     /// The kernel holds the size `held`, and is to ask for another.
-    async fn ask(self, held: u64, _resizing: OwnedMutexGuard<()>) -> Option<()> {
+    async fn ask(self, held: u64, _turn: Turn) -> Option<()> {
         let sent = self.inode.probe_size().await?;
         // It has discarded the reply. A drop would wait for a fetch that may be waiting for the next try.
         if sent < held && self.size()? == held {
@@ -74,7 +81,7 @@ impl Resizer {
         let (mut newest, mut pause) = (size, FIRST_PAUSE);
         let is_right = |held, newest| (size.min(newest)..=size.max(newest)).contains(&held);
         loop {
-            let resizing = self.resizing.clone().lock_owned().await;
+            let (turn, has_joined) = self.take_turn().await;
             let (held, cuts) = (self.observe(probe, cached)?, *self.cuts.lock().await);
             if !is_right(held, newest) {
                 newest = latest().await.ok()?;
@@ -82,20 +89,39 @@ impl Resizer {
             if is_right(held, newest) {
                 return Some(held);
             }
-            if has_pages
-                && held < newest
-                && self.grow(probe, cached, held..newest, cuts).await == Some(newest)
-            {
-                return Some(newest);
+            if has_joined && held < newest {
+                continue;
+            } else if has_joined {
+                self.note_cut().await;
+            } else if has_pages && held < newest {
+                if self.grow(probe, cached, held..newest, cuts).await == Some(newest) {
+                    return Some(newest);
+                } else if *self.cuts.lock().await != cuts {
+                    continue;
+                }
             }
             // A write that ends meanwhile has the reply discarded, so writes pause. Not to the end: a kernel that
             // takes the reply drops its last pages, and may wait for a write to do that, or for this call's
             // caller. And a write under way may be waiting for a silent client.
             let paused = timeout(pause, self.writes.write()).await;
-            match timeout(pause, tokio::spawn(probe.clone().ask(held, resizing))).await {
+            match timeout(pause, tokio::spawn(probe.clone().ask(held, turn))).await {
                 Ok(Ok(Some(()))) if paused.is_ok() => {}
                 Ok(Ok(Some(()))) | Err(_) => pause = (2 * pause).min(LONGEST_PAUSE),
                 Ok(_) => return None,
+            }
+        }
+    }
+
+    /// Also returns whether the turn is another try's.
+    async fn take_turn(&self) -> (Turn, bool) {
+        let mut own = pin!(self.resizing.clone().lock_owned());
+        loop {
+            if let Ok(turn) = timeout(JOIN_AFTER, &mut own).await.map(Arc::new) {
+                *self.turn.lock() = Arc::downgrade(&turn);
+                return (turn, false);
+            }
+            if let Some(turn) = self.turn.lock().upgrade() {
+                return (turn, true);
             }
         }
     }

@@ -306,6 +306,32 @@ fn a_fetch_that_finds_a_cut_and_the_appends_of_its_mount_do_not_wait_for_each_ot
     assert_no_fetch_has_stalled(&cluster);
 }
 
+/// A `stat` gives the kernel the smaller size, and waits for the fetch's pages. An append that ends meanwhile gives
+/// the old size back, so the fetch needs another `stat`.
+#[test]
+fn no_fetch_stalls_beside_stats_and_appends_of_a_log_that_another_mount_keeps_cutting() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    with_own_descriptors(|| {
+        fs::write(&there, [7; 20_000]).unwrap();
+        let (source, sink) = (File::open(&here).unwrap(), File::create(cluster.scratch("sink")));
+        let (mut appender, sink) =
+            (File::options().append(true).open(&here).unwrap(), sink.unwrap());
+        let cutter = File::options().write(true).open(&there).unwrap();
+        let send = || {
+            let outcome = sendfile(&sink, &source, Some(&mut 19_999), 1 << 20);
+            assert!(matches!(outcome, Ok(_) | Err(Errno::INVAL)), "{outcome:?}");
+        };
+        let cut = || (0..100).for_each(|_| cutter.set_len(20_000).unwrap());
+        let stat = || _ = source.metadata().unwrap();
+        beside(|| appender.write_all(&[7; 100]).unwrap(), || beside(stat, || beside(send, cut)));
+    });
+    assert_no_fetch_has_stalled(&cluster);
+}
+
 /// The `stat` must drop the fetch's last page before the kernel may grow, and a fetch may wait for the cut's reply.
 #[test]
 fn a_mounts_own_cut_is_answered_while_its_sendfile_holds_up_another_mounts_append() {
