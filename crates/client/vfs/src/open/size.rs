@@ -6,8 +6,9 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use rustix::param::page_size;
 use shoal_proto::Errno;
-use tokio::sync::{Mutex, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, RwLock, RwLockReadGuard, watch};
 use tokio::time::timeout;
 
 use super::own_changes::OwnChanges;
@@ -35,6 +36,8 @@ pub struct Resizer {
     /// Counts the cuts that may overtake a growth. Held while the kernel is notified of a larger size.
     cuts: Mutex<u64>,
     pub own_changes: OwnChanges,
+    /// At each look of a fetch that waits for a smaller size.
+    pub fetch_waits: Notify,
 }
 
 /// An inode whose size is to be seen or changed.
@@ -100,6 +103,9 @@ impl Resizer {
                     continue;
                 }
             }
+            if has_pages && newest < held {
+                self.drop_cut_page(&*probe.kernel, probe.ino, newest).await;
+            }
             // A write that ends meanwhile has the reply discarded, so writes pause. Not to the end: a kernel that
             // takes the reply drops its last pages, and may wait for a write to do that, or for this call's
             // caller. And a write under way may be waiting for a silent client.
@@ -154,6 +160,18 @@ impl Resizer {
     /// page: a fetch may be waiting for that reply.
     pub async fn note_cut(&self) {
         *self.cuts.lock().await += 1;
+    }
+
+    /// Before the kernel takes a smaller `size`. It zeroes the rest of its new last page, also in the pipe of a
+    /// `splice`. A fetch that waits for that size may hold the page, which then is in no pipe.
+    pub async fn drop_cut_page(&self, kernel: &dyn Kernel, ino: Ino, size: u64) {
+        let rest = size..size.next_multiple_of(page_size() as u64);
+        if !rest.is_empty() {
+            tokio::select! {
+                _has_none = kernel.invalidate_pages(ino, rest) => {}
+                () = self.fetch_waits.notified() => {}
+            }
+        }
     }
 
     pub async fn turn_to_write(&self) -> RwLockReadGuard<'_, ()> {

@@ -1,7 +1,7 @@
 //! `sendfile` gives the file's bytes and no others, also while the kernel takes no size from a reply.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -175,8 +175,8 @@ fn sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file() {
             assert_eq!(source.metadata().unwrap().len(), 20_100);
             [first, send_sevens(cluster, &source)]
         });
-        assert_eq!(outcomes, [refusal; 2]);
         assert_eq!(send_sevens(cluster, &source), Ok(20_100));
+        assert_eq!(outcomes, [refusal; 2]);
         assert_no_fetch_has_stalled(cluster);
     });
 }
@@ -245,6 +245,25 @@ fn sendfile_is_not_interrupted_while_its_own_mounts_cut_waits_for_a_paused_mappe
             assert_eq!(log.contains(GIVING_UP), outcome.is_err());
             outcome.map(drop).map_err(|error| format!("it gives {error}"))
         });
+    });
+}
+
+#[test]
+fn a_cut_puts_no_zeros_into_what_has_been_spliced() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        for path in &paths {
+            fs::write(&paths[1], [7; 30_000]).unwrap();
+            let (source, (mut output, input)) =
+                (File::open(&paths[0]).unwrap(), io::pipe().unwrap());
+            assert_eq!(sendfile(&input, &source, None, 30_000), Ok(30_000));
+            File::options().write(true).open(path).unwrap().set_len(20_000).unwrap();
+            assert_eq!(source.metadata().unwrap().len(), 20_000);
+            let mut bytes = [0; 30_000];
+            output.read_exact(&mut bytes).unwrap();
+            assert!(bytes == [7; 30_000], "cut at {path:?}");
+        }
     });
 }
 
@@ -335,6 +354,7 @@ fn no_fetch_stalls_beside_stats_and_appends_of_a_log_that_another_mount_keeps_cu
 /// The `stat` must drop the fetch's last page before the kernel may grow, and a fetch may wait for the cut's reply.
 #[test]
 fn a_mounts_own_cut_is_answered_while_its_sendfile_holds_up_another_mounts_append() {
+    const CUT: usize = 22 * PAGE;
     let cluster = cluster!(mounts: 2);
     if !can_map_shared() || splices_directly(&cluster) {
         return;
@@ -348,9 +368,9 @@ fn a_mounts_own_cut_is_answered_while_its_sendfile_holds_up_another_mounts_appen
         let outcome = send_slowly(&cluster, &source, |threads| {
             threads.spawn(|| source.metadata().unwrap());
             await_drop(&cluster);
-            spawn_until_in(threads, "truncate_inode_pages", || cutter.set_len(90_000).unwrap());
+            spawn_until_in(threads, "truncate_inode_pages", || cutter.set_len(CUT as u64).unwrap());
         });
-        assert_eq!([outcome, send_sevens(&cluster, &source)], [Ok(90_000); 2]);
+        assert_eq!([outcome, send_sevens(&cluster, &source)], [Ok(CUT); 2]);
     });
     assert_no_fetch_has_stalled(&cluster);
 }
