@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
+use memmap2::{Advice, Mmap, MmapOptions};
 use rustix::fs::{FallocateFlags, fallocate, sendfile};
 use rustix::io::Errno;
 use shoal_local::Role;
@@ -16,7 +18,9 @@ use shoal_testkit::{TestCluster, cluster, eventually, open};
 use super::mappings::map;
 use super::page_cache::beside;
 use super::readers::{sent, splices_directly, unless_splice_is_direct};
-use super::{PAGE, can_map_shared, on_both, spawn_until_in, with_own_descriptors};
+use super::{
+    Daemon, PAGE, can_map_shared, errno, on_both, remount_by, spawn_until_in, with_own_descriptors,
+};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -178,6 +182,49 @@ fn sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file() {
         assert_eq!(send_sevens(cluster, &source), Ok(20_100));
         assert_eq!(outcomes, [refusal; 2]);
         assert_no_fetch_has_stalled(cluster);
+    });
+}
+
+/// The daemon finds no FUSE passthrough, as before Linux 6.9.
+fn remount_without_twins(cluster: &TestCluster) -> Daemon {
+    const FUSE_DEV_IOC_BACKING_OPEN: u32 = 0x4010_e501;
+    let step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let load = |offset| step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset, 0);
+    let skip_unless = |value, count| step(libc::BPF_JMP | libc::BPF_JEQ, value, count);
+    let mut steps = [
+        load(0),
+        skip_unless(libc::SYS_ioctl as u32, 3),
+        load(24),
+        skip_unless(FUSE_DEV_IOC_BACKING_OPEN, 1),
+        step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOTTY as u32, 0),
+        step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let confine = move || {
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        // SAFETY: the kernel copies the filter.
+        let set = unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
+        Ok(nix::Error::result(set).map(drop)?)
+    };
+    // SAFETY: the closure makes one system call.
+    remount_by(cluster, "rw", |mount| unsafe { mount.pre_exec(confine) }.spawn())
+}
+
+#[test]
+fn without_twins_a_splice_that_would_give_zeros_is_refused_and_a_page_fault_is_not() {
+    beside_a_mapper(|cluster, here, there| {
+        let _daemon = remount_without_twins(cluster);
+        let (source, refusal) = (File::open(here).unwrap(), refusal(cluster, 20_100));
+        // SAFETY: no page is touched.
+        assert_eq!(errno(unsafe { Mmap::map(&source) }), libc::ENODEV);
+        let mut appender = File::options().append(true).open(here).unwrap();
+        open(there).set_len(20_000).unwrap();
+        let append = || appender.write_all(&[7; 100]).unwrap();
+        let (outcome, fault) = while_held_up(cluster, append, (there, 20_100), || {
+            // SAFETY: the fault's error is the call's.
+            let pages = unsafe { MmapOptions::new().len(20_000).map_copy_read_only(&source) };
+            (send_sevens(cluster, &source), pages.unwrap().advise(Advice::PopulateRead))
+        });
+        assert_eq!((outcome, fault.is_ok()), (refusal, true));
     });
 }
 
