@@ -103,9 +103,6 @@ impl Resizer {
                     continue;
                 }
             }
-            if has_pages && newest < held {
-                self.drop_cut_page(&*probe.kernel, probe.ino, newest).await;
-            }
             // A write that ends meanwhile has the reply discarded, so writes pause. Not to the end: a kernel that
             // takes the reply drops its last pages, and may wait for a write to do that, or for this call's
             // caller. And a write under way may be waiting for a silent client.
@@ -162,8 +159,10 @@ impl Resizer {
         *self.cuts.lock().await += 1;
     }
 
-    /// Before the kernel takes a smaller `size`. It zeroes the rest of its new last page, also in the pipe of a
-    /// `splice`. A fetch that waits for that size may hold the page, which then is in no pipe.
+    /// Before the reply to a truncation. The kernel zeroes the rest of its new last page, also in the pipe of a
+    /// `splice`. A fetch that waits for that reply may hold the page, which then is in no pipe.
+    ///
+    /// The drop then keeps a thread until that fetch ends. So no call may do this of which many can come meanwhile.
     pub async fn drop_cut_page(&self, kernel: &dyn Kernel, ino: Ino, size: u64) {
         let rest = size..size.next_multiple_of(page_size() as u64);
         if !rest.is_empty() {
