@@ -1,5 +1,7 @@
 # Working on while the managers are away
 
+**In force.**
+
 **The problem.** The managers are meant to be on the path of no file operation. Yet in one fault run,
 with all three dead for 40 s, a dozen writes of objects stalled for up to 34 s. Just before they died,
 an object server had been put back in service. The guess was that their last map had reached object

@@ -1,5 +1,7 @@
 # Access control lists
 
+**In force.**
+
 **The problem.** The mount refused ACLs, and we had called that safe. It was not. With an ACL, the group bits of a mode are the mask. So `cp -a` of a
 0600 file with one named reader set the mode 0660, failed to set the list, and left a copy that its whole group could write.
 

@@ -1,5 +1,7 @@
 # What became of the work after release 0.4
 
+**In force in part.** What it took out is still out. The code that it kept for levels 3 and 4 went with [level 6](level-6.md).
+
 Release 0.4 is commit a1be90ae. The work that followed it mixed fixes, features and speed work, and failed CI for [one flaky test](bugs/flaky-request-counts.md). Testers then showed dozens of bugs in 0.4, so release 0.5 takes only fixes.
 
 ## What stayed, and what went

@@ -1,5 +1,7 @@
 # What grew with age, or with clients times shards
 
+**In force in part.** The bound of 16,384 rows on a slice, and the pings after a rest, were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went). The rest stands.
+
 The figures of release 0.3 are from its studies. Today's are from a busy machine and a build at `opt-level` 1.
 
 ## Fences

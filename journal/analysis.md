@@ -1,5 +1,7 @@
 # Analysis: fewer requests for each path
 
+**In force.** But a shard's queue for lookups is now one of [each job's queues](credit.md).
+
 **Problem.** 2,000 clients offer 200,000 stats and opens a second over a million files at depth 4.
 At the [baseline](baseline.md) that took 3.1 requests an operation: 620,000 a second, each in a
 packet of its own, since one client's 100 operations a second leave nothing to batch. The p99 was

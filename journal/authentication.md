@@ -1,5 +1,7 @@
 # Keys, the handshake and TLS
 
+**In force.**
+
 **Problem.** A client's key must not pose as a server's, nor one session as another; 20,000 clients
 connect at once; an administrator should not have to run a certificate authority.
 

@@ -1,5 +1,7 @@
 # Backup, restore and repair
 
+**In force.** A shard that has gone back is now also [closed until its repair](closed-shards.md).
+
 ## The problem
 
 Losing the three disks of one shard ended the file system, and `fsck` mended nothing. In the studies of release 0.3, a copy of a stopped cluster's metadata was put back by hand.

@@ -1,5 +1,7 @@
 # The baseline
 
+**A record, and no decision.** The commit is still the baseline.
+
 Commit **`cbfab18`** is the first that did the main job from start to finish, and later versions are
 measured against it. It already had Raft, exactly-once, leases, splits, transactions and relays, and
 had not been tuned at all.

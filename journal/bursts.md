@@ -1,5 +1,7 @@
 # How the store takes a burst
 
+**In force in part.** The overlay and the packed rows stand. The time limits gave way to [limits of size](put-off-work.md).
+
 **Problem.** In the [baseline](baseline.md)'s checkpoint the shards' threads took 30 to 43% of each
 server's four cores, and RocksDB's flushes and compactions up to 25% more, while the servers were
 saturated. A profile showed where:

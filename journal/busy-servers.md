@@ -1,5 +1,7 @@
 # A busy server is not a slow one
 
+**In force.**
+
 ## The problem
 
 In the full-scale runs of release 0.3, four of 32 servers gave up their shards 4.3 s into a heavy checkpoint with no fault, and had them back 5 to 6 s later (the studies of release 0.3).

@@ -1,6 +1,6 @@
 # A caller that the daemon cannot see is refused
 
-In force since release 0.6. It replaces what [the self-test's page](self-test.md) says of containers.
+**In force** since release 0.6. It replaces what [the self-test's page](self-test.md) says of containers.
 
 **Problem.** The daemon reads from `/proc` what FUSE's requests leave out. Release 0.5 guessed where it could not look, and each guess had a case that lost data or answered wrongly. Eleven of its known issues named programs outside the daemon's container.
 A look that failed also passed for "nothing there": [one mapped file's name](bugs/failed-look-passes-for-nothing.md) switched off the guards on io_uring.

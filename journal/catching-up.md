@@ -1,5 +1,7 @@
 # Coming back cheaply
 
+**In force.**
+
 ## The problem
 
 In the studies of release 0.3, a server that missed 120,000 files of 4 KiB was sent seven snapshots for six shards. Only 64 MiB of log were kept for it, and a new leader began a copy again.

@@ -1,5 +1,7 @@
 # Checks that can fail
 
+**In force.**
+
 The cluster tests ran each scenario of the harness, and forgave every breach of the promise `Prompt`, since a busy machine can
 miss a limit of a few seconds. Then a missed live writer came to be filed under `Prompt`, if any look nearby had taken a second.
 So `make test` passed a wrong answer, and would have passed a stall of 29 s where 2 are promised.

@@ -1,5 +1,7 @@
 # The client's cache, and how few requests it can send
 
+**In force in part.** The cache, shared requests and the probe stand. The `Write` lock that was only for readers gave way to [write locks](write-locks.md).
+
 **The problem.** At a barrier the 21 ranks of a client resolve one path and create 21 names in a
 directory that it has never seen. Anything that each rank, rather than each client, asks of *one*
 shard is 400,000 requests there. Meanwhile no answer may be stale, so the usual remedy, a cache with

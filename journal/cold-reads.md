@@ -1,5 +1,7 @@
 # A shard does not wait for its disk
 
+**In force.**
+
 **Problem.** A shard's one thread read each cold row from RocksDB itself. So a server read cold files one at a time for each shard, at a fifteenth of what its disk gives to 32 readers, and creates waited behind them.
 
 ## Options

@@ -1,5 +1,7 @@
 # Connections: noticing the dead, and not the slow
 
+**In force.**
+
 **Problem.** A server that loses power sends no reset, and must be given up in under 2 s. A server
 under a checkpoint may take several seconds to answer, and giving *it* up makes things worse. And
 packets are what a server runs out of, so 20,000 clients cannot all ping.

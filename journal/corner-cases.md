@@ -1,5 +1,7 @@
 # Corner cases of the design, as of release 0.3
 
+**In force in part.** Later cures have changed some of these cases, and the preload library [makes no file](socket-makes-nothing.md) any more.
+
 The [design pages](../docs/design/architecture.md) now give each mechanism's invariant, and leave out its corner cases and thresholds.
 This page keeps those passages as release 0.3 worded them. Most still hold, but the code has the last word. [The index](README.md#older-words) explains the older words.
 

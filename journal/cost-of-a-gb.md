@@ -1,5 +1,7 @@
 # Seeks and CPU for a GB
 
+**In force in part.** The work on seeks and on CPU stands. The change under "The mount's reads, cured" was [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+
 ## Spinning disks
 
 **Problem.** By the studies of release 0.3, a spinning disk sought 0.7 times for each MiB written and 1.1 times for each read. The target is 0.35.

@@ -1,5 +1,7 @@
 # What the cures of level 4 cost
 
+**A record, and no decision.** It compares builds of releases 0.3 and 0.4.
+
 Release 0.3 (ebdbdef6) against bc661acf, with all of its cures together. Later commits are not measured. No run isolates one cure, so this page names no causes.
 
 - **Mapping a small file and reading it takes 63 to 86% longer,** or 0.7 to 0.8 ms more. With a store and an `msync` it takes 34% longer.

@@ -1,5 +1,7 @@
 # What the cures of release 0.5 cost
 
+**A record, and no decision.** It compares builds of releases 0.4 and 0.5. [Release 0.6](../CHANGELOG.md#06) has changed some of the waits and refusals.
+
 Release 0.4 (a1be90ae) against the cures together. No run isolates one cure, so the causes are by reading.
 
 - **A write under a separate lock file takes about six times as long,** about as long as one with `fsync`. [The unlock now commits it](bugs/lock-file-misses-a-write.md).

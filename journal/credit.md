@@ -1,5 +1,7 @@
 # Classes and credit
 
+**In force in part.** Classes, fair queueing and credit stand. A job's data no longer waits for all its creates, but by [a narrower rule](who-goes-first.md#the-rule).
+
 **The problem.** Six mechanisms guessed from the shape of traffic whether a checkpoint was on: storm, crowd, gate,
 invitation, pass and `Weather`. Each had cured one missed figure ([data in the creates' way](invitations.md),
 [a thin link](crowds.md), [a mount's creates](serial-creates.md), [the last hundred](tail.md)). But a guess can be wrong.

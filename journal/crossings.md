@@ -1,5 +1,7 @@
 # Cheaper crossings between the kernel and the daemon
 
+**In force in part.** The readers that follow a lone caller stand. The changes under "Fewer wake-ups" were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+
 ## The problem
 
 The kernel caches nothing for a mount, so a `stat` five names deep is 11 requests, and an `open` with its `close` is 14. Each took 70 to 120 µs. A FUSE server that does nothing takes 10 µs if it runs on its caller's core.

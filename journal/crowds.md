@@ -1,6 +1,6 @@
 # A crowd takes turns at the object servers
 
-*[Credit](credit.md) has since replaced this.*
+**Replaced** by [credit](credit.md).
 
 **The problem.** At full scale, a checkpoint of 68 KiB files on 300 object servers never finished. It made 1.2
 million connections, and the managers logged some 19,000 evictions. Load alone must never do

@@ -1,5 +1,7 @@
 # A damaged table is not a lost disk
 
+**In force.**
+
 **The problem.** One run of the fault harness lost an acknowledged file
 ([the run](fault-runs.md#earlier-failures)). A flipped byte lay in one server's table for a minute. The server
 met it and threw away its whole folder, 0.6 s before a second member was put back on an old disk,

@@ -1,5 +1,7 @@
 # How a client writes and reads file data
 
+**In force in part.** Objects, the buffer and compaction stand. Read-ahead gave way to [the cache of objects](object-cache.md), and [write locks](write-locks.md) now order writes that overlap.
+
 **Problem.** Users must get most of the disks' rate without choosing a layout, an evicted client's
 writes must vanish whole, and ranks that interleave 47,008-byte records in one file must not wait
 for each other. `docs/design/data.md` has the result; `slow-servers.md` has the part that took most tries.

@@ -1,5 +1,7 @@
 # Decoding in one pass
 
+**In force.**
+
 **Problem.** By the studies of release 0.3, decoding took 0.7 to 1.1 s for a GB, where ISA-L takes 0.11. Stored objects must read as before, so the code itself cannot change: it is `reed-solomon-simd`'s, over GF(2^16).
 
 | option | outcome |

@@ -1,5 +1,7 @@
 # Which departures in names are forced
 
+**In force in part.** [The semantics](../docs/use/semantics.md#names) have today's list, so the counts here are old. A change to a removed directory is [now refused](bugs/removed-directory-changes-on-one-node.md).
+
 The [semantics](../docs/use/semantics.md#names) list ten, where release 0.2 listed fourteen. Some of its rows have gone. The new ones are what is left of wider bugs, which it had and did not list.
 
 Of the last four to go, one was cured ([`readdir` with `squash_root`](bugs/squashed-root-ends-a-listing.md)). Another was cured for [read-only mounts](bugs/exclusive-create-says-read-only.md), and its rest has moved to the plain description:

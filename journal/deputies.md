@@ -1,5 +1,7 @@
 # A crowd opens its sessions at the metadata servers
 
+**In force.**
+
 **The problem.** Load alone must never cause an election or an eviction. Yet at full scale, with 300 object
 servers, 19,200 clients never got as far as the barrier. The three managers shared a machine of 2 cores, and
 once it was saturated three things kept it so:

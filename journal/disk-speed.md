@@ -1,5 +1,7 @@
 # An object server as fast as its disk
 
+**In force.**
+
 ## The problem
 
 1 TB/s under 8+2 takes 4.2 GB/s from each of 300 servers. From the customer's measurements of c160246, one

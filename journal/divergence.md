@@ -1,5 +1,7 @@
 # Replicas compare digests
 
+**In force.**
+
 **The problem.** After [a flipped bit](frames.md), replicas held different bytes for one file while `status` said healthy,
 and what a reader got depended on who led. Checksums on frames close that door. Bad memory, and a bug that makes applying an entry depend on
 more than the entry, are others. Nothing would have noticed any of them.

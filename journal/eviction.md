@@ -1,5 +1,7 @@
 # What an eviction takes, and what it must leave
 
+**In force in part.** The rules for descriptors, open files, the barrier and silence stand. The fence by process gave way to [the fence by user](fence-by-user.md).
+
 **The problem.** From the customer's measurements of c160246: SQLite lost committed rows in 3 of 4 databases when a mount was
 evicted in mid-transaction, and in 2 to 4 of 32 when it was evicted at no special moment. Stores into a mapping were written
 after the eviction, over another mount's synced bytes. Open files were lost by mounts that had recovered, or had never been

@@ -1,5 +1,7 @@
 # Storing extents, and bounding the work of cutting them off
 
+**In force.**
+
 ## The problem
 
 A segment, the extents of 32 MiB of a file, was one row. Each commit decoded it and wrote it again. From the

@@ -1,5 +1,7 @@
 # A failover in a second
 
+**In force in part.** The shorter leases, election and change of relay stand. "The right of way" was [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went), and the care for old mounts went with [level 6](level-6.md).
+
 ## The problem
 
 A silent death added 2 s to a checkpoint's slowest close, and a rack up to 7 s. Three waits had to shrink together: the election (1 to 1.5 s), the client's change of relay (1.8 s), and the old leader's

@@ -1,5 +1,7 @@
 # What a silent death costs
 
+**In force in part.** [A failover in a second](failover-in-a-second.md) replaced its waits, and [credit](credit.md) its rule for data. A dead home still holds up no whole directory.
+
 **The question.** A shard whose leader dies without a sound stalls for over two seconds. Is any of that
 avoidable?
 

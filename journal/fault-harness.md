@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**In force.**
+
 **The problem.** The simulator runs the shipped code, but on a fake network and disk, with no kernel,
 and with checks by people who know how the code works. `shoal check` was written from the promises
 alone, by somebody who wrote none of the file system. That paid: every wrong answer that it found lay

@@ -1,5 +1,7 @@
 # File locks by the hundred thousand, and those of closed files
 
+**In force.**
+
 ## One input, 400,000 readers
 
 HDF5 takes a shared `flock` at every open. A file's locks were one row, of at most 65,536, which each lock read twice and wrote

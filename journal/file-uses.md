@@ -1,5 +1,7 @@
 # A shard logs who maps or runs a file
 
+**In force.**
+
 **The problem.** Four bugs had one cause: a shard did not reliably know who had a file's pages.
 Three lost a store into an old page ([a paused mount](bugs/store-equal-to-an-old-page.md), [a paused server](bugs/paused-server-loses-a-store.md),
 [a file that is mapped again](bugs/remapped-file-misses-writes.md)), and one [killed a running job](bugs/running-program-is-overwritten.md).

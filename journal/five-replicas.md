@@ -1,5 +1,7 @@
 # Five replicas, and copysets
 
+**In force.** A rejoin has since been made to [trust no clock](bugs/five-replicas-trust-clocks.md).
+
 ## The problem
 
 The studies of release 0.3 found that 26% of all pairs among 32 metadata servers share a shard, and that losing such a pair stops every checkpoint. A power cut that killed one server left 6 of 16 shards waiting for an operator,

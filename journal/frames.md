@@ -1,5 +1,7 @@
 # A checksum on every frame
 
+**In force.**
+
 **The problem.** We had trusted TCP's checksum, and whatever lies between a buffer and the wire. From the
 customer's measurements of c160246: with one bit flipped in a send, 6 of 6 small files were stored wrong, and after flips
 between servers 3 of 6 differed from replica to replica. Only fragments had checksums of their own.

@@ -1,5 +1,7 @@
 # Fresh reads
 
+**In force.** From level 6 a read that is overtaken also [asks for the file at rest](one-instant.md).
+
 A descriptor that was open only to read [never saw new bytes](bugs/reader-never-sees-more.md). It must see all that was synced before each read, and a file that nobody writes must cost no request.
 
 | option | a flushed HDF5 or netCDF record shows | cost beside a writer | a silent writer costs | tried |

@@ -1,5 +1,7 @@
 # Full links, and fewer connections
 
+**In force.**
+
 All figures are from single runs of `benchmarks/data-path.py` on a busy machine. "Before" is ce697046.
 
 ## Idle links

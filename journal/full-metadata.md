@@ -1,5 +1,7 @@
 # Deleting must free a full metadata disk
 
+**In force.**
+
 **The problem.** From the customer's measurements of c160246: with the metadata disks full of small files and half of those deleted, three clusters
 of three took no create for 120 s. RocksDB frees a blob only in a compaction, writes start compactions, and a full shard refuses writes. Our collector even waited for
 RocksDB to report dead blobs, which it learns of only by compacting. And `df` showed the object servers, which were empty.

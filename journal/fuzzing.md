@@ -1,5 +1,7 @@
 # Fuzzing
 
+**In force.**
+
 **Problem.** A panic ends a server, and a request that is logged and then panics whoever applies it
 ends every replica, again at each restart. So the decoders are the lesser half: postcard is safe Rust,
 and random bytes seldom get past it to the code that trusts a length or an offset.

@@ -1,5 +1,7 @@
 # Each host notes how far its server's disk had come
 
+**In force.**
+
 ## The problem
 
 Nothing on an old disk says that it is old. Release 0.3 asked a witness, the managers or the metadata servers, and so missed what the witness had not heard:

@@ -1,5 +1,7 @@
 # Hot spots: what every rank asks of one name, inode or directory
 
+**In force in part.** Changes that commute, shared changes and the trigger of a split stand. Width is no longer all or nothing: a directory [widens in steps](widening.md).
+
 **Problem.** The plain checkpoint spreads over all shards. Programs that do a little more did not. From the
 customer's measurements of c160246, with 32 servers and 403,200 ranks, where the plain one took 0.5 s:
 

@@ -1,6 +1,6 @@
 # A checkpoint's data waits in its clients
 
-*[Credit](credit.md) has since replaced this.*
+**Replaced** by [credit](credit.md).
 
 **The problem.** Three targets were missed at full scale: analysis beside a checkpoint, real mounts, and
 files too large for the inode. One experiment tied them together. On 6 metadata servers and 8 client

@@ -1,5 +1,7 @@
 # A stat that stays in the process, and a question that a crowd asks once
 
+**In force.**
+
 **Problem.** From the customer's measurements of c160246: a cached `stat` at depth 5 took 377 µs through the mount and 84 preloaded, nearly all of it
 the crossing to the daemon. An analysis operation cost 1.4 to 1.8 requests, a third of them renewals. And what every client wants cost one shard a request from each.
 

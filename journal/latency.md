@@ -1,5 +1,7 @@
 # The latency of a lone change
 
+**In force.**
+
 **Problem.** A checkpoint shares every wake-up and sync among hundreds of creates. mdtest does not: a
 mount has one change in flight in a directory, so its rate is a latency, 1.7 ms. That left us behind
 MooseFS. And on separate machines a mount's 21 ranks took 42 round trips in series, and missed the 2 s.

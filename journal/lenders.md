@@ -1,5 +1,7 @@
 # Hot fragments spread themselves
 
+**In force.**
+
 **Problem.** One process served each fragment of a file that a whole job reads. By the studies of release 0.3, the busiest of 120 servers sent 12 times the mean, and a launch at full scale would take 135 s.
 
 ## Options

@@ -1,5 +1,7 @@
 # Level 4: optional fields, and one place that knows level 3
 
+**In force in part.** Optional fields stand. The code for peers at level 3 went with [level 6](level-6.md).
+
 ## The problem
 
 Postcard does not describe itself, so no struct could gain a field, and a mount of the release before must decode all that it is sent. Release 0.3 therefore hid new messages in old ones: a census was a recall of the

@@ -1,6 +1,6 @@
 # Level 6, and the end of levels 3 and 4
 
-In force. Release 0.6 serves clusters at levels 5 and 6, and mounts of 0.5 and later. It still reads all that earlier levels stored. The design is in [upgrades.md](../docs/design/upgrades.md).
+**In force.** Release 0.6 serves clusters at levels 5 and 6, and mounts of 0.5 and later. It still reads all that earlier levels stored. The design is in [upgrades.md](../docs/design/upgrades.md).
 
 ## The problem
 

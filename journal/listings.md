@@ -1,5 +1,7 @@
 # Listings that scale
 
+**In force.**
+
 **Problem.** In the studies of release 0.3, one mount's glob of 400,000 names took 3 s of the servers' CPU, so 20,000 mounts would take eight minutes. Each listing of a split directory was a logged transaction on every shard.
 A user's listing of 10 million names gave `ENOMEM`. Today's figures are from a busy machine and a build at `opt-level` 1.
 

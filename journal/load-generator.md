@@ -1,5 +1,7 @@
 # A load generator that cannot flatter
 
+**In force.**
+
 **The problem.** The headline figure is the slowest of 400,000 creates, from a barrier that spans 40
 machines whose wall clocks differ by tens of milliseconds. At a target of one or two seconds that is
 several percent, in whichever direction luck has it.

@@ -1,5 +1,7 @@
 # Loads for what `shoal-check` missed
 
+**In force.**
+
 **The problem.** Release 0.3 passed every scenario of `shoal-check`, and attacks on it then found lost data and wrong answers.
 Most needed no fault. The judges were not too lenient: no load made the calls. No file was mapped twice in quick succession or
 was over 25 MiB, no write was over 1 MiB, and no disk had a page cache that could differ from it. Three promises are also new in

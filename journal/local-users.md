@@ -1,5 +1,7 @@
 # Local users
 
+**In force.** But the socket [no longer makes or opens a file](socket-makes-nothing.md).
+
 **The problem.** One daemon serves every user of a node, and it trusted them. From the customer's measurements of c160246:
 a stranger watched a 0700 directory and connected to a 0600 socket; a process whose name was not UTF-8 lost its groups; a
 file under a read-only bind mount was unlinked through the preload library's socket; lingering TCP sockets, passed over that

@@ -1,5 +1,7 @@
 # Cache locks and leases
 
+**In force in part.** Cache locks and leases stand. The rules for finding a live writer gave way to [write locks](write-locks.md), and a lease now [ends with its leader's](failover-in-a-second.md#leases).
+
 **Problem.** Clients must cache names and attributes (a path of depth 4 would otherwise be five
 requests), the tree must stay linearizable, and a client that pauses for 40 s must not show.
 

@@ -1,5 +1,7 @@
 # The main job in the simulator
 
+**In force.**
+
 The simulator had three clients and five names. Shoal exists for thousands of clients that fill one directory at once, and we could
 only guess which of the code for that had ever run under a fault. So we first put marks on the rare branches, and counted.
 

@@ -1,5 +1,7 @@
 # The managers
 
+**In force.** But a session's silence now [adds up across leaders](eviction.md#silence-that-outlasts-a-leader), and shards are placed by [copysets](five-replicas.md#copysets).
+
 **Problem.** Someone must say who the servers are, give out sessions, end silent ones, and have lost
 copies made again. None of that may be on the path of a file operation, and a wrong verdict is
 costly: an eviction drops a job's unflushed writes, and a false "gone" copies terabytes.

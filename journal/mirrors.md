@@ -1,5 +1,7 @@
 # Preloaded reads from shared memory, and everyday tasks
 
+**In force in part.** Mirrors serve only `pread` now. A `read` that gives bytes goes to the kernel, so its figures here no longer hold.
+
 **The problem.** Every read crossed into the daemon, even a cached one: 63 to 85 µs for 4 KiB at random, against about 1 on tmpfs. The kernel's own cache cannot be made exact.
 All times here are from one busy machine of 32 cores, with the servers' data on tmpfs, so syncs were free.
 

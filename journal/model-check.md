@@ -1,5 +1,7 @@
 # Checking shared files against their contract
 
+**In force.**
+
 The write locks were checked by someone who had not written them, from the contract and not from the code: random calls
 under faults, a reading of the protocol, and a reading of the tests that replaced those of the withdrawn rules.
 

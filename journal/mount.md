@@ -1,5 +1,7 @@
 # The mount
 
+**In force in part.** The kernel still caches nothing, and a request runs on the thread that read it. The kernel now [checks permissions too](local-users.md), mappings use [a twin](twins.md), and no kernel reads through the page cache.
+
 **Problem.** Unmodified programs must see one linearizable tree through FUSE, whose kernel side was
 made for a file system that nobody else changes.
 

@@ -1,6 +1,6 @@
 # Moves of watched directories take turns
 
-In force from level 6.
+**In force** from level 6.
 
 **The problem.** Recorded runs had renames of 17 to 34 s, some with no fault, and `getcwd` told an old place on a sound node.
 

@@ -1,5 +1,7 @@
 # Narrowing groups for a drain
 
+**In force.**
+
 ## The problem
 
 A cluster of three object servers got three or six more, and the drain of the first three never ended. Groups widen to all servers but one, up to 12, and no server may have two positions of a group.

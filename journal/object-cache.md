@@ -1,5 +1,7 @@
 # One cache of object ranges for each node
 
+**In force.**
+
 **Problem.** By the studies of release 0.3, a node's 21 ranks fetched one input 15 to 21 times, a netCDF slice fetched 16 times its bytes, and a restart asked for all its read-ahead at once.
 The reader dropped an object as soon as it was read, "since the cache is the kernel's". But `read` has not used the kernel's cache since reads became coherent.
 

@@ -1,5 +1,7 @@
 # How an object server lays fragments on its disk
 
+**In force in part.** Fragments are still appended to log files. The server now has [several batches in flight](disk-speed.md), and [an index on its disk](petabytes.md#the-index).
+
 ## The problem
 
 Users are to get 68% of the disks' raw rate, and 8+2 already takes 20%. That leaves no room for

@@ -1,6 +1,6 @@
 # The page cache, and the kernels that sites run
 
-**The cached way was withdrawn:** [it stored zeros](bugs/cached-write-stores-zeros.md).
+**In force in part.** The tests on old kernels stand. The cached way was withdrawn, as [it stored zeros](bugs/cached-write-stores-zeros.md).
 
 **Problem.** Debian 12 has Linux 6.1, and RHEL 9 has 5.14. Before 6.6 the mount sent every read and write through the page
 cache, and trusted the kernel to drop its pages when a reply showed a new size or time. On 6.1 `shared-files` broke CloseToOpen

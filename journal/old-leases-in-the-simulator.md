@@ -1,5 +1,7 @@
 # Catching a new leader that does not wait for old leases
 
+**In force.**
+
 **The problem.** A new leader knows nothing of the last one's cache locks, so it changes nothing for a lease. A trial let creates and commits skip that wait, which is unsafe, and passed 400 seeds in the study of failovers.
 So the simulator could not judge any change that shortens a failover.
 

@@ -1,5 +1,7 @@
 # A storm on one disk
 
+**In force.**
+
 **Problem.** With all eight metadata servers on one disk, the recovery storm's slowest close took 6.2 to
 9.7 s against a limit of 5. We had put that down to the disk: [no faster failover could mend
 it](failover.md#where-a-storms-time-went). That was wrong. The disk was half idle, and then busy with

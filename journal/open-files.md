@@ -1,5 +1,7 @@
 # One state machine for each open file
 
+**In force.**
+
 ## The problem
 
 The review of release 0.3 found that `OpenInode` kept a dozen fields and flags under six locks, with five guards that undid them when a call was cancelled. It knew the session's state, which knew the table of open files, which knew it: eight files of the client formed one import circle. Two arguments of a write travelled unseen, as task-locals. A timer looked at every open file each second, also on a node that only ran a program from the mount.

@@ -1,5 +1,7 @@
 # Installing and watching
 
+**In force.**
+
 **Problem.** An administrator who knows Lustre should have Shoal on real machines in an hour, and
 find the culprit at night, without this part outgrowing the file system.
 

@@ -1,5 +1,7 @@
 # When more object servers fail than the redundancy covers
 
+**In force.**
+
 ## The problem
 
 Three faults gave wrong answers. The figures are from the customer's measurements of c160246.

@@ -1,5 +1,7 @@
 # A checkpoint's bytes leave the metadata servers
 
+**In force in part.** Files of over 8 KiB still leave the metadata servers. An object for each file gave way to [packs](packs.md) in a checkpoint.
+
 **The problem.** A file of up to 64 KiB lived with its inode, so each byte crossed the metadata servers' links four times,
 and there are ten times fewer of them than object servers. A larger one was three copies, or 2+2 at 256 KiB. From the customer's
 measurements of c160246, a rank of 60 KiB cost the metadata servers 729 to 1,114 µs, and one of 68 KiB still 195 to 250, against 27 to 43

@@ -1,5 +1,7 @@
 # Packs, after all
 
+**In force.**
+
 **The problem.** [We had decided](packing.md) that each file keeps an object of its own. That met the aims for the wire and the disks, and missed the others. At full scale
 [4 KiB a rank closed in 2.3 to 3.15 s, and 68 KiB in 11 to 20 s](full-scale-second.md). A rank of 68 KiB was eight messages, eight index entries and eight verdicts, and its commit
 came alone. Reading it back took six requests. The pack had only been emulated, and we had four reasons against it. Each turned out to have a short answer.

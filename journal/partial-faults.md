@@ -1,5 +1,7 @@
 # Links that half work
 
+**In force.**
+
 ## The problem
 
 From the customer's measurements of c160246:

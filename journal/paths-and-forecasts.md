@@ -1,5 +1,7 @@
 # The round trips before a checkpoint's first create
 
+**In force.**
+
 **Problem.** After a pause every lease has lapsed, and a client walked its path one name at a time. It then sent one create to find out whether the directory had split, and waited for the split. The studies of release 0.3 put the walk at 0.04 to 0.14 s of the slowest create at depth 9, and the split at 40% of it.
 
 **All counts here are from dev builds on a machine of 32 cores with a load of 110 to 240.** Times there varied by a factor of two between rounds and showed nothing, so no gain in time is claimed. The command is `bench checkpoint --clients 400 --ranks 8400 --bytes 0 --rounds 4 --pause 2` on four metadata servers, and the figures are of rounds 2 to 4.

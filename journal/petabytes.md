@@ -1,5 +1,7 @@
 # An object tier of 7,200 disks
 
+**In force.**
+
 ## The problem
 
 300 hosts of 24 disks are 7,200 object servers, and a disk of 20 TB holds 20 million fragments. From

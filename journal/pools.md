@@ -1,5 +1,7 @@
 # Pools and migration
 
+**In force.** But a pool now [takes no write with fewer copies](no-weak-writes.md) than it promises.
+
 ## The problem
 
 Release 0.3 spreads every file over all object servers, and ignores `setstripe -p`. By the studies of release 0.3, every site of Shoal's size that has disks also has flash in front of them.

@@ -1,5 +1,7 @@
 # The object servers lose power in a checkpoint
 
+**In force.**
+
 **The problem.** At 6a11370 we ran 403,200 ranks of 68 KiB on 76 virtual machines, and cut the power of all 24 object servers, three of them with the managers, in mid-checkpoint.
 **The test failed.** The run had not finished after 170 s. The servers had 730,000 fragments to rebuild and 186,000 that they could not, and were healthy again after under six minutes.
 `fsck` was cut off at 100 s. So nothing showed that data was lost, and nothing that it was not.

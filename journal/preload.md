@@ -1,6 +1,6 @@
 # Past the kernel's directory lock, with a real descriptor
 
-In force for `stat`, reads and the walk of an `open`. Since release 0.6 [the kernel makes every create](socket-makes-nothing.md), and the daemon hands no file over.
+**In force in part:** for `stat`, reads and the walk of an `open`. Since release 0.6 [the kernel makes every create](socket-makes-nothing.md), and the daemon hands no file over.
 
 **The problem.** Through FUSE a create is a lookup and then a create, both under the directory's
 lock. Counted at the servers: 2 requests, and with 20 ranks on a mount, 1 in flight. With the

@@ -1,5 +1,7 @@
 # What is known, and what we took from it
 
+**In force.** It tells which ideas the design took from others.
+
 **Problem.** 400,000 creates in one directory in 2 s is 200,000 a second, durable, with a namespace
 that stays one linearizable tree. Before designing we went through what others have done about the
 three ideas that the customer named. All figures on this page are from the customer's research

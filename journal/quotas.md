@@ -1,5 +1,7 @@
 # Quotas
 
+**In force.**
+
 **The problem.** A centre cannot open a file system to users who can fill it. But a quota is one number for an account, and a checkpoint is 400,000 creates of one
 user on 64 shards. A counter that they all share is the very hot spot that the system exists to avoid. [docs/design/quotas.md](../docs/design/quotas.md) has the protocol.
 

@@ -1,6 +1,6 @@
 # Readers in the page cache
 
-**This was withdrawn:** [reads tore](bugs/torn-cached-read.md), and [found zeros](bugs/zeros-in-a-cut-log.md).
+**Replaced** by direct reads. This was withdrawn, as [reads tore](bugs/torn-cached-read.md), and [found zeros](bugs/zeros-in-a-cut-log.md).
 
 **Problem.** Every `read` crossed into the daemon, and every `open` dropped the file's pages, also those that running programs had mapped.
 Against MooseFS the customer measured 10 times the time for 4 KiB reads, 117 times for repeated random ones, and 42 times for a mapping beside opens.

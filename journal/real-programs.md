@@ -1,5 +1,8 @@
 # Real programs cost what the benchmark does
 
+**In force in part.** A truncation that locks, opens from the cache and lookups that miss together stand. Three gains have gone, so the tables no longer hold.
+Delegations [serve only `flock`, and come with no create](bugs/silent-delegate-holds-free-locks.md), so each of SQLite's locks and HDF5's lock is a request again. A create without `O_EXCL` is [looked up first](bugs/create-truncates-a-renamed-file.md) again.
+
 ## The problem
 
 The benchmark's rank makes two requests: a create and a commit. [Real programs' calls](truthful-benchmark.md) cost up to ten. HDF5 takes a `flock`, which was a synced log record, and so was its unlock. An overwrite asked for a write lock after its truncation, and twice announced itself to mappers that did not exist. Every `O_CREAT` without `O_EXCL` was preceded by a lookup.

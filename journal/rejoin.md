@@ -1,5 +1,7 @@
 # Coming back on a disk that may be old
 
+**In force.**
+
 **The problem.** A member that forgets an acknowledged entry can help to elect one that never had it.
 In a model of three members, stock Raft lost a committed entry in 18% of random schedules, and a
 three-step rule lost none: ask both the others, spend the vote, respect the best log reported (from

@@ -1,5 +1,7 @@
 # Keeping objects whole with no consensus and no history
 
+**In force.** Other members now [decode for the heir](wide-rebuilds.md).
+
 ## The problem
 
 An object server may come back current, old or empty, and cannot tell which. Its positions may move

@@ -1,5 +1,7 @@
 # Where a mount's round trip goes
 
+**A record, and no decision.** It measured a build with speed work that was [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+
 **The problem.** At full scale a plain mount's 21 creates took 77 ms each, while the servers that we sampled were [idle for a third of the time](who-goes-first.md#at-full-scale).
 An earlier trial of shorter lingers was lost in the drift of its machines.
 

@@ -1,5 +1,7 @@
 # One scan for the tools, and `fsck` in bounded memory
 
+**In force in part.** The one scan and the bounded `fsck` stand. The batches under "Reading a page's inodes" were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went), and a long directory is now [read from a snapshot](bugs/scan-misses-renamed-name.md).
+
 **Problem.** In the studies of release 0.3, a million more names took `fsck` 130 MiB more and `find` 600 MiB, which is 90 to 500 GB for a billion. A purge of 50,000 files in directories of their own took 3 to 5 minutes.
 There was no `du`. [The design](../docs/design/scan.md) tells how things are now.
 

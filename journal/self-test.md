@@ -1,6 +1,6 @@
 # The mount tests itself, and refuses to work blind
 
-In force, but for its paragraph on containers: [programs outside are now refused](callers-in-doubt.md). That page also tells of the later trials.
+**In force,** but for its paragraph on containers: [programs outside are now refused](callers-in-doubt.md). That page also tells of the later trials.
 
 **The problem.** The daemon learns from `/proc` what FUSE's requests leave out. Release 0.3 went on without that where it lacked a capability, and seven known bugs came of it, wholly or in part.
 It also goes by the names of kernel functions, which a compiler may inline. Nothing would have told of that but a wrong `..`.

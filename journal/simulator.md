@@ -1,5 +1,7 @@
 # Simulating the shipped code
 
+**In force.**
+
 **The problem.** The worst bugs need a fault within a few milliseconds of one particular message.
 Real processes give a few hundred faults an hour and never the same run twice.
 

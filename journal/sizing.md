@@ -1,5 +1,7 @@
 # Four settings, and what they trade
 
+**In force in part.** Two shards for each server, the lease and the route to a hot name stand. From six object servers on, only files of [up to 8 KiB](packing.md) live with their inode.
+
 Shards for each server, the lease, the largest file that lives with its inode, and the route to a hot
 name were all first set by reasoning. Here each is measured against its alternative.
 

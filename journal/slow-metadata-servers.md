@@ -1,5 +1,7 @@
 # Slow metadata servers
 
+**In force.**
+
 ## The problem
 
 Every rank waits for the slowest server. From the customer's measurements of c160246, with 403,200 ranks of 4 KiB on 32 servers:

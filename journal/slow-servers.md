@@ -1,5 +1,7 @@
 # Telling a slow object server from a busy cluster
 
+**In force.**
+
 **Problem.** A dead or slow server must be gone around within a second. But in a checkpoint *every*
 server is slow: requests stand in queues for seconds. Going around a server means writing the whole
 object again, which lengthens the queues, which makes more servers look slow.

@@ -1,5 +1,7 @@
 # The soak
 
+**In force.**
+
 **The problem.** `shoal-check` judges answers, and looks at no memory or disk. `benchmarks/soak.sh` runs 36,000 files every 15 s, their removal, a lone user and
 one fault after another. It holds the last third of its samples against the second: memory may grow by a tenth, disk by a fifth and latency by half. The limits were
 set before the first run, and have not changed. One server of each kind is never hurt, since a new process has leaked nothing.

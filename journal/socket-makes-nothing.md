@@ -1,6 +1,6 @@
 # The preload socket makes no file
 
-In force since release 0.6.
+**In force** since release 0.6.
 
 **The problem.** The daemon made a preloaded program's file, and the program then fetched it through the kernel. Four known bugs came from that gap, and seven earlier ones had each got a special case.
 The socket [passed Landlock](bugs/preload-socket-passes-sandbox.md), a file [appeared after its program's end](bugs/killed-program-creates-later.md), a create [failed and left its file](bugs/preloaded-create-fails-after-effect.md), and `/proc` [showed a private name](bugs/preloaded-private-name.md).

@@ -1,5 +1,7 @@
 # Soft limits, defaults, and a project's room
 
+**In force.**
+
 **Problem.** Sites give every user a default quota with a soft limit and a grace time. Release 0.3 ignored soft limits, had no defaults, and its `df` offered 400 GB in a project of 100 MiB. None of this may cost a create more than a comparison.
 
 Only the chosen options were built, so the others have reasons and no figures.

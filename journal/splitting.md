@@ -1,5 +1,7 @@
 # When a directory splits, and how wide
 
+**In force in part.** A crowd still splits a directory over all shards at once. The single split gave way to [widening](widening.md).
+
 **Problem.** A checkpoint's directory is new, nobody tunes it, and it gets 400,000 names within a
 second. It has to reach every server in the first few milliseconds of that. But most directories
 hold a few dozen names, and for those a split is pure cost.

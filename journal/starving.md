@@ -1,5 +1,7 @@
 # Elections with no fault
 
+**In force.**
+
 **The problem.** Load alone must never cause an election. In one run on virtual machines two shards held one: each
 leader's four cores also carried 12 object servers and 960 clients. Heartbeats already had a connection of their own, and
 a turn already took no more requests after 2 ms, so we did not know what could hold one up for a second.

@@ -1,5 +1,7 @@
 # One log, one table, and a thread for each group
 
+**In force.** [A later page](bursts.md) changed how the table takes a burst.
+
 **The problem.** A create may cost 70 µs of CPU on three replicas and the network together, in bursts
 of 50,000 a second on each server. A server with 30 million names must stay under 4 GiB and be back in
 10 s. raft-engine and RocksDB were chosen before this began: RocksDB took 155,000 creates a second on a

@@ -1,5 +1,7 @@
 # How the daemon hears of `sync` and `syncfs`
 
+**In force.**
+
 **The problem.** The daemon keeps an open file's writes for up to 30 s. Linux up to 7.3 tells a mount of the type `fuse` nothing of `sync` or `syncfs`, so
 [both succeeded and saved nothing](bugs/stopped-mount-drops-writes-kill.md).
 

@@ -1,5 +1,7 @@
 # Timeouts in one place
 
+**In force.** [The design](../docs/design/timing.md) has today's roots.
+
 **The problem.** By the customer's count of c160246, there were 184 time constants in 80 files, of which two were derived from others. Comments
 related them ("outlasts a silent lock holder"), and nothing checked a comment.
 

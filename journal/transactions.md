@@ -1,5 +1,7 @@
 # Changes across shards
 
+**In force.**
+
 **Problem.** A rename can touch five kinds of thing on as many shards: two names, the inode that
 moves, the inode that is replaced, and the ancestors of the destination. rmdir, chmod and a listing
 of a split directory touch every shard. Each must be atomic, exactly once, and free of deadlock.

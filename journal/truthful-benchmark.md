@@ -1,5 +1,7 @@
 # A benchmark that measures the file system
 
+**In force.**
+
 Release 0.3's benchmark measured one shape: exclusive creates of new names at depth 1. Its analysis ran on the ranks' threads, a replay was all one job, and an overloaded run hung in silence. Nothing on this page makes Shoal faster.
 
 Up to "Timed by itself", all figures are from dev builds on one machine of 32 cores, with load averages of 140 to 500. Trust the counts and the ratios within a row.

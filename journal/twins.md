@@ -1,5 +1,7 @@
 # Mappings have an inode of their own
 
+**In force.**
+
 ## The problem
 
 A direct read, `process_vm_writev` or `MPI_Put` pins the pages that it fills. The kernel drops all pages of a direct descriptor's file at each `mmap` and each truncation, and those of a write.

@@ -1,5 +1,7 @@
 # Undelete, and the calls that programs expect
 
+**In force in part.** Undelete and the calls stand. The cuts by owner under "Giving way" were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+
 ## The problem
 
 A user who removed the wrong directory could not get it back. `O_TMPFILE`, two modes of `fallocate`, birth times, `chattr +i` and file handles all failed. A cure may not cost a create more than a comparison.

@@ -1,5 +1,7 @@
 # Where a write of unknown length ends
 
+**In force.** Some cases under "What is left" are [now refused](callers-in-doubt.md).
+
 **Problem.** The kernel cuts a write into requests of 1 MiB, and marks none as the last. The daemon [reads the length from the caller's registers](bugs/large-write-in-part.md), but io_uring and 32-bit programs show none.
 Each of their requests was a write of its own. Another thread's `close` committed 2 MiB of an io_uring write of 64 MiB, and two overlapping writes mixed.
 

@@ -1,5 +1,7 @@
 # Upgrades with no outage
 
+**In force.** Structs have since got [optional fields](level-4.md#optional-fields), and [only levels 5 and 6 are served](level-6.md).
+
 Until b07bc82 the wire had one version, which had to match, and each kind of disk one format. The wire had reached 10 and the metadata 6, and each
 rise meant a new file system. The design is in [upgrades.md](../docs/design/upgrades.md).
 

@@ -1,5 +1,7 @@
 # The mount as decisions over two ports
 
+**In force.**
+
 ## The problem
 
 Seven of the last eight bugs of release 0.3 were in the mount, and the simulator ran none of it. By the studies of release 0.3, 25 of the 43 files of `fuse` imported each other in one circle,

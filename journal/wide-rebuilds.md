@@ -1,5 +1,7 @@
 # A wide rebuild that jobs hardly notice
 
+**In force.**
+
 ## The problem
 
 By the studies of release 0.3, 24 servers rebuilt a lost one at any size of cluster, in the order of keys, and a checkpoint beside them went from 7.2 to 13.3 s. We got the same two figures.

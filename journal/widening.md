@@ -1,5 +1,7 @@
 # A directory's width: around dead shards, in steps, and onto new servers
 
+**In force.**
+
 **Problem.** A directory [split once, over all shards](splitting.md). So one shard without a quorum stopped every checkpoint, a directory of 2,000 names had 256 stripes on 128 servers, and an old one never used new servers.
 
 ## The map keeps its format

@@ -1,5 +1,7 @@
 # Write locks
 
+**In force.**
+
 **The problem.** The first design ordered overlapping writes by commit, to do without Lustre's extent locks. Parallel HDF5 writes a
 fill value on one rank, passes a barrier, and overwrites it on the others, with no `fsync` and no lock. Whichever client
 committed last won. In the customer's measurements of c160246, all of the second node's data was lost in 12 of 12 runs, and MPI-IO's own
