@@ -1,29 +1,29 @@
 # The journal
 
-Each page records one design decision: the problem, the options that were tried, their figures, and the mistakes. A page describes the code as it was at the time. [The design pages](../docs/design/architecture.md) describe the code as it is now.
+Each page records one design decision: the problem, the options that were tried, their figures, and the mistakes. A page begins with whether its decision is in force, and which part has gone. The rest describes the code as it was at the time. [The design pages](../docs/design/architecture.md) describe the code as it is now.
 
 [Bugs](bugs/README.md) has one page for each bug, the worst first.
 
 ## Decisions
 
-| subject | in force | replaced |
-|---|---|---|
-| Starting points | [Prior art](prior-art.md), [the baseline](baseline.md), [four settings](sizing.md), [corner cases](corner-cases.md) | |
-| A checkpoint's creates | [Widening a directory](widening.md), [paths and forecasts](paths-and-forecasts.md), [hot spots](hot-spots.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md), [where a mount's round trip goes](round-trip.md) | **In part:** [splitting a directory](splitting.md), whose single split gave way to widening; [relays](relays.md), in their pacing of data, by credit; [the store in a burst](bursts.md), in its time limits, by [limits of size](put-off-work.md) |
-| A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | **In part:** [moving bytes off the metadata servers](packing.md), by packs |
-| Flow control | [Classes, fair queueing and credit](credit.md), [floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | **Wholly:** [invitations](invitations.md) and [turns at the object servers](crowds.md), by credit |
-| Names and caches | [Transactions](transactions.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | |
-| Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [reads of one instant](one-instant.md), [dating writes](dating-writes.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [the fence by user](fence-by-user.md) | **In part:** [cache locks and leases](locks.md), whose rules for finding a live writer gave way to write locks |
-| The mount | [Decisions over two ports](vfs.md), [cheaper crossings](crossings.md), [the preload library](preload.md), [whose socket makes no file](socket-makes-nothing.md), [its reads from shared memory](mirrors.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [refusing callers in doubt](callers-in-doubt.md), [departures in names](departures.md), [turns for moves](move-turns.md), [local users](local-users.md), [ACLs](acls.md) | **Wholly:** [readers in the page cache](readers.md), by [direct reads](bugs/torn-cached-read.md). **In part:** [the first mount](mount.md) and [old kernels](old-kernels.md), in their use of the page cache |
-| Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a shard that has gone back](closed-shards.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | |
-| Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md), [a failover in a second](failover-in-a-second.md) | **In part:** [the cost of a silent death](failover.md), by a failover in a second |
-| Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | |
-| File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [fragments on a disk](object-store.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [seeks and CPU for a GB](cost-of-a-gb.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | **In part:** [writing and reading](data-path.md), in its read-ahead, by the cache of objects |
-| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [level 4 and optional fields](level-4.md), [what its bug fixes cost](costs-of-level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [jobs, networks, kernels and NFS](site.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | |
-| Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md), [removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
-| An old, large file system | [What grew with age](age.md), [scans](scan.md), [listings](listings.md) | |
-| Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md) | |
-| Testing | [The simulator](simulator.md), [its checkpoint](main-job.md), [its old leases](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | |
+| subject | in force, or a record | in force in part | replaced |
+|---|---|---|---|
+| Starting points | [Prior art](prior-art.md), [the baseline](baseline.md) | [Four settings](sizing.md), [corner cases](corner-cases.md) | |
+| A checkpoint's creates | [Widening a directory](widening.md), [paths and forecasts](paths-and-forecasts.md), [where a mount's round trip goes](round-trip.md) | [Hot spots](hot-spots.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md), [splitting a directory](splitting.md), [relays](relays.md), [the store in a burst](bursts.md) | |
+| A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md) | [Moving bytes off the metadata servers](packing.md) | |
+| Flow control | [Floods](floods.md), [who goes first, and a rank's CPU](who-goes-first.md), [work that is put off](put-off-work.md) | [Classes, fair queueing and credit](credit.md) | [Invitations](invitations.md), [turns at the object servers](crowds.md) |
+| Names and caches | [Transactions](transactions.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) | [The client's cache](client-cache.md) | |
+| Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [reads of one instant](one-instant.md), [dating writes](dating-writes.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [open files](open-files.md), [the fence by user](fence-by-user.md) | [Delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [cache locks and leases](locks.md) | |
+| The mount | [Decisions over two ports](vfs.md), [a socket that makes no file](socket-makes-nothing.md), [`sync` and `syncfs`](sync.md), [a twin inode for mappings](twins.md), [the self-test](self-test.md), [writes that the daemon cannot see](unseen-writes.md), [refusing callers in doubt](callers-in-doubt.md), [turns for moves](move-turns.md), [local users](local-users.md), [ACLs](acls.md) | [Cheaper crossings](crossings.md), [the preload library](preload.md), [preloaded reads from shared memory](mirrors.md), [departures in names](departures.md), [the first mount](mount.md), [old kernels](old-kernels.md) | [Readers in the page cache](readers.md) |
+| Replicas | [The log and the table](store.md), [cold reads](cold-reads.md), [rejoining on an old disk](rejoin.md), [five replicas and copysets](five-replicas.md), [catching up](catching-up.md), [the hosts' marks](host-marks.md), [a shard that has gone back](closed-shards.md), [a damaged table](damage.md), [consistency checks](divergence.md), [a full disk](full-metadata.md) | | |
+| Failover | [Failure detection](connections.md), [timeouts](timeouts.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [bad links](partial-faults.md), [slow metadata servers](slow-metadata-servers.md), [busy servers](busy-servers.md) | [A failover in a second](failover-in-a-second.md), [the cost of a silent death](failover.md) | |
+| Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | | |
+| File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md) | [Fragments on a disk](object-store.md), [seeks and CPU for a GB](cost-of-a-gb.md), [writing and reading](data-path.md) | |
+| Operations | [Installing and monitoring](operations.md), [upgrades](upgrades.md), [what the cures of 0.4 cost](costs-of-level-4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | [Level 4 and optional fields](level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [jobs, networks, kernels and NFS](site.md) | |
+| Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
+| An old, large file system | [Listings](listings.md) | [What grew with age](age.md), [scans](scan.md) | |
+| Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md) | | |
+| Testing | [The simulator](simulator.md), [the simulator's checkpoint](main-job.md), [old leases in the simulator](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | | |
 
 ## Reviews
 

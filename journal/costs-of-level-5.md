@@ -10,30 +10,34 @@ Release 0.4 (a1be90ae) against the cures together. No run isolates one cure, so 
 - **Small reads take a tenth to a sixth longer,** as [each looks into `/proc`](bugs/long-read-is-torn.md).
 - Other checkpoints of mounts take 7 to 22% longer. For the one with `O_EXCL` no cause is known.
 
-| seconds | release 0.4 | 23109d18 | change |
-|---|---|---|---|
-| Checkpoint, libraries | 0.530 (0.481 to 0.672) | 0.508 (0.495 to 0.684) | -4% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.826 (0.786 to 1.461) | 0.946 (0.825 to 1.213) | +15% |
-| The same, `fopen` | 1.126 (0.835 to 1.325) | 1.252 (1.043 to 1.314) | +11% |
-| The same, netCDF-4 | 1.499 (1.124 to 1.503) | 2.054 (1.623 to 2.057) | **+37%** |
-| List 50,400 names | 0.060 (0.059 to 0.063) | 0.074 (0.073 to 0.075) | **+23%** |
-| Make 1,000 files of 4 KiB, one by one | 3.675 (3.294 to 3.929) | 4.814 (4.011 to 5.015) | **+31%** |
-| Remove them by a preloaded `rm -r` | 1.271 (1.126 to 1.306) | 1.794 (1.417 to 1.885) | **+41%** |
-| Write 1 GiB | 1.580 (1.374 to 1.601) | 1.967 (1.524 to 2.043) | +24% |
-| Read it on another mount | 0.877 (0.795 to 0.904) | 1.103 (0.858 to 1.173) | +26% |
-| 1,000 writes, each with `fsync` | 1.227 (1.145 to 1.323) | 1.289 (1.288 to 1.991) | +5% |
-| 1,000 writes, each under a lock file | 0.279 (0.220 to 0.294) | 1.579 (1.384 to 2.217) | **+466%** |
-| 1,000 stores, each with `msync` | 1.724 (1.577 to 1.977) | 1.926 (1.874 to 1.958) | +12% |
-| Everyday: 50,000 cold reads of 4 KiB | 4.494 (3.575 to 5.820) | 4.947 (4.615 to 5.632) | +10% |
-| Everyday: 20,000 random reads of them | 1.685 (1.328 to 1.785) | 1.882 (1.655 to 2.194) | +12% |
-| Everyday: ten passes over a mapping, beside opens | 0.051 (0.048 to 0.079) | 0.055 (0.053 to 0.058) | +8% |
-| Everyday: ten starts of Python with imports | 9.746 (8.602 to 12.677) | 9.475 (9.383 to 10.181) | -3% |
-| Everyday: `ls -l` of 5,000 names | 6.443 (6.111 to 8.375) | 7.225 (5.774 to 7.873) | +12% |
-| Everyday: `rm -r` of them | 8.320 (7.913 to 11.282) | 9.319 (7.851 to 12.224) | +12% |
+Each column is one measurement, and 23109d18 is the last. A cell has release 0.4's time in that measurement, then the commit's, then the change.
 
-In these runs of about 90 s, the cores together waited 1 to 57 s for their host, so the ranges are wide.
+| seconds: release 0.4, then the commit | 23109d18 | bb9defca | 26317b20 | 7ef8b9c5 | 2e0cc2f1 |
+|---|---|---|---|---|---|
+| Checkpoint, libraries | 0.530 (0.481 to 0.672)<br>0.508 (0.495 to 0.684)<br>-4% | 0.504 (0.461 to 0.522)<br>0.471 (0.470 to 0.504)<br>-7% | 0.513 (0.483 to 0.542)<br>0.500 (0.483 to 0.515)<br>-3% | 0.500 (0.460 to 0.517)<br>0.472 (0.469 to 0.509)<br>-6% | 0.492 (0.440 to 0.562)<br>0.487 (0.461 to 0.540)<br>-1% |
+| Checkpoint, modelled mounts, `O_EXCL` | 0.826 (0.786 to 1.461)<br>0.946 (0.825 to 1.213)<br>+15% | 0.783 (0.760 to 0.790)<br>0.834 (0.818 to 0.844)<br>**+7%** | 0.828 (0.821 to 1.047)<br>0.925 (0.845 to 1.087)<br>+12% | 0.828 (0.812 to 0.882)<br>0.921 (0.887 to 1.013)<br>**+11%** | 0.819 (0.767 to 1.177)<br>0.899 (0.847 to 1.001)<br>+10% |
+| The same, `fopen` | 1.126 (0.835 to 1.325)<br>1.252 (1.043 to 1.314)<br>+11% | 0.825 (0.813 to 0.875)<br>0.897 (0.882 to 0.937)<br>**+9%** | 0.959 (0.873 to 1.194)<br>1.166 (0.946 to 1.218)<br>+22% | 0.970 (0.884 to 0.994)<br>1.073 (1.067 to 1.187)<br>**+11%** | 0.900 (0.767 to 1.293)<br>1.076 (1.029 to 1.223)<br>+20% |
+| The same, netCDF-4 | 1.499 (1.124 to 1.503)<br>2.054 (1.623 to 2.057)<br>**+37%** | 1.159 (1.047 to 1.212)<br>1.405 (1.374 to 1.410)<br>**+21%** | 1.269 (1.224 to 1.753)<br>1.683 (1.531 to 1.707)<br>+33% | 1.286 (1.207 to 1.302)<br>1.664 (1.580 to 1.733)<br>**+29%** | 1.293 (1.257 to 1.614)<br>1.732 (1.637 to 1.859)<br>**+34%** |
+| List 50,400 names | 0.060 (0.059 to 0.063)<br>0.074 (0.073 to 0.075)<br>**+23%** | 0.055 (0.048 to 0.065)<br>0.071 (0.057 to 0.072)<br>+29% | 0.062 (0.053 to 0.163)<br>0.085 (0.077 to 0.089)<br>+37% | 0.057 (0.056 to 0.069)<br>0.071 (0.065 to 0.082)<br>+25% | 0.082 (0.055 to 0.115)<br>0.064 (0.061 to 0.091)<br>-22% |
+| Make 1,000 files of 4 KiB, one by one | 3.675 (3.294 to 3.929)<br>4.814 (4.011 to 5.015)<br>**+31%** | 2.858 (2.793 to 3.004)<br>3.789 (3.458 to 3.799)<br>**+33%** | 3.656 (3.141 to 3.871)<br>4.296 (4.283 to 4.756)<br>+18% | 3.493 (3.212 to 3.561)<br>3.870 (3.679 to 4.028)<br>**+11%** | 3.795 (2.756 to 4.228)<br>4.485 (3.921 to 4.556)<br>+18% |
+| Remove them by a preloaded `rm -r` | 1.271 (1.126 to 1.306)<br>1.794 (1.417 to 1.885)<br>**+41%** | 1.056 (1.043 to 1.172)<br>1.273 (1.202 to 1.293)<br>**+21%** | 1.314 (1.218 to 1.403)<br>1.405 (1.347 to 1.507)<br>+7% | 1.205 (1.178 to 1.256)<br>1.420 (1.303 to 1.448)<br>**+18%** | 1.333 (1.015 to 1.517)<br>1.491 (1.428 to 1.605)<br>+12% |
+| Write 1 GiB | 1.580 (1.374 to 1.601)<br>1.967 (1.524 to 2.043)<br>+24% | 1.395 (1.310 to 1.479)<br>1.425 (1.419 to 1.447)<br>+2% | 1.585 (1.542 to 1.599)<br>1.620 (1.557 to 1.654)<br>+2% | 1.513 (1.483 to 1.551)<br>1.575 (1.559 to 1.715)<br>**+4%** | 1.526 (1.286 to 1.648)<br>1.672 (1.586 to 1.734)<br>+10% |
+| Read it on another mount | 0.877 (0.795 to 0.904)<br>1.103 (0.858 to 1.173)<br>+26% | 0.763 (0.740 to 0.869)<br>0.778 (0.758 to 0.809)<br>+2% | 0.905 (0.897 to 0.940)<br>0.922 (0.913 to 0.927)<br>+2% | 0.861 (0.795 to 0.894)<br>0.890 (0.881 to 0.996)<br>+3% | 0.859 (0.739 to 0.936)<br>0.966 (0.952 to 0.996)<br>**+12%** |
+| 1,000 writes, each with `fsync` | 1.227 (1.145 to 1.323)<br>1.289 (1.288 to 1.991)<br>+5% | 1.138 (1.078 to 1.317)<br>1.122 (1.101 to 1.134)<br>-1% | 1.279 (1.219 to 1.392)<br>1.448 (1.311 to 1.540)<br>+13% | 1.269 (1.202 to 1.275)<br>1.242 (1.217 to 1.295)<br>-2% | 1.323 (1.098 to 1.489)<br>1.472 (1.463 to 1.623)<br>+11% |
+| 1,000 writes, each under a lock file | 0.279 (0.220 to 0.294)<br>1.579 (1.384 to 2.217)<br>**+466%** | 0.214 (0.212 to 0.225)<br>1.282 (1.257 to 1.285)<br>**+499%** | 0.253 (0.243 to 0.299)<br>1.496 (1.363 to 1.637)<br>+491% | 0.251 (0.225 to 0.290)<br>1.404 (1.370 to 1.461)<br>**+459%** | 0.258 (0.178 to 0.316)<br>1.744 (1.635 to 1.795)<br>**+576%** |
+| 1,000 stores, each with `msync` | 1.724 (1.577 to 1.977)<br>1.926 (1.874 to 1.958)<br>+12% | 1.549 (1.490 to 1.688)<br>1.688 (1.577 to 1.783)<br>+9% | 1.873 (1.857 to 2.043)<br>1.884 (1.782 to 2.126)<br>+1% | 1.767 (1.592 to 1.793)<br>1.860 (1.769 to 1.947)<br>+5% | 1.859 (1.620 to 2.149)<br>2.049 (1.990 to 2.054)<br>+10% |
+| Everyday: 50,000 cold reads of 4 KiB | 4.494 (3.575 to 5.820)<br>4.947 (4.615 to 5.632)<br>+10% | | | | 4.232 (3.984 to 4.689)<br>4.926 (4.796 to 5.024)<br>**+16%** |
+| Everyday: 20,000 random reads of them | 1.685 (1.328 to 1.785)<br>1.882 (1.655 to 2.194)<br>+12% | | | | 1.607 (1.440 to 1.633)<br>1.760 (1.756 to 1.874)<br>**+10%** |
+| Everyday: ten passes over a mapping, beside opens | 0.051 (0.048 to 0.079)<br>0.055 (0.053 to 0.058)<br>+8% | | | | 0.055 (0.054 to 0.061)<br>0.054 (0.047 to 0.056)<br>-2% |
+| Everyday: ten starts of Python with imports | 9.746 (8.602 to 12.677)<br>9.475 (9.383 to 10.181)<br>-3% | | | | 9.536 (7.821 to 10.180)<br>9.489 (9.392 to 9.762)<br>-0% |
+| Everyday: `ls -l` of 5,000 names | 6.443 (6.111 to 8.375)<br>7.225 (5.774 to 7.873)<br>+12% | | | | 5.891 (5.312 to 6.397)<br>6.223 (5.596 to 6.574)<br>+6% |
+| Everyday: `rm -r` of them | 8.320 (7.913 to 11.282)<br>9.319 (7.851 to 12.224)<br>+12% | | | | 8.042 (7.362 to 8.405)<br>8.732 (7.976 to 9.187)<br>+9% |
+| Read 200 MiB by `dd bs=4k`, on the mount that wrote them | | | | 2.651 (2.470 to 2.794)<br>3.110 (3.082 to 3.182)<br>**+17%** | |
 
-The cures below came after bb9defca. [The changelog](../CHANGELOG.md#changes-that-can-break-a-setup) has the waits and refusals of the earlier ones.
+The host's noise differed, and with it the ranges. In runs of about 90 s, the cores together waited 1 to 57 s for their host at 23109d18, and 0.4 to 38 s at 2e0cc2f1. At 7ef8b9c5 they waited 2 to 23 s in runs of 40 s.
+At bb9defca, on Linux 6.18, they waited under 1 s in runs of about 30 s. The host of 26317b20 was noisier than that. There only the small files and the lock file differ by more than the ranges.
+
+The cures below came after bb9defca. [The changelog](../CHANGELOG.md#05) has the waits and refusals of the earlier ones.
 
 ## Waits and further work
 
@@ -109,80 +113,3 @@ The rows "Everyday" are from the customer's script of everyday work, which is no
 The builds ran in three turns, 0.4 first, with no warm-up and on new clusters. Each cell is the median, with the best and worst run in brackets. No run was dropped. A change is bold where the ranges do not overlap. A checkpoint has 50,400 ranks on 2,400 clients, and its figure is the slowest close.
 
 Eight metadata servers, six object servers and the clients shared one virtual machine that ran nothing else: 32 cores of an AMD EPYC and 128 GiB.
-
-## Earlier measurements
-
-Of bb9defca, on Linux 6.18. In runs of about 30 s, the cores together waited under 1 s for their host.
-
-| seconds | release 0.4 | bb9defca | change |
-|---|---|---|---|
-| Checkpoint, libraries | 0.504 (0.461 to 0.522) | 0.471 (0.470 to 0.504) | -7% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.783 (0.760 to 0.790) | 0.834 (0.818 to 0.844) | **+7%** |
-| The same, `fopen` | 0.825 (0.813 to 0.875) | 0.897 (0.882 to 0.937) | **+9%** |
-| The same, netCDF-4 | 1.159 (1.047 to 1.212) | 1.405 (1.374 to 1.410) | **+21%** |
-| List 50,400 names | 0.055 (0.048 to 0.065) | 0.071 (0.057 to 0.072) | +29% |
-| Make 1,000 files of 4 KiB, one by one | 2.858 (2.793 to 3.004) | 3.789 (3.458 to 3.799) | **+33%** |
-| Remove them by a preloaded `rm -r` | 1.056 (1.043 to 1.172) | 1.273 (1.202 to 1.293) | **+21%** |
-| Write 1 GiB | 1.395 (1.310 to 1.479) | 1.425 (1.419 to 1.447) | +2% |
-| Read it on another mount | 0.763 (0.740 to 0.869) | 0.778 (0.758 to 0.809) | +2% |
-| 1,000 writes, each with `fsync` | 1.138 (1.078 to 1.317) | 1.122 (1.101 to 1.134) | -1% |
-| 1,000 writes, each under a lock file | 0.214 (0.212 to 0.225) | 1.282 (1.257 to 1.285) | **+499%** |
-| 1,000 stores, each with `msync` | 1.549 (1.490 to 1.688) | 1.688 (1.577 to 1.783) | +9% |
-
-The same measurement of 26317b20, three times in turn, on a noisier host. Only the small files and the lock file differ by more than the ranges.
-
-| seconds | release 0.4 | 26317b20 | change |
-|---|---|---|---|
-| Checkpoint, libraries | 0.513 (0.483 to 0.542) | 0.500 (0.483 to 0.515) | -3% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.828 (0.821 to 1.047) | 0.925 (0.845 to 1.087) | +12% |
-| The same, `fopen` | 0.959 (0.873 to 1.194) | 1.166 (0.946 to 1.218) | +22% |
-| The same, netCDF-4 | 1.269 (1.224 to 1.753) | 1.683 (1.531 to 1.707) | +33% |
-| List 50,400 names | 0.062 (0.053 to 0.163) | 0.085 (0.077 to 0.089) | +37% |
-| Make 1,000 files of 4 KiB, one by one | 3.656 (3.141 to 3.871) | 4.296 (4.283 to 4.756) | +18% |
-| Remove them by a preloaded `rm -r` | 1.314 (1.218 to 1.403) | 1.405 (1.347 to 1.507) | +7% |
-| Write 1 GiB | 1.585 (1.542 to 1.599) | 1.620 (1.557 to 1.654) | +2% |
-| Read it on another mount | 0.905 (0.897 to 0.940) | 0.922 (0.913 to 0.927) | +2% |
-| 1,000 writes, each with `fsync` | 1.279 (1.219 to 1.392) | 1.448 (1.311 to 1.540) | +13% |
-| 1,000 writes, each under a lock file | 0.253 (0.243 to 0.299) | 1.496 (1.363 to 1.637) | +491% |
-| 1,000 stores, each with `msync` | 1.873 (1.857 to 2.043) | 1.884 (1.782 to 2.126) | +1% |
-
-The same measurement of 7ef8b9c5, three times in turn. The host was noisier: in runs of 40 s, the cores together waited 2 to 23 s for it.
-
-| seconds | release 0.4 | 7ef8b9c5 | change |
-|---|---|---|---|
-| Checkpoint, libraries | 0.500 (0.460 to 0.517) | 0.472 (0.469 to 0.509) | -6% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.828 (0.812 to 0.882) | 0.921 (0.887 to 1.013) | **+11%** |
-| The same, `fopen` | 0.970 (0.884 to 0.994) | 1.073 (1.067 to 1.187) | **+11%** |
-| The same, netCDF-4 | 1.286 (1.207 to 1.302) | 1.664 (1.580 to 1.733) | **+29%** |
-| List 50,400 names | 0.057 (0.056 to 0.069) | 0.071 (0.065 to 0.082) | +25% |
-| Make 1,000 files of 4 KiB, one by one | 3.493 (3.212 to 3.561) | 3.870 (3.679 to 4.028) | **+11%** |
-| Remove them by a preloaded `rm -r` | 1.205 (1.178 to 1.256) | 1.420 (1.303 to 1.448) | **+18%** |
-| Write 1 GiB | 1.513 (1.483 to 1.551) | 1.575 (1.559 to 1.715) | **+4%** |
-| Read it on another mount | 0.861 (0.795 to 0.894) | 0.890 (0.881 to 0.996) | +3% |
-| 1,000 writes, each with `fsync` | 1.269 (1.202 to 1.275) | 1.242 (1.217 to 1.295) | -2% |
-| 1,000 writes, each under a lock file | 0.251 (0.225 to 0.290) | 1.404 (1.370 to 1.461) | **+459%** |
-| 1,000 stores, each with `msync` | 1.767 (1.592 to 1.793) | 1.860 (1.769 to 1.947) | +5% |
-| Read 200 MiB by `dd bs=4k`, on the mount that wrote them | 2.651 (2.470 to 2.794) | 3.110 (3.082 to 3.182) | **+17%** |
-
-Of 2e0cc2f1. In runs of about 90 s, the cores together waited 0.4 to 38 s for their host.
-
-| seconds | release 0.4 | 2e0cc2f1 | change |
-|---|---|---|---|
-| Checkpoint, libraries | 0.492 (0.440 to 0.562) | 0.487 (0.461 to 0.540) | -1% |
-| Checkpoint, modelled mounts, `O_EXCL` | 0.819 (0.767 to 1.177) | 0.899 (0.847 to 1.001) | +10% |
-| The same, `fopen` | 0.900 (0.767 to 1.293) | 1.076 (1.029 to 1.223) | +20% |
-| The same, netCDF-4 | 1.293 (1.257 to 1.614) | 1.732 (1.637 to 1.859) | **+34%** |
-| List 50,400 names | 0.082 (0.055 to 0.115) | 0.064 (0.061 to 0.091) | -22% |
-| Make 1,000 files of 4 KiB, one by one | 3.795 (2.756 to 4.228) | 4.485 (3.921 to 4.556) | +18% |
-| Remove them by a preloaded `rm -r` | 1.333 (1.015 to 1.517) | 1.491 (1.428 to 1.605) | +12% |
-| Write 1 GiB | 1.526 (1.286 to 1.648) | 1.672 (1.586 to 1.734) | +10% |
-| Read it on another mount | 0.859 (0.739 to 0.936) | 0.966 (0.952 to 0.996) | **+12%** |
-| 1,000 writes, each with `fsync` | 1.323 (1.098 to 1.489) | 1.472 (1.463 to 1.623) | +11% |
-| 1,000 writes, each under a lock file | 0.258 (0.178 to 0.316) | 1.744 (1.635 to 1.795) | **+576%** |
-| 1,000 stores, each with `msync` | 1.859 (1.620 to 2.149) | 2.049 (1.990 to 2.054) | +10% |
-| Everyday: 50,000 cold reads of 4 KiB | 4.232 (3.984 to 4.689) | 4.926 (4.796 to 5.024) | **+16%** |
-| Everyday: 20,000 random reads of them | 1.607 (1.440 to 1.633) | 1.760 (1.756 to 1.874) | **+10%** |
-| Everyday: ten passes over a mapping, beside opens | 0.055 (0.054 to 0.061) | 0.054 (0.047 to 0.056) | -2% |
-| Everyday: ten starts of Python with imports | 9.536 (7.821 to 10.180) | 9.489 (9.392 to 9.762) | -0% |
-| Everyday: `ls -l` of 5,000 names | 5.891 (5.312 to 6.397) | 6.223 (5.596 to 6.574) | +6% |
-| Everyday: `rm -r` of them | 8.042 (7.362 to 8.405) | 8.732 (7.976 to 9.187) | +9% |
