@@ -241,8 +241,8 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
         return;
     }
     let (cluster, start) = (cluster!(mounts: 3), vec![3; 4 << 20]);
-    let stage = || {
-        let path = |mount, file: usize| cluster.mount(mount).join(file.to_string());
+    let stage = |round: u32| {
+        let path = |mount, file: usize| cluster.mount(mount).join(format!("{round}.{file}"));
         (0..3).for_each(|file| fs::write(path(0, file), [1; PAGE]).unwrap());
         let gate = map(&open(path(2, 2)));
         let mut stored = [0, 1].map(|it| map(&open(path(it, 1 - it))));
@@ -253,7 +253,9 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
             // Stores that meet another mount's write may be refused, so no outcome counts.
             let writes = copiers.each_ref().map(|(target, source)| {
                 let pieces = [&start[..], &gate[..], &source[..]].map(IoSlice::new);
-                spawn_until_in(threads, "filemap_fault", move || (&*target).write_vectored(&pieces))
+                spawn_until_in(threads, "get_user_pages", move || {
+                    (&*target).write_vectored(&pieces)
+                })
             });
             for dirty in &mut stored {
                 dirty[0] = 2;
@@ -268,5 +270,7 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
             writes.iter().all(|it| it.is_finished()).then_some(()).ok_or("they stall".to_owned())
         })
     };
-    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", stage));
+    // On a starved machine a round can miss the stall, as a write gives its lock up after 10 s without a request.
+    let rounds = || (0..8).try_for_each(stage);
+    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", rounds));
 }
