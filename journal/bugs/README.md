@@ -140,7 +140,8 @@ A wrong answer.
 | [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
 | [preloaded-private-name](preloaded-private-name.md) | list | fixed |  |
 | [ring-noappend-appends](ring-noappend-appends.md) | new | **given up** at an outdated size; refused elsewhere in 0.6 | yes |
-| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | **given up** | none |
+| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | fixed; its page names a case that is left |  |
+| [start-lets-a-writer-in](start-lets-a-writer-in.md) | new | fixed |  |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
 | [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
 | [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | fixed for writes; no bug for stores |  |
@@ -191,7 +192,7 @@ A wrong answer.
 | [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
 | [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
-| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | fixed |  |
+| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **given up**; fixed but for a page in a pipe | yes |
 | [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | new | fixed |  |
 | [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
@@ -236,11 +237,11 @@ A crash, a hang, or a stall beyond a promise.
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | yes |
 | [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | yes |
-| [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | new | **not reached** | none |
+| [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | new | **given up**; fixed but beside a silent client | yes |
 | [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
 | [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
 | [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | **given up**; fixed for writes within the file | yes |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | fixed |  |
 | [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
 | [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
@@ -305,7 +306,7 @@ A wrong error, or another broken promise.
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
 | [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
 | [ended-grace-refuses-only-the-close](ended-grace-refuses-only-the-close.md) | new | fixed in 0.6 |  |
-| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | **given up** | yes |
+| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | fixed; its page names a case that is left |  |
 | [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | new | **given up** | yes |
 | [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
 | [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
@@ -324,7 +325,7 @@ A wrong error, or another broken promise.
 | [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
 | [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
 | [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
-| [mapped-after-start](start-discards-a-mappers-stores.md) | list | **not reached** | yes |
+| [mapped-after-start](start-discards-a-mappers-stores.md) | list | fixed; its page names a case that is left |  |
 | [marks-false-alarm](marks-false-alarm.md) | list | **given up** | yes |
 | [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
 | [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |

@@ -8,6 +8,6 @@ Rank 4. Breaks P78. Fixed, and in no release. Found by an independent tester of 
 
 **Fix.** That cure is gone.
 
-**Test.** None of its own. That bug's expected failure fails if the cure comes back.
+**Test.** None.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open again until release 0.6, whose cure asks only about `O_RDWR` opens of files that already are programs.

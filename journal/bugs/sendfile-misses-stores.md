@@ -14,6 +14,7 @@ A fetch for the twin drops the copy too. The preload library makes an `fstat` be
 **Why no more.** By reading: a copy that is dropped with its reply is gone before its reader wakes, and that one asks again. To drop the twin's page in its place would tell of the next store,
 but a `cp` of a file would then lose what a job was [putting into it](read-into-mapping.md).
 No other request can come between: `filemap_splice_read` asks nothing about pages that it has, and `fuse_page_mkwrite` nothing about a store. `fuse_splice_read` uses the twin only for a descriptor without `FOPEN_DIRECT_IO`, whose reads would then come from the kernel's cache too.
+[The refusal of release 0.6](../splices.md) does not reach this: no other node takes part, and the call that goes wrong sends no request. Only to refuse the call before it would help, which fails fsx.
 
 **Test.** `sendfile_gives_what_has_been_stored`, whose last case is expected to fail.
 

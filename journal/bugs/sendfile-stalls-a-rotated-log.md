@@ -1,6 +1,6 @@
 # `sendfile` of a log that another node cuts stalls its appends
 
-Rank 3. Breaks P7. Fixed for writes within the file; the rest is given up. Found by an independent tester of the fixes of bytes and locks (a model).
+Rank 3. Breaks P7. Fixed for writes within the file in release 0.5, and for the rest in 0.6. Found by an independent tester of the fixes of bytes and locks (a model).
 
 **How it showed.** With no fault, appends on the sender's node stalled for 1 to 3.5 s, and `sendfile` gave `EINTR` without a signal.
 
@@ -8,9 +8,12 @@ Rank 3. Breaks P7. Fixed for writes within the file; the rest is given up. Found
 
 **Fix.** A write waits only for the probes that began before it, and keeps no later one out. A later probe's size includes the write. Beside steady overwrites, 19 of 286 calls through a read-only descriptor took a second before, and none of 2,329 since.
 
-**Left.** An append [gives the kernel its old size back](sendfile-gives-zeros-beside-appends.md). By reading, the fetch then needs a second probe, while the first still waits for the fetch's page. Beside steady appends, 34 of 374 calls took a second before, and 104 of 1,052 since.
+**Left by release 0.5.** An append [gives the kernel its old size back](sendfile-gives-zeros-beside-appends.md). By reading, the fetch then needs a second probe, while the first still waits for the fetch's page. Beside steady appends, 34 of 374 calls took a second before, and 104 of 1,052 since.
 And a kernel takes no smaller size during its own truncation or `fallocate`. If that call lasts two seconds, `sendfile` gives `EINTR`. The only other answer would be zeros.
 
-**Test.** `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` fails without the fix: it needs 60 prompt calls in a row. With 15 the old code passed in its one run. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` is an expected failure. No test shows the stall beside appends, which takes a race.
+**Fix of the rest.** [A fetch that meets such a call is refused](../splices.md), and a second probe joins the first.
+
+**Test.** A fetch that gives up says so in the log, and the tests count those lines. `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` allows none in 60 rounds. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` and `…_truncation` fail on release 0.5.
+`a_fetch_that_finds_a_cut_and_the_appends_of_its_mount_do_not_wait_for_each_other` stages the append. `no_fetch_stalls_beside_stats_and_appends_of_a_log_that_another_mount_keeps_cutting` runs the race of two probes, which it is too short to meet often. Neither was seen to fail without its fix.
 
 **Cost.** None.

@@ -9,9 +9,11 @@ Rank 2 (model-labelled). Breaks P33, P40. Fixed.
 **Fix.** A fetch is answered short only once the kernel is seen to hold no larger size. Otherwise the daemon gives the kernel the size by a `stat` of its own, and reads again.
 A truncation on the same node waits for those pages and holds that `stat` up. So after a second the fetch fails, which frees them.
 
-**Test.** `a_readers_sendfile_beside_its_own_mounts_writes_gives_nothing_past_another_mounts_cut`, which fails without the fix.
+**Test.** `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other`, which fails without the fix.
 
-**Left.** A mount without [twins](../twins.md), as before Linux 6.9, answers short at once as before. Its fetches also serve page faults, where an error is `SIGBUS`.
+**Without [twins](../twins.md),** as before Linux 6.9, fetches also serve page faults, where an error is `SIGBUS`. From release 0.6 on, a fetch there follows the same rules if its thread's registers show a splice. `without_twins_a_splice_that_would_give_zeros_is_refused_and_a_page_fault_is_not` shows that on Linux 7.3 with passthrough refused. Linux 6.5 to 6.8 were not run.
 
-**Cost.** Such a fetch takes a `stat`. Beside appends, the first `sendfile` after a cut [can take a second](sendfile-stalls-a-rotated-log.md), and hold them up as long.
+**Left,** by reading. Without twins, a read-ahead whose thread has left its call is answered short at once.
+
+**Cost.** Such a fetch takes a `stat`. Beside appends it [may be refused](../splices.md).
 If the kernel's second fetch fails too, the call gives `EINTR`. The first form of the fix dropped pages after a discarded `stat` too, which waited for the fetch: 6 of 200 calls then ended early, and none of 200 since.

@@ -9,10 +9,13 @@ Breaks P34. Fixed, and in no release.
 **Cure.** The shard also asks the file's logged mappers whether they have it open to write. The log alone cannot tell, as a mapping's use lasts until the node's last descriptor of any kind is closed.
 A silent mapper refuses the start until its eviction, as a silent writer does.
 
-**Left.** A mapping whose first page is touched after the start, through a descriptor from before it, still loses the stores that are written back during the run. `msync` and `close` give `ETXTBSY`.
-By reading, no earlier refusal is better. `fuse_passthrough_mmap` sends no request. A refused fetch is a `SIGBUS`, also for a program that only loads, and a page that another mapping has fetched needs no fetch.
-A second reading of `fs/fuse/passthrough.c` agrees, but that is no proof that no cure exists. The start could be refused, as on ext4, if every `O_RDWR` open were logged. That was not tried.
+**A later mapping.** A mapping whose first page was touched after the start, through a descriptor from before it, still lost its stores. `fuse_passthrough_mmap` sends no request, and a refused fetch is a `SIGBUS`.
+So from release 0.6 on, an `O_RDWR` open of an existing file with an execute bit makes its node a mapper at once. It then opens the file once more, mostly from its cache, since a start may have come between. A creator is a writer already.
 
-**Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`.
+**Left.** A descriptor that is older than the file's execute bit. To log every `O_RDWR` open would make each write of a shared file a commit.
+
+**Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`. `a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_keeps_the_stores` and `an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed` fail on release 0.5.
 
 **Cost.** Nothing for a file that nobody has mapped to store. Otherwise each mapper is asked at least twice for a start.
+
+By counting, an `O_RDWR` open of a file with an execute bit logs a use and its end, and waits for a silent writer. While it lasts, other nodes commit each write to that file. So ranks that share an existing data file of mode 755 pay what mappers pay.
