@@ -1,5 +1,7 @@
 # The waits for several dead writers add up
 
+No bug, on a later reading (model-labelled): P48 allows 1.5 s for each silent client, and promises one wait only to `ls -l`. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+
 Rank 3. Breaks P48. Open. Gathered from [the journal of limits](../limits.md).
 
 **How it shows.** Four nodes each write a file, and die together. In the simulator, another node takes 5.9 s to open the four in turn.

@@ -1,5 +1,7 @@
 # A frozen metadata server holds up a directory for 5 s
 
+No bug, on a later reading (model-labelled): P80 has allowed these 5 s since release 0.5, and P7 allows 60 s. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+
 Rank 3. Breaks P80. Open. Found by an independent tester of the clients' fixes (a model).
 
 **How it showed.** A server froze while a node renamed a subdirectory. The rename, and that node's creates beside it, took 5.0 s in 2 of 6 freezes. An `rmdir` took 4.1 s. Both had taken 2 s at most.

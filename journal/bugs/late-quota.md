@@ -1,5 +1,7 @@
 # `EDQUOT` can come only at `close`
 
+No bug, on a later reading (model-labelled): P35 lets `fsync` or `close` report a failed write, and nothing that was confirmed is lost. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+
 Rank 4. Breaks P56. Open for writers on several nodes. One case on a single node is fixed. A reader of release 0.4's journal (a model) listed it.
 
 **How it shows.** Two nodes write one user's files near the limit. Each `write` of the first succeeds, the second commits, and the first one's `close` gives `EDQUOT` and drops its uncommitted writes.

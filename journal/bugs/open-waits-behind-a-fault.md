@@ -1,5 +1,7 @@
 # An `open` to write can wait for a dead writer's eviction
 
+No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+
 Rank 3. Open. It is only a wait.
 
 **How it showed.** In [the recorder's seed 6108](../results/reliability-0.4.md) an `open` with `O_RDWR` lasted from 54.1 to 115.4 s. That looked like two evictions in a row.

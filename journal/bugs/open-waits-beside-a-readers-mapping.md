@@ -1,5 +1,7 @@
 # An open to write waits for a silent writer, beside a reader's mapping
 
+No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+
 Rank 4. Breaks P48. Open, and new in release 0.5.
 
 **How it showed.** An independent tester of the new fixes (a model) paused a file's writer for 10 s. On a node that had mapped the file to read, an `O_RDWR` open waited out the pause, in 3 of 3 runs.

@@ -1,6 +1,6 @@
 # A write went by its descriptor's opener in what it left of setgid and setuid
 
-Rank 3. Breaks P24, P52. Fixed. What is left under `squash_root` is no bug.
+Rank 3. Breaks P24, P52. Fixed. What is left under `squash_root` is open: POSIX allows it, but P52 says that a store keeps the bits.
 
 **How it showed.** In 800 random histories of seven kinds of caller on one descriptor, beside ext4. A setgid bit without group execute was kept or cleared by the groups of the opener, and not of the writer.
 Root without capabilities kept that bit at an `fallocate`. And a store into a mapping cleared both bits if a user had opened the file, where ext4 keeps them. No history kept a bit that lends rights to a program where ext4 cleared it.
