@@ -13,7 +13,7 @@ use shoal_proto::manager::Request;
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, marks};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::eviction::{FLOCK, open, session, tell};
@@ -124,7 +124,7 @@ fn a_creator_that_empties_its_file_announces_its_writes_to_a_mapper_that_has_com
             let empty = SetAttr { size: Some(0), ..SetAttr::default() };
             file.set_attr_as(&file.caller(), empty).await.unwrap();
             file.write_as(Manner::Plain, Some(0), b"new").await.and(file.save().await).unwrap();
-            file.announce(Instant::now()).await
+            file.announce().await
         });
         cluster.world.run_for(3000);
         assert_eq!(requests(cluster, mapper, ["write", "commit"]), [0, 2]);

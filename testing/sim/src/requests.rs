@@ -307,7 +307,7 @@ fn two_closes_at_once_announce_their_version_once() {
             take_steps(cluster, PATH, &[(other, Call::Size(3))]);
             client.run(cluster, async move |_| {
                 file.flush().await.unwrap();
-                join_all([(); 2].map(|()| file.announce(tokio::time::Instant::now()))).await;
+                join_all([(); 2].map(|()| file.announce())).await;
             });
         });
         assert_eq!(counts["pages"], 1);

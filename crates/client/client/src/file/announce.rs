@@ -3,7 +3,6 @@
 use futures_util::future::join_all;
 use shoal_proto::meta::Query;
 use shoal_proto::{Attr, Caller, Errno, FileId};
-use tokio::time::Instant;
 
 use super::driver::OpenInode;
 use super::handle::File;
@@ -12,15 +11,15 @@ use crate::connection::unpack;
 
 impl Client {
     /// As [`File::publish`], for one who has no handle.
-    pub async fn publish_file(&self, file: FileId, called: Instant) -> Result<(), Errno> {
+    pub async fn publish_file(&self, file: FileId) -> Result<(), Errno> {
         let Some(inode) = self.current().files.get(file) else { return Ok(()) };
-        inode.publish(self, called).await
+        inode.publish(self).await
     }
 
     /// As [`File::publish`], for every file.
-    pub async fn publish_all(&self, called: Instant) -> Result<(), Errno> {
+    pub async fn publish_all(&self) -> Result<(), Errno> {
         let all = self.current().files.written();
-        join_all(all.iter().map(|inode| inode.publish(self, called))).await.into_iter().collect()
+        join_all(all.iter().map(|inode| inode.publish(self))).await.into_iter().collect()
     }
 
     /// Makes a `change` of attributes, and announces it if it `truncates`.
@@ -29,21 +28,16 @@ impl Client {
         truncates: bool,
         change: impl Future<Output = Result<Attr, Errno>>,
     ) -> Result<Attr, Errno> {
-        let (called, attr) = (Instant::now(), change.await?);
+        let attr = change.await?;
         if truncates {
-            self.announce(attr.file, attr.version, called).await?;
+            self.announce(attr.file, attr.version).await?;
         }
         Ok(attr)
     }
 
     /// Returns once the other clients that [map](crate::MappingHold) the file have acknowledged this version,
-    /// or have been evicted. Tells whether any are left. It ends a call that began when `called`.
-    pub async fn announce(
-        &self,
-        file: FileId,
-        version: u64,
-        called: Instant,
-    ) -> Result<bool, Errno> {
+    /// or have been evicted. Tells whether any are left.
+    pub async fn announce(&self, file: FileId, version: u64) -> Result<bool, Errno> {
         if self
             .current()
             .files
@@ -52,8 +46,7 @@ impl Client {
         {
             return Ok(false);
         }
-        let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
-        let query = Query::Announce { file, version, waited_ms };
+        let query = Query::Announce { file, version, waited_ms: 0 };
         match self.query(file.shard(), &Caller::root(), query).await {
             Err(Errno::Stale) => Ok(false),
             answer => unpack!(answer?, HasMappers(has_mappers) => has_mappers),
@@ -68,12 +61,12 @@ impl File {
     }
 
     /// As [`Client::announce`], for all commits that a writer knows of. Any other handle has only ours to tell of.
-    pub async fn announce(&self, called: Instant) -> Result<(), Errno> {
+    pub async fn announce(&self) -> Result<(), Errno> {
         // Also after an eviction, which may have come just after a commit.
         let inode = self.latest_inode();
         match self.is_writable() {
-            true => inode.announce(&self.client, *inode.data.versions().end(), called).await,
-            false => inode.publish(&self.client, called).await,
+            true => inode.announce(&self.client, *inode.data.versions().end()).await,
+            false => inode.publish(&self.client).await,
         }
     }
 
@@ -82,23 +75,23 @@ impl File {
         &self,
         edit: impl FnOnce() -> F,
     ) -> Result<T, Errno> {
-        let (called, outcome) = (Instant::now(), edit().await?);
+        let outcome = edit().await?;
         if self.is_beside_pages() {
             Box::pin(self.save()).await?;
-            Box::pin(self.announce(called)).await?;
+            Box::pin(self.announce()).await?;
         }
         Ok(outcome)
     }
 
     /// Returns once other clients' mappings show all that this client has written to the file, through any handle.
-    pub async fn publish(&self, called: Instant) -> Result<(), Errno> {
-        self.latest_inode().publish(&self.client, called).await
+    pub async fn publish(&self) -> Result<(), Errno> {
+        self.latest_inode().publish(&self.client).await
     }
 }
 
 impl OpenInode {
     /// A client that begins to map the file recalls the write lock, so only those matter that a grant has told of.
-    async fn publish(&self, client: &Client, called: Instant) -> Result<(), Errno> {
+    async fn publish(&self, client: &Client) -> Result<(), Errno> {
         if !self.state.lock().is_mapped_elsewhere() {
             return Ok(());
         }
@@ -106,11 +99,11 @@ impl OpenInode {
             let _told_to_writers = self.commit(None).await;
         }
         let version = self.state.lock().own_version();
-        self.announce(client, version, called).await
+        self.announce(client, version).await
     }
 
     /// Calls for one version share a request.
-    async fn announce(&self, client: &Client, version: u64, called: Instant) -> Result<(), Errno> {
+    async fn announce(&self, client: &Client, version: u64) -> Result<(), Errno> {
         let Some(grants) = self.state.lock().begin_announcement() else { return Ok(()) };
         let (version, told) = {
             let mut latest = self.announced.lock();
@@ -120,7 +113,7 @@ impl OpenInode {
             latest.clone()
         };
         let tell = async || {
-            if !client.announce(self.file, version, called).await? {
+            if !client.announce(self.file, version).await? {
                 self.state.lock().on_no_mappers(grants);
             }
             Ok(())

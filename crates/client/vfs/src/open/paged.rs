@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::{Caller, Errno, FileId};
-use tokio::time::Instant;
 
 use super::OpenInode;
 use crate::types::{WHOLE_FILE, unless_gone};
@@ -46,11 +45,10 @@ impl Paged {
     /// Before a lock ends. Whoever it lets in must find what was stored under it. Stores that cannot be saved are
     /// for their own file's descriptors to report.
     pub async fn publish_stores(&self) -> Result<(), Errno> {
-        let called = Instant::now();
         let publish = async |inode: Arc<OpenInode>| {
             inode.write_back().await?;
             // Its last handle may be in the midst of its release.
-            inode.client.publish_file(inode.file, called).await
+            inode.client.publish_file(inode.file).await
         };
         join_all(self.all().into_iter().map(publish)).await.into_iter().collect()
     }
