@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -33,16 +33,27 @@ fn restart(cluster: &TestCluster) {
     cluster.up();
 }
 
-/// Replaces mount 0, and leaves its daemon running. Returns both daemons.
-fn mount_again(cluster: &TestCluster) -> (Pid, Daemon) {
-    let (dir, node) = (cluster.mount(0), cluster.node("mount0"));
-    let (old, path) = (Pid::from_raw(cluster.local().pid(node).unwrap() as i32), &node.config);
-    // The old daemon still has that port.
+/// Mounts the config of mount 0 at `dir`, and leaves its first daemon running.
+fn mount_at(cluster: &TestCluster, dir: &Path) -> Daemon {
+    let path = &cluster.node("mount0").config;
+    // The first daemon still has that port.
     ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
-    run(Command::new("umount").arg("-l").arg(&dir));
-    let next = Daemon(cluster.tool("mount --config").arg(path).arg(&dir).spawn().unwrap());
+    let daemon = Daemon(cluster.tool("mount --config").arg(path).arg(dir).spawn().unwrap());
     eventually("it is mounted", Duration::from_secs(60), || dir.join("lock").exists());
-    (old, next)
+    daemon
+}
+
+/// Replaces mount 0. Returns both daemons.
+fn mount_again(cluster: &TestCluster) -> (Pid, Daemon) {
+    let old = Pid::from_raw(cluster.local().pid(cluster.node("mount0")).unwrap() as i32);
+    run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
+    (old, mount_at(cluster, &cluster.mount(0)))
+}
+
+fn mount_beside(cluster: &TestCluster) -> (PathBuf, Daemon) {
+    let dir = cluster.scratch("beside");
+    fs::create_dir(&dir).unwrap();
+    (dir.clone(), mount_at(cluster, &dir))
 }
 
 fn kill_replaced_daemon(cluster: &TestCluster, old: Pid) {
@@ -173,13 +184,9 @@ fn a_replaced_daemon_grants_no_lock_and_its_holders_are_fenced_before_and_after_
 #[test]
 fn a_second_mount_beside_the_first_fences_its_holders_only_once_it_is_dead() {
     let cluster = cluster!(mounts: 1);
-    let (dir, beside, path) =
-        (cluster.mount(0), cluster.scratch("beside"), &cluster.node("mount0").config);
+    let dir = cluster.mount(0);
     let mut holder = holder(0, &dir);
-    ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
-    fs::create_dir(&beside).unwrap();
-    let _second = Daemon(cluster.tool("mount --config").arg(path).arg(&beside).spawn().unwrap());
-    eventually("it is mounted", Duration::from_secs(60), || beside.join("lock").exists());
+    let (beside, _second) = mount_beside(&cluster);
     assert_eq!(holder.ask(&format!("flock {}/more {}", dir.display(), change(&beside))), "changed");
     let first = cluster.local().pid(cluster.node("mount0")).unwrap();
     kill_replaced_daemon(&cluster, Pid::from_raw(first as i32));
@@ -215,6 +222,54 @@ except OSError as error: print(errno.errorcode[error.errno])";
     });
     assert_eq!(outputs, ["stored\n", "EIO\n"]);
     assert_eq!(fs::read_to_string(counter).unwrap(), "1");
+}
+
+/// The second mount has no reason yet to refuse these opens.
+#[test]
+fn a_holder_cannot_store_into_what_it_had_mapped_on_a_second_mount_once_its_locks_daemon_is_dead() {
+    const SCRIPT: &str = "
+import ctypes, errno, fcntl, mmap, os, sys
+from concurrent.futures import ThreadPoolExecutor
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+if input(): fcntl.flock(os.open(sys.argv[1] + '/lock', os.O_CREAT), fcntl.LOCK_EX)
+def map(name):
+    file = os.open(sys.argv[2] + name, os.O_RDWR)
+    page = libc.mmap(None, ctypes.c_size_t(1), 3, 1, file, ctypes.c_long(0))
+    if name == '-closed': os.close(file)
+    return page
+with ThreadPoolExecutor() as thread: pages = [map('-own'), *thread.map(map, ['-ended', '-closed'])]
+assert [page[0] for page in pages] == [b'0'] * 3
+input('ready\\n')
+for page in pages:
+    page[0] = b'1'
+    print(errno.errorcode[ctypes.get_errno()] if libc.msync(page, ctypes.c_size_t(1), 4) else 'stored')";
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = open_to_all(cluster!(mounts: 2));
+    fs::write(cluster.mount(1).join("lock"), "").unwrap();
+    let (beside, _second) = mount_beside(&cluster);
+    let programs = [(USER, "lock"), (STRANGER, "")].map(|(user, locking)| {
+        let files =
+            ["own", "ended", "closed"].map(|it| cluster.mount(1).join(format!("{user}-{it}")));
+        for file in &files {
+            fs::write(file, "0").unwrap();
+            chmod(file, 0o666);
+        }
+        let mut python = Command::new("python3");
+        python.args(["-Ic", SCRIPT]).arg(cluster.mount(0)).arg(beside.join(user.to_string()));
+        (Program::start(python.uid(user), locking), files)
+    });
+    let first = cluster.local().pid(cluster.node("mount0")).unwrap();
+    kill_replaced_daemon(&cluster, Pid::from_raw(first as i32));
+
+    let outcomes = programs.map(|(mut program, files)| {
+        program.send("");
+        [program.finish(), files.map(|it| fs::read_to_string(it).unwrap()).concat()]
+    });
+    assert_eq!(outcomes, [["EIO\nEIO\nEIO\n", "000"], ["stored\nstored\nstored\n", "111"]]);
+    run(Command::new("umount").arg(&beside));
 }
 
 /// Maps the file of this `name` after `locking` it, and closes it. At the next line it tries a change.
@@ -261,6 +316,25 @@ fn a_holder_is_fenced_whose_mapping_kept_a_flock_that_went_with_its_daemon() {
 }
 
 #[test]
+fn a_holder_is_fenced_whose_range_lock_went_with_its_daemon() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    run(Command::new("sh").args(["-c", "echo >free; echo >range; chmod 666 *"]).current_dir(&dir));
+    let by_range = "kept = open(sys.argv[1] + '/range'); fcntl.lockf(kept, fcntl.LOCK_SH)";
+    let programs = [mapper(&dir, STRANGER, "range", ""), mapper(&dir, USER, "free", by_range)];
+    restart(&cluster);
+    let outputs = programs.map(|mut program| {
+        program.send("");
+        program.finish()
+    });
+    assert_eq!(outputs, ["changed\n", "EIO\n"]);
+    await_change(USER, &dir);
+}
+
+#[test]
 fn a_holder_whose_first_thread_has_ended_stays_fenced_after_its_daemons_restart() {
     const SCRIPT: &str = "
 import ctypes, errno, fcntl, os, sys, threading
@@ -269,7 +343,8 @@ def change():
     except OSError as error: print(errno.errorcode[error.errno], flush=True)
 def work():
     input(); input('ready\\n')
-    change(); os._exit(0)
+    for _ in range(20): change()
+    os._exit(0)
 lock = os.open(sys.argv[1] + '/lock', os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
 threading.Thread(target=work).start()
@@ -281,7 +356,8 @@ ctypes.CDLL(None).pthread_exit(0)";
     let container = Program::start(Command::new("unshare").args(["--mount", "sh"]), "echo");
     restart(&cluster);
     holder.send("");
-    assert_eq!(holder.finish(), "EIO\n");
+    // Each refusal takes as long as the pause between two searches, and two must miss the holder.
+    assert_eq!(holder.finish(), "EIO\n".repeat(20));
     await_change(0, &cluster.mount(0));
     container.finish();
 }
