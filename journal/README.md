@@ -2,7 +2,7 @@
 
 Each page records one design decision: the problem, the options that were tried, their figures, and the mistakes. A page begins with whether its decision is in force, and which part has gone. The rest describes the code as it was at the time. [The design pages](../docs/design/architecture.md) describe the code as it is now.
 
-[Bugs](bugs/README.md) has one page for each bug, the worst first.
+Each bug has a page too. [The open bugs](bugs/open.md) are listed by component, and [the fixed ones](bugs/README.md) by rank.
 
 ## Decisions
 

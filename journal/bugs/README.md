@@ -1,434 +1,335 @@
-# Bugs
+# Fixed bugs
 
-A bug's page tells how it showed, its cause, its cure, its test, and the cure's cost. [The known issues](../../docs/known-issues.md) tell users what is open. The ids are those of [the promises](../../testing/promises.md).
+A bug's page tells how it showed, its cause, its cure, its test, and the cure's cost. **[The open bugs](open.md) have a page of their own,** and each bug has its row either there or here. The ids are those of [the promises](../../testing/promises.md).
 
 ## Bugs of release 0.4, and later finds
 
-Testers and readers were models, and ranks and states are model-labelled. A bug without a page of its own links to the page that tells of it, if there is one. A few stand twice, under two names or sources.
+Testers and readers were models, and ranks and states are model-labelled. A bug without a page of its own links to the page that tells of it.
 
-| source | fixed | no bug | given up | not reached |
-|---|---|---|---|---|
-| *script*: testers showed it on release 0.4 with a script | 62 | 0 | 0 | 2 |
-| *list*: gathered from the journal, the documents and the tests of 0.4 | 47 | 8 | 31 | 53 |
-| *new*: found later, some in fixes that no release had | 133 | 1 | 14 | 22 |
-
-*Given up* means that the page has a failed attempt, or a proof that no cure exists. Every other open bug is *not reached*, also if a part of it is fixed or it is only suspected.
-Of the 121 open entries, 94 have an expected failure: a test that shows the bug through `known_bug::always`.
+| source | meaning |
+|---|---|
+| script | Testers showed it with a script. |
+| list | It was gathered from the journal, the documents and the tests of 0.4. |
+| new | It was found later, perhaps in a fix that no release had. |
+| earlier | It was found before release 0.4. |
 
 ### Rank 1
 
 Loses confirmed data, or is a serious security hole.
 
-| bug | source | state | expected failure |
-|---|---|---|---|
-| [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |  |
-| [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |  |
-| [evicted-holders-child-overwrites](evicted-holders-child-overwrites.md) | new | fixed in 0.6 |  |
-| [first-old-mount-unheard](../failover-in-a-second.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |  |
-| [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |  |
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | fixed in 0.6; from level 6 on |  |
-| [lost-table-beside-old-disk](lost-table-beside-old-disk.md) | list | **given up** | yes |
-| [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |  |
-| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed in 0.6 |  |
-| [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | fixed in 0.6 |  |
-| [two-servers-rolled-back](two-servers-rolled-back.md) | list | **given up** | yes |
-| [two-winners-beside-0.3](../five-replicas.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [unlogged-mappers-lose-stores](../file-uses.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [failed-look-passes-for-nothing](failed-look-passes-for-nothing.md) | new | fixed in 0.6 |  |
-| [unseen-append](unseen-append.md) | list | fixed in 0.6; its page names a case that is left |  |
-| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | new | fixed in 0.6; its page names a case that is left |  |
-| [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |  |
-| [capability-exchange](capability-exchange.md) | list | fixed |  |
-| [contained-msync-confirms-lost-stores](contained-msync-confirms-lost-stores.md) | new | fixed |  |
-| [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |  |
-| [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |  |
-| [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |  |
-| [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |  |
-| [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |  |
-| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed in 0.6 |  |
-| [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |  |
-| [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | fixed |  |
-| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |  |
-| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |  |
-| [fsync-hides-evicted-writer](fsync-hides-an-evicted-writer.md) | list | fixed; from level 5 on |  |
-| [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |  |
-| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |  |
-| [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |  |
-| [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed in 0.6 |  |
-| [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |  |
-| [write-beside-full-disks-keeps-one-parity](write-beside-full-disks-keeps-one-parity.md) | new | fixed |  |
-| [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |  |
-| [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |  |
-| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed in 0.6; numbers can repeat, but no old handle opens them |  |
-| [killed-backup-verifies](killed-backup-verifies.md) | new | fixed |  |
-| [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed; its page names a case that is left |  |
-| [killed-rm](killed-rm.md) | new | fixed |  |
-| [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |  |
-| [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |  |
-| [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |  |
-| [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed |  |
-| [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |  |
-| [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |  |
-| [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |  |
-| [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed in 0.6; from level 6 on |  |
-| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed in 0.6 |  |
-| [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |  |
-| [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |  |
-| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |  |
-| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | fixed |  |
-| [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |  |
-| [preload-passes-a-renamed-mount](preload-passes-a-renamed-mount.md) | new | fixed |  |
-| [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |  |
-| [read-error-at-start-erases-fragments](read-error-at-start-erases-fragments.md) | script | fixed |  |
-| [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |  |
-| [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |  |
-| [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |  |
-| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed |  |
-| [repair-misses-renamed-file](repair-misses-renamed-file.md) | new | fixed |  |
-| [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |  |
-| [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |  |
-| [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |  |
-| [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |  |
-| [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |  |
-| [restore-clock](restore-clock.md) | new | fixed in 0.6; numbers can repeat, but no old handle opens them |  |
-| [restore-drops-all-kept-files](restore-drops-all-kept-files.md) | new | fixed in 0.6; from level 6 on |  |
-| [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |  |
-| [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |  |
-| [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |  |
-| [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |  |
-| [second-put-not-compared](second-put-not-compared.md) | list | fixed |  |
-| [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |  |
-| [switch-clock](switch-clock.md) | new | fixed |  |
-| [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |  |
-| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |  |
-| [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |  |
-| [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |  |
-| [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |  |
-| [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |  |
-| [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |  |
-| [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |  |
-| [unrelated-lock-hides-a-dead-writer](unrelated-lock-hides-a-dead-writer.md) | new | fixed; its page names a case that is left |  |
-| [vouch-erases-the-backups-objects](vouch-erases-the-backups-objects.md) | new | fixed; from level 5 on |  |
-| [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |  |
-| [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |  |
-| [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |  |
-| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |  |
-| [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |  |
-| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |  |
+| bug | source | state |
+|---|---|---|
+| [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |
+| [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |
+| [evicted-holders-child-overwrites](evicted-holders-child-overwrites.md) | new | fixed in 0.6 |
+| [first-old-mount-unheard](../failover-in-a-second.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |
+| [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | fixed in 0.6; from level 6 on |
+| [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |
+| [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed in 0.6 |
+| [two-servers-confirm-one-copy](two-servers-confirm-one-copy.md) | new | fixed in 0.6 |
+| [two-winners-beside-0.3](../five-replicas.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [unlogged-mappers-lose-stores](../file-uses.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [failed-look-passes-for-nothing](failed-look-passes-for-nothing.md) | new | fixed in 0.6 |
+| [aio-batch-appends-an-overwrite](aio-batch-appends-an-overwrite.md) | new | fixed |
+| [capability-exchange](capability-exchange.md) | list | fixed |
+| [contained-msync-confirms-lost-stores](contained-msync-confirms-lost-stores.md) | new | fixed |
+| [create-follows-a-removed-symlink](create-follows-a-removed-symlink.md) | new | fixed |
+| [create-truncates-a-renamed-file](create-truncates-a-renamed-file.md) | new | fixed |
+| [damaged-managers-start-afresh](damaged-managers-start-afresh.md) | new | fixed |
+| [early-vouch-asks-for-no-repair](unlink-before-repair-loses-a-file.md) | new | fixed; from level 5 on |
+| [exit-hides-lost-writes](exit-hides-lost-writes.md) | new | fixed |
+| [fence-ends-for-a-threaded-holder](fence-ends-for-a-threaded-holder.md) | new | fixed in 0.6 |
+| [five-replicas-trust-clocks](five-replicas-trust-clocks.md) | list | fixed |
+| [fsync-hides-a-dead-delegate](fsync-hides-a-dead-delegate.md) | new | fixed |
+| [fsync-hides-a-refused-commit](fsync-hides-a-refused-commit.md) | new | fixed; from level 5 on |
+| [fsync-hides-an-evicted-writer](fsync-hides-an-evicted-writer.md) | script | fixed; from level 5 on |
+| [fsync-passes-a-paused-writer](fsync-passes-a-paused-writer.md) | script | fixed |
+| [gateway-confirms-lost-writes](gateway-confirms-lost-writes.md) | script | fixed |
+| [gateway-reopen-hides-lost-writes](gateway-reopen-hides-lost-writes.md) | new | fixed |
+| [gateway-tells-only-one-client](gateway-tells-only-one-client.md) | new | fixed in 0.6 |
+| [growth-in-steps-keeps-one-parity](growth-in-steps-keeps-one-parity.md) | script | fixed |
+| [write-beside-full-disks-keeps-one-parity](write-beside-full-disks-keeps-one-parity.md) | new | fixed |
+| [half-started-pool-takes-all-data](half-started-pool-takes-all-data.md) | script | fixed |
+| [held-write-drops-kept-files](held-write-drops-kept-files.md) | list | fixed |
+| [ids-repeat-after-vouches](ids-repeat-after-vouches.md) | list | fixed in 0.6; numbers can repeat, but no old handle opens them |
+| [killed-backup-verifies](killed-backup-verifies.md) | new | fixed |
+| [killed-program-unlinks-later](killed-program-unlinks-later.md) | new | fixed |
+| [killed-rm](killed-rm.md) | new | fixed |
+| [late-heartbeat-reaps-open-files](late-heartbeat-reaps-open-files.md) | new | fixed |
+| [late-return-is-not-discarded](late-return-is-not-discarded.md) | new | fixed |
+| [local-down-drops-writes](local-down-drops-writes.md) | list | fixed |
+| [local-trusts-renamed-files](local-trusts-renamed-files.md) | list | fixed |
+| [lock-after-eviction-leaves-old-pages](lock-after-eviction-leaves-old-pages.md) | new | fixed |
+| [long-misread-cuts-log](long-misread-cuts-log.md) | list | fixed |
+| [managers-vouch-passes-a-member](managers-vouch-passes-a-member.md) | new | fixed |
+| [managers-vouch-renumbers-groups](managers-vouch-renumbers-groups.md) | new | fixed in 0.6; from level 6 on |
+| [mapped-lock-is-not-fenced](mapped-lock-is-not-fenced.md) | script | fixed in 0.6 |
+| [migration-drops-all-kept-files](migration-drops-all-kept-files.md) | script | fixed |
+| [outage-drops-all-kept-files](outage-drops-all-kept-files.md) | script | fixed |
+| [overlapping-syncfs](overlapping-syncfs-misses-the-error.md) | list | fixed |
+| [pause-at-the-open-hides-a-later-death](pause-at-the-open-hides-a-later-death.md) | new | fixed |
+| [paused-server-reaps-open-files](paused-server-reaps-open-files.md) | new | fixed |
+| [preload-passes-a-renamed-mount](preload-passes-a-renamed-mount.md) | new | fixed |
+| [put-back-destroys-the-original](put-back-destroys-the-original.md) | new | fixed |
+| [read-error-at-start-erases-fragments](read-error-at-start-erases-fragments.md) | script | fixed |
+| [refused-pool-drops-anothers-files](refused-pool-drops-anothers-files.md) | new | fixed; from level 5 on |
+| [remounted-disk-passes-for-whole](remounted-disk-passes-for-whole.md) | script | fixed |
+| [repair-gives-up-data](repair-gives-up-data.md) | list | fixed; from level 5 on |
+| [repair-misses-busy-directories](repair-misses-busy-directories.md) | new | fixed |
+| [repair-misses-renamed-file](repair-misses-renamed-file.md) | new | fixed |
+| [repair-moves-a-live-directory](repair-moves-a-live-directory.md) | script | fixed |
+| [repair-reopens-a-closed-directory](repair-reopens-a-closed-directory.md) | new | fixed |
+| [repair-writes-off-a-readable-file](repair-writes-off-a-readable-file.md) | script | fixed |
+| [restart-erases-rotten-fragments](restart-erases-rotten-fragments.md) | script | fixed |
+| [restore-admits-bare-mount-points](restore-admits-bare-mount-points.md) | new | fixed |
+| [restore-clock](restore-clock.md) | new | fixed in 0.6; numbers can repeat, but no old handle opens them |
+| [restore-drops-all-kept-files](restore-drops-all-kept-files.md) | new | fixed in 0.6; from level 6 on |
+| [restore-reuses-inode-numbers](restore-reuses-inode-numbers.md) | script | fixed; its page names a case that is left |
+| [rm-of-a-dangling-name-ends-a-shard](rm-of-a-dangling-name-ends-a-shard.md) | script | fixed |
+| [rocksdb-after-failed-sync](rocksdb-after-failed-sync.md) | list | no bug |
+| [rotten-fragment-dropped-whole](rotten-fragment-dropped-whole.md) | list | fixed |
+| [second-put-not-compared](second-put-not-compared.md) | list | fixed |
+| [stat-makes-appends-overwrite](stat-makes-appends-overwrite.md) | new | fixed |
+| [switch-clock](switch-clock.md) | new | fixed |
+| [syncfs-hides-lost-stores](syncfs-hides-lost-stores.md) | script | fixed |
+| [touch-reopens-a-closed-directory](touch-reopens-a-closed-directory.md) | new | fixed |
+| [undelete-loses-a-linked-file](undelete-loses-a-linked-file.md) | script | fixed; from level 5 on |
+| [undelete-loses-a-whole-project](undelete-loses-a-whole-project.md) | script | fixed; from level 5 on |
+| [unlink-before-repair-loses-a-file](unlink-before-repair-loses-a-file.md) | script | fixed; from level 5 on |
+| [unlock-leaves-old-pages](unlock-leaves-old-pages.md) | script | fixed |
+| [unmapped-stores-miss-the-unlock](unmapped-stores-miss-the-unlock.md) | new | fixed |
+| [unmounted-disks-take-writes](unmounted-disks-take-writes.md) | script | fixed |
+| [unrelated-lock-hides-a-dead-writer](unrelated-lock-hides-a-dead-writer.md) | new | fixed |
+| [vouch-erases-the-backups-objects](vouch-erases-the-backups-objects.md) | new | fixed; from level 5 on |
+| [vouch-wipes-the-current-disk](vouch-wipes-the-current-disk.md) | script | fixed |
+| [vouched-shard-forgets-limits](vouched-shard-forgets-limits.md) | new | fixed |
+| [vouched-stripe-keeps-the-old-mode](vouched-stripe-keeps-the-old-mode.md) | new | fixed; from the repair on |
+| [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |
+| [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |
+| [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |
 
 ### Rank 2
 
 A wrong answer.
 
-| bug | source | state | expected failure |
-|---|---|---|---|
-| [append-offset](append-offset.md) | list | **given up** | yes |
-| [async-read-misses-growth](asynchronous-read-misses-growth.md) | list | **given up** | yes |
-| [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |  |
-| [directory-locks](directory-locks-are-local.md) | list | **given up** | yes |
-| [empty-chown](empty-chown-is-not-refused.md) | list | fixed in 0.6 |  |
-| [follower-reads-zeros](follower-reads-zeros.md) | new | fixed in 0.6 |  |
-| [getcwd-old-path](getcwd-old-path.md) | list | **given up** for a silent node; fixed for a failover | yes |
-| [killed-program-creates-later](killed-program-creates-later.md) | new | fixed |  |
-| [large-write-in-part](large-write-in-part.md) | list | **given up** | yes |
-| [long-read-torn](long-read-torn.md) | list | **given up** for an unseen vector of tiny pieces; the rest is fixed in 0.6 | yes |
-| [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |  |
-| [mapped-load-sees-torn-write](mapped-load-is-torn.md) | list | no bug |  |
-| [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [preloaded-private-name](preloaded-private-name.md) | list | fixed |  |
-| [ring-noappend-appends](ring-noappend-appends.md) | new | **given up** at an outdated size; refused elsewhere in 0.6 | yes |
-| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | fixed; its page names a case that is left |  |
-| [start-lets-a-writer-in](start-lets-a-writer-in.md) | new | fixed |  |
-| [sendfile-misses-stores](sendfile-misses-stores.md) | list | **given up** | yes |
-| [sendfile-misses-writes](sendfile-misses-writes.md) | list | **given up** | yes |
-| [setgid-goes-by-opener](setgid-goes-by-the-opener.md) | list | fixed for writes; no bug for stores |  |
-| [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | **given up** | yes |
-| [times-change-at-commit](times-change-at-commit.md) | list | fixed in 0.6; no bug for stores |  |
-| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | fixed in 0.6 |  |
-| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |  |
-| [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |  |
-| [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed |  |
-| [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |  |
-| [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |  |
-| [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |  |
-| [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |  |
-| [getcwd-beyond-2048-watches](getcwd-beyond-2048-watches.md) | list | no bug |  |
-| [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |  |
-| [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |  |
-| [linked-kept-file-holds-the-room](linked-kept-file-holds-the-room.md) | new | fixed |  |
-| [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed in 0.6 |  |
-| [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |  |
-| [lock-file-misses-an-untouched-mapping](lock-file-misses-an-untouched-mapping.md) | new | fixed |  |
-| [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |  |
-| [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |  |
-| [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |  |
-| [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |  |
-| [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |  |
-| [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |  |
-| [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |  |
-| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed in 0.6 |  |
-| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |  |
-| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |  |
-| [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | new | fixed; its page names a case that is left |  |
-| [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |  |
-| [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |  |
-| [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |  |
-| [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |  |
-| [reader-passes-live-writer](reader-passes-live-writer.md) | list | fixed |  |
-| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed in 0.6 |  |
-| [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |  |
-| [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |  |
-| [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |  |
-| [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |  |
-| [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |  |
-| [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |  |
-| [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |  |
-| [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |  |
-| [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed |  |
-| [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |  |
-| [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |  |
-| [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |  |
-| [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |  |
-| [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | new | **given up**; fixed but for a page in a pipe | yes |
-| [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | new | fixed |  |
-| [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |  |
-| [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |  |
-| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |  |
-| [small-requests-tear-writes](small-requests-tear-writes.md) | new | fixed in 0.6 |  |
-| [stale-mode-detached](stale-mode-detached.md) | list | fixed in 0.6 |  |
-| [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |  |
-| [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |  |
-| [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |  |
-| [unclosed-flock-leaves-stores-behind](unclosed-flock-leaves-stores-behind.md) | new | fixed |  |
-| [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |  |
-| [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |  |
-| [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |  |
-| [undelete-of-a-remade-tree-goes-by-clocks](undelete-of-a-remade-tree-goes-by-clocks.md) | new | fixed; from level 5 on |  |
-| [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |  |
-| [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |  |
-| [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |  |
-| [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |  |
-| [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |  |
+| bug | source | state |
+|---|---|---|
+| [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |
+| [empty-chown](empty-chown-is-not-refused.md) | list | fixed in 0.6 |
+| [follower-reads-zeros](follower-reads-zeros.md) | new | fixed in 0.6 |
+| [getcwd-old-path](getcwd-old-path.md) | list | fixed for a failover; a silent node is [another bug](open.md#names-and-directories) |
+| [killed-program-creates-later](killed-program-creates-later.md) | new | fixed |
+| [mapped-load-is-torn](mapped-load-is-torn.md) | list | no bug |
+| [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [preloaded-private-name](preloaded-private-name.md) | list | fixed |
+| [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | fixed; its page names a case that is left |
+| [start-lets-a-writer-in](start-lets-a-writer-in.md) | new | fixed |
+| [times-change-at-commit](times-change-at-commit.md) | list | fixed in 0.6; no bug for stores |
+| [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | fixed in 0.6 |
+| [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |
+| [batch-appends-are-torn](batch-appends-are-torn.md) | new | fixed |
+| [closed-lock-waits-for-a-bystander](closed-lock-waits-for-a-bystander.md) | new | fixed |
+| [contained-daemon-tears-appends](contained-daemon-tears-appends.md) | new | fixed |
+| [earlier-file-outlasts-the-latest](earlier-file-outlasts-the-latest.md) | new | fixed; from level 5 on |
+| [find-takes-minutes-for-megadays](find-takes-minutes-for-megadays.md) | script | fixed |
+| [gateway-listing-skips-names](gateway-listing-skips-names.md) | new | fixed |
+| [getcwd-beyond-2048-watches](getcwd-beyond-2048-watches.md) | list | no bug |
+| [getcwd-old-after-failover](getcwd-old-after-failover.md) | list | fixed |
+| [library-writer-does-not-announce](library-writer-does-not-announce.md) | list | fixed |
+| [linked-kept-file-holds-the-room](linked-kept-file-holds-the-room.md) | new | fixed |
+| [listing-fails-in-32-bit-programs](listing-fails-in-32-bit-programs.md) | new | fixed in 0.6 |
+| [lock-file-misses-a-write](lock-file-misses-a-write.md) | script | fixed |
+| [lock-file-misses-an-untouched-mapping](lock-file-misses-an-untouched-mapping.md) | new | fixed |
+| [lock-file-misses-stores](lock-file-misses-stores.md) | script | fixed |
+| [mapped-lock-is-given-twice](mapped-lock-is-given-twice.md) | script | fixed |
+| [mapping-past-2-gib-dies](mapping-past-2-gib-dies.md) | script | fixed |
+| [mount-helper-ignores-options](mount-helper-ignores-options.md) | list | fixed |
+| [mtime-late-in-failover](mtime-late-in-failover.md) | list | fixed; its page names a case that is left |
+| [narrowing-drops-buffered-writes](narrowing-drops-buffered-writes.md) | new | fixed |
+| [noappend-at-an-old-size](noappend-at-an-old-size.md) | new | fixed; its page names a case that is left |
+| [orphan-slips-through-the-count](orphan-slips-through-the-count.md) | new | fixed in 0.6 |
+| [orphan-that-reopens-is-not-fenced](orphan-that-reopens-is-not-fenced.md) | new | fixed |
+| [orphan-with-a-handle-is-not-fenced](orphan-with-a-handle-is-not-fenced.md) | new | fixed |
+| [preloaded-copy-misses-saved-bytes](preloaded-copy-misses-saved-bytes.md) | script | fixed |
+| [preloaded-sendfile-copies-old-bytes](preloaded-sendfile-copies-old-bytes.md) | script | fixed |
+| [project-r-misses-renamed-trees](project-r-misses-renamed-trees.md) | new | fixed; its page names a case that is left |
+| [racing-create-leaves-old-pages](racing-create-leaves-old-pages.md) | script | fixed |
+| [remount-misses-a-lost-lock](remount-misses-a-lost-lock.md) | new | fixed in 0.6 |
+| [repair-drops-paths-untold](repair-drops-paths-untold.md) | new | fixed |
+| [repaired-file-reads-zeros](repaired-file-reads-zeros.md) | new | fixed |
+| [repaired-file-zeros](repaired-file-zeros.md) | list | fixed |
+| [restart-beside-full-disks-gives-enospc](restart-beside-full-disks-gives-enospc.md) | script | fixed |
+| [restart-ends-the-wait-for-room](restart-ends-the-wait-for-room.md) | script | fixed |
+| [restart-makes-a-spill-enospc](restart-makes-a-spill-enospc.md) | script | fixed |
+| [restarted-writer-fails-for-its-predecessor](restarted-writer-fails-for-its-predecessor.md) | new | fixed |
+| [restored-kept-file-is-damaged-unseen](restored-kept-file-is-damaged-unseen.md) | script | fixed |
+| [scan-counts-a-renamed-file-twice](scan-counts-a-renamed-file-twice.md) | new | fixed |
+| [scan-misses-a-replaced-file](scan-misses-a-replaced-file.md) | script | fixed |
+| [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |
+| [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |
+| [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |
+| [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | new | fixed |
+| [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |
+| [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |
+| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |
+| [small-requests-tear-writes](small-requests-tear-writes.md) | new | fixed in 0.6 |
+| [stale-mode-detached](stale-mode-detached.md) | list | fixed in 0.6 |
+| [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |
+| [stat-mixes-two-instants](stat-mixes-two-instants.md) | list | fixed; its page names a case that is left |
+| [sticky-create-gives-estale](sticky-create-gives-estale.md) | new | fixed |
+| [unclosed-flock-leaves-stores-behind](unclosed-flock-leaves-stores-behind.md) | new | fixed |
+| [undelete-after-a-vouch](undelete-after-a-vouch.md) | new | fixed |
+| [undelete-brings-back-zeros](undelete-brings-back-zeros.md) | script | fixed; its script can no longer stage the case |
+| [undelete-forgets-a-restored-directory](undelete-forgets-a-restored-directory.md) | script | fixed; from level 5 on |
+| [undelete-of-a-remade-tree-goes-by-clocks](undelete-of-a-remade-tree-goes-by-clocks.md) | new | fixed; from level 5 on |
+| [undelete-picks-an-older-file](undelete-picks-an-older-file.md) | script | fixed; from level 5 on |
+| [unread-retention-is-told-as-zero](unread-retention-is-told-as-zero.md) | new | fixed |
+| [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |
+| [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |
+| [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |
 
 ### Rank 3
 
 A crash, a hang, or a stall beyond a promise.
 
-| bug | source | state | expected failure |
-|---|---|---|---|
-| [calls-over-a-minute](../results/reliability-0.4.md) | list | **not reached** | none |
-| [change-waits-unkillably](late-rename.md) | list | **not reached** | yes |
-| [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |  |
-| [crossing-mappers](mappers-wait-for-each-other.md) | list | **given up** | yes |
-| [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | **not reached** | yes |
-| [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | list | **not reached**; in the simulator it is only slow | none |
-| [evicted-change-waits](rename-lands-after-eviction.md) | list | **not reached** | yes |
-| [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | list | **given up** | yes |
-| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | new | **not reached** | yes |
-| [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |  |
-| [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | list | **not reached**; a part is fixed | none |
-| [last-40-kib](log-takes-the-last-room.md) | list | **given up** | yes |
-| [lone-wedged-log](wedged-log-needs-its-files-deleted.md) | list | **given up** | yes |
-| [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | new | **given up**; fixed for signals | yes |
-| [one-lost-lock-fails-a-whole-gateway](one-lost-lock-fails-a-whole-gateway.md) | new | **not reached** | yes |
-| [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | list | **not reached**; the simulator does not show it | none |
-| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | **not reached** | yes |
-| [outage-limits-overrun](outage-limits-overrun.md) | list | **not reached**; fixed for reads | yes |
-| [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | new | **given up**; fixed but beside a silent client | yes |
-| [power-cut-waits-for-one-server](power-cut-waits-for-one-server.md) | script, list | **not reached**; left by decision | yes |
-| [reads-wait-for-lost-map](reads-wait-for-lost-map.md) | list | **not reached** | yes |
-| [realtime-thread-stops-mount](../crossings.md) | list | **not reached** | none |
-| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | fixed |  |
-| [silent-delegate](silent-delegate-holds-free-locks.md) | list | **not reached**; a part is fixed | yes |
-| [silent-delegate-holds-free-lock](../open-files.md) | list | **not reached**; a part is fixed | yes |
-| [slow-server-never-blamed](slow-server-never-blamed.md) | list | **given up** | yes |
-| [small-third-domain](small-third-domain.md) | list | **given up**; fixed in 0.6 while the other domains have room | yes |
-| [table-stays-stopped](table-stays-stopped.md) | list | **not reached** | yes |
-| [undetected-deadlock](deadlocks-go-unnoticed.md) | list | **not reached** | yes |
-| [uploaded-program-stays-busy](uploaded-program-stays-busy.md) | new | **not reached** | yes |
-| [walk-stalls-on-6.1](../results/release-checks.md) | list | **not reached** | none |
-| [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |  |
-| [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |  |
-| [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |  |
-| [death-stalls-mappers](death-stalls-mappers.md) | new | fixed |  |
-| [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |  |
-| [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |  |
-| [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |  |
-| [endless-drain](endless-drain.md) | list | fixed; from level 5 on |  |
-| [exec-hangs-the-mount](exec-hangs-the-mount.md) | new | fixed; it has no test |  |
-| [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |  |
-| [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |  |
-| [gateway-after-cp](gateway-after-cp.md) | new | fixed; its page names a case that is left |  |
-| [gateway-never-commits-a-file-again](gateway-never-commits-a-file-again.md) | new | fixed; its page names a case that is left |  |
-| [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |  |
-| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |  |
-| [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |  |
-| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |  |
-| [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |  |
-| [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |  |
-| [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | new | fixed; its page names two waits that are left |  |
-| [missed-move-waits-for-ever](missed-move-waits-for-ever.md) | list | fixed |  |
-| [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |  |
-| [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |  |
-| [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |  |
-| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed in 0.6 |  |
-| [read-starved-by-commits](read-starved-by-commits.md) | list | fixed at level 5; its page names a case that is left |  |
-| [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |  |
-| [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |  |
-| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |  |
-| [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |  |
-| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |  |
-| [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |  |
-| [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | new | fixed; from level 5 on |  |
-| [retired-holder](retired-holder.md) | new | fixed |  |
-| [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | new | fixed; its page names a case that is left |  |
-| [seat-on-full-server](seat-on-full-server.md) | list | fixed |  |
-| [shared-disk-stops-rewrites](shared-disk-stops-rewrites.md) | new | fixed |  |
-| [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |  |
-| [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |  |
-| [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |  |
-| [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |  |
-| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out |  |
+| bug | source | state |
+|---|---|---|
+| [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |
+| [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | fixed |
+| [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |
+| [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |
+| [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |
+| [death-stalls-mappers](death-stalls-mappers.md) | new | fixed |
+| [descriptor-limit-abort](descriptor-limit-abort.md) | list | fixed |
+| [drain-crowds-shards-into-a-domain](drain-crowds-shards-into-a-domain.md) | script | fixed |
+| [drained-servers-stop-evictions](drained-servers-stop-evictions.md) | new | fixed |
+| [endless-drain](endless-drain.md) | list | fixed; from level 5 on |
+| [exec-hangs-the-mount](exec-hangs-the-mount.md) | new | fixed; it has no test |
+| [five-replicas-crowd-a-domain](five-replicas-crowd-a-domain.md) | script | fixed |
+| [fsck-hangs-after-restore](fsck-hangs-after-restore.md) | script | fixed |
+| [hung-metadata-disk-is-never-replaced](hung-metadata-disk-is-never-replaced.md) | script | fixed |
+| [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |
+| [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |
+| [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |
+| [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |
+| [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |
+| [missed-move-waits-for-ever](missed-move-waits-for-ever.md) | list | fixed |
+| [narrowing-stops-rebuilds](narrowing-stops-rebuilds.md) | new | fixed |
+| [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |
+| [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |
+| [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed in 0.6 |
+| [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |
+| [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |
+| [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |
+| [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |
+| [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |
+| [resting-pool-stops-rebuilds](resting-pool-stops-rebuilds.md) | new | fixed |
+| [retired-holder](retired-holder.md) | new | fixed |
+| [seat-on-full-server](seat-on-full-server.md) | list | fixed |
+| [shared-disk-stops-rewrites](shared-disk-stops-rewrites.md) | new | fixed |
+| [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |
+| [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |
+| [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |
+| [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |
+| [write-only-open-waits-for-a-stuck-writer](write-only-open-waits-for-a-stuck-writer.md) | new | fixed; its cause was taken out |
 
 ### Rank 4
 
 A wrong error, or another broken promise.
 
-| bug | source | state | expected failure |
-|---|---|---|---|
-| [aio-append-gives-eagain](aio-append-gives-eagain.md) | new | **not reached**; a part is fixed | yes |
-| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [bpf-refuses-open](guess-refuses-a-sandboxed-open.md) | list | **not reached** | none |
-| [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |  |
-| [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |  |
-| [create-meets-symlink](create-meets-symlink.md) | list | **not reached**; a part is fixed | yes |
-| [ended-grace-refuses-only-the-close](ended-grace-refuses-only-the-close.md) | new | fixed in 0.6 |  |
-| [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | list | fixed; its page names a case that is left |  |
-| [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | new | **given up** | yes |
-| [first-enospc-comes-late](first-enospc-comes-late.md) | new | **not reached** | yes |
-| [flaky-request-counts](flaky-request-counts.md) | list | **not reached**; two of its three tests are fixed; the third has failed again | none |
-| [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | list | **not reached** | yes |
-| [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | new | **not reached** | yes |
-| [held-file-stale](unlinked-fifo.md) | list | **given up** | yes |
-| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | refused in 0.6 |  |
-| [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | new | **not reached** | yes |
-| [innocent-stores-fail](innocent-stores-fail.md) | list | refused in 0.6 |  |
-| [judges-give-no-verdict](../../testing/README.md) | list | **not reached** | none |
-| [kept-files-pass-quota](kept-files-pass-quota.md) | list | **given up** | yes |
-| [late-quota](late-quota.md) | list | **not reached**; a part is fixed | yes |
-| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | list | **not reached**; no run shows it | none |
-| [lease-is-never-broken](lease-is-never-broken.md) | script | **not reached** | yes |
-| [link-count-falls-to-zero](link-count-falls-to-zero.md) | list | **not reached** | yes |
-| [link-misses-source](link-misses-a-replaced-source.md) | list | **given up** | yes |
-| [main-job-missed](../who-goes-first.md) | list | **not reached** | none |
-| [many-flocks-at-its-limit](delegation-overflows.md) | list | **not reached** | none |
-| [mapped-after-start](start-discards-a-mappers-stores.md) | list | fixed; its page names a case that is left |  |
-| [marks-false-alarm](marks-false-alarm.md) | list | **given up** | yes |
-| [memory-still-rises](memory-still-rises.md) | list | **not reached**; a part is fixed | yes |
-| [moved-directory-estale](moved-directory-estale.md) | list | **not reached**; fixed for `umount -l` | yes |
-| [no-freeing-without-managers](no-freeing-without-managers.md) | list | **not reached** | yes |
-| [old-manager-drops-pool-server](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |  |
-| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | fixed in 0.6 |  |
-| [opath-alias](opath-alias.md) | list | fixed in 0.6 |  |
-| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | **not reached** | yes |
-| [overwrites-fill-the-disks](overwrites-fill-the-disks.md) | list | **not reached** | yes |
-| [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | fixed |  |
-| [quota-overshoot](quota-overshoot.md) | list | **given up** | yes |
-| [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | list | **not reached** | yes |
-| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | gone in 0.6 |  |
-| [seeds-catch-up-late](seeds-catch-up-late.md) | list | **not reached** | none |
-| [simulator-fault-tests-failed](simulator-fault-tests-failed.md) | list | **not reached**; its build and seeds are unknown | none |
-| [sound-servers-stood-down](../busy-servers.md) | list | **not reached** | none |
-| [stale-owner](stale-owner-and-acl.md) | list | **given up** | yes |
-| [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | list | **given up**; a part is fixed | yes |
-| [stores-refused](stores-refused.md) | list | fixed; its page names a case that is left |  |
-| [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | list | **given up** | yes |
-| [test-run-hangs](test-run-hangs.md) | new | **not reached** | none |
-| [tests-failed-once-under-load](../leads.md) | list | **not reached** | none |
-| [threads-use-up-hidden-descriptors](threads-use-up-hidden-descriptors.md) | new | **not reached**; a part is fixed | yes |
-| [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | fixed in 0.6; from level 6 on |  |
-| [unseen-write-eagain](unseen-write-eagain.md) | list | **given up** |  |
-| [users-share-daemon-unfairly](users-share-daemon-unfairly.md) | list | **not reached**; a trial broke no promise | none |
-| [xfstests-failures](../xfstests.md) | list | **not reached** | none |
-| [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |  |
-| [backlog-enomem](backlog-enomem.md) | list | no bug |  |
-| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed in 0.6 |  |
-| [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |  |
-| [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |  |
-| [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |  |
-| [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |  |
-| [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |  |
-| [drain-waits-for-a-gone-server](drain-waits-for-a-gone-server.md) | new | fixed |  |
-| [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |  |
-| [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |  |
-| [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |  |
-| [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |  |
-| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |  |
-| [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |  |
-| [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |  |
-| [full-leaver-stops-its-drain](full-leaver-stops-its-drain.md) | new | fixed |  |
-| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |  |
-| [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |  |
-| [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |  |
-| [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |  |
-| [judge-favours-holes](judge-favours-holes.md) | new | fixed |  |
-| [starved-actors-pass-for-hung](starved-actors-pass-for-hung.md) | new | fixed in 0.6 |  |
-| [killed-purge](killed-purge.md) | new | fixed |  |
-| [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |  |
-| [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |  |
-| [metadata-drain-waits-for-ever](metadata-drain-waits-for-ever.md) | new | fixed |  |
-| [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |  |
-| [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |  |
-| [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |  |
-| [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |  |
-| [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |  |
-| [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |  |
-| [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |  |
-| [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | **open** | yes |
-| [crossing-moves-wait-twice](crossing-moves-wait-twice.md) | script | fixed |  |
-| [removed-directory-changes-on-one-node](removed-directory-changes-on-one-node.md) | list | fixed |  |
-| [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |  |
-| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |  |
-| [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |  |
-| [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |  |
-| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |  |
-| [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |  |
-| [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |  |
-| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |  |
-| [purge-spares-hard-links](purge-spares-hard-links.md) | new | fixed; from level 5 on |  |
-| [record-says-removed-files-stay](record-says-removed-files-stay.md) | new | fixed |  |
-| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |  |
-| [remount-says-writable](remount-says-writable.md) | list | fixed |  |
-| [replaced-damage-counts-for-ever](replaced-damage-counts-for-ever.md) | new | fixed |  |
-| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |  |
-| [restart-forgets-kept-log](restart-forgets-kept-log.md) | list | fixed |  |
-| [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | new | fixed; its page names a case that is left | yes |
-| [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |  |
-| [rm-ignores-a-slash](rm-ignores-a-slash.md) | new | fixed |  |
-| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |  |
-| [rotten-holders-keep-each-other-trying](rotten-holders-keep-each-other-trying.md) | new | fixed |  |
-| [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | fixed |  |
-| [scans-run-out-of-memory](scans-run-out-of-memory.md) | new | fixed |  |
-| [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |  |
-| [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |  |
-| [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |  |
-| [setstripe-drops-the-first-pool](setstripe-drops-the-first-pool.md) | new | fixed in 0.6 |  |
-| [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |  |
-| [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |  |
-| [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |  |
-| [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed |  |
-| [stopping-daemon-panics](stopping-daemon-panics.md) | list | fixed |  |
-| [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |  |
-| [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |  |
-| [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |  |
-| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |  |
+| bug | source | state |
+|---|---|---|
+| [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |
+| [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |
+| [ended-grace-refuses-only-the-close](ended-grace-refuses-only-the-close.md) | new | fixed in 0.6 |
+| [idle-descriptor-fails-later-mappings](idle-descriptor-fails-later-mappings.md) | new | refused in 0.6 |
+| [innocent-stores-fail](innocent-stores-fail.md) | list | refused in 0.6 |
+| [old-manager-drops-pool-server](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
+| [one-full-disk-stops-rewrites](one-full-disk-stops-rewrites.md) | new | fixed in 0.6 |
+| [opath-alias](opath-alias.md) | list | fixed in 0.6 |
+| [preloaded-create-fails](preloaded-create-fails-after-effect.md) | list | fixed |
+| [remount-fences-a-mere-mapper](remount-fences-a-mere-mapper.md) | new | gone in 0.6 |
+| [two-restarts-fail-a-waiting-write](two-restarts-fail-a-waiting-write.md) | new | fixed in 0.6; from level 6 on |
+| [aio-batch-over-many-files](aio-batch-over-many-files.md) | new | fixed |
+| [backlog-enomem](backlog-enomem.md) | list | no bug |
+| [bystander-with-many-files](bystander-with-many-files.md) | new | fixed in 0.6 |
+| [census-reaps-held-file](census-reaps-held-file.md) | list | fixed |
+| [confined-root-undeletes-all](confined-root-undeletes-all.md) | new | fixed |
+| [copied-cluster-shares-marks](copied-cluster-shares-marks.md) | list | fixed |
+| [drain-asks-to-delete-files](drain-asks-to-delete-files.md) | new | fixed |
+| [drain-fills-the-other-disks](drain-fills-the-other-disks.md) | script | fixed |
+| [drain-waits-for-a-gone-server](drain-waits-for-a-gone-server.md) | new | fixed |
+| [dry-run-lists-an-immutable-file](dry-run-lists-an-immutable-file.md) | new | fixed |
+| [exclusive-tmpfile-can-be-linked](exclusive-tmpfile-can-be-linked.md) | script | fixed; from level 5 on |
+| [fallocate-leaves-setuid](fallocate-leaves-setuid.md) | script | fixed |
+| [fresh-program-is-busy](fresh-program-is-busy.md) | new | fixed |
+| [fsck-counts-missing-under-overload](fsck-counts-missing-under-overload.md) | new | fixed |
+| [fsck-fails-beside-chmod](fsck-fails-beside-chmod.md) | new | fixed |
+| [fsck-misses-moving-orphans](fsck-misses-moving-orphans.md) | new | fixed |
+| [full-leaver-stops-its-drain](full-leaver-stops-its-drain.md) | new | fixed |
+| [grace-outlasts-a-clean-up](grace-outlasts-a-clean-up.md) | script | fixed; from level 5 on |
+| [harmless-drain-refused](harmless-drain-refused.md) | list | no bug |
+| [healthy-misses-a-copy](healthy-misses-a-copy.md) | list | fixed |
+| [judge-asks-the-wrong-shard](judge-asks-the-wrong-shard.md) | new | fixed |
+| [judge-favours-holes](judge-favours-holes.md) | new | fixed |
+| [starved-actors-pass-for-hung](starved-actors-pass-for-hung.md) | new | fixed in 0.6 |
+| [killed-purge](killed-purge.md) | new | fixed |
+| [launch-bench-overcounts](launch-bench-overcounts.md) | list | fixed |
+| [merging-lock-gives-enolck](merging-lock-gives-enolck.md) | new | fixed |
+| [metadata-drain-waits-for-ever](metadata-drain-waits-for-ever.md) | new | fixed |
+| [migrate-through-read-only-bind](migrate-through-read-only-bind.md) | list | fixed |
+| [mount-misses-a-new-pool](mount-misses-a-new-pool.md) | new | fixed |
+| [narrowing-drain-fills-the-disks](narrowing-drain-fills-the-disks.md) | new | fixed |
+| [new-manager-denies-the-backup](new-manager-denies-the-backup.md) | new | fixed |
+| [noatime-read-moves-atime](noatime-read-moves-atime.md) | script | fixed |
+| [old-backup-cannot-be-repaired](old-backup-cannot-be-repaired.md) | new | fixed; in the manual only |
+| [one-stripe-does-not-stay](one-stripe-does-not-stay.md) | script | fixed |
+| [crossing-moves-wait-twice](crossing-moves-wait-twice.md) | script | fixed |
+| [removed-directory-changes-on-one-node](removed-directory-changes-on-one-node.md) | list | fixed |
+| [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |
+| [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |
+| [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |
+| [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |
+| [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |
+| [preloaded-unlink-leaves-the-name-in-proc](preloaded-unlink-leaves-the-name-in-proc.md) | script | fixed |
+| [project-stops-at-an-immutable-file](project-stops-at-an-immutable-file.md) | new | fixed |
+| [purge-record-ends-in-half-a-line](purge-record-ends-in-half-a-line.md) | new | fixed |
+| [purge-spares-hard-links](purge-spares-hard-links.md) | new | fixed; from level 5 on |
+| [record-says-removed-files-stay](record-says-removed-files-stay.md) | new | fixed |
+| [refused-start-fails-a-write](refused-start-fails-a-write.md) | list | fixed |
+| [remount-says-writable](remount-says-writable.md) | list | fixed |
+| [replaced-damage-counts-for-ever](replaced-damage-counts-for-ever.md) | new | fixed |
+| [replaced-metadata-server-wakes](replaced-metadata-server-wakes.md) | new | no bug |
+| [restart-forgets-kept-log](restart-forgets-kept-log.md) | list | fixed |
+| [restore-leaves-objects-for-ever](restore-leaves-objects-for-ever.md) | script | fixed |
+| [rm-ignores-a-slash](rm-ignores-a-slash.md) | new | fixed |
+| [rollback-panics-on-old-disk](rollback-panics-on-old-disk.md) | list | no bug |
+| [rotten-holders-keep-each-other-trying](rotten-holders-keep-each-other-trying.md) | new | fixed |
+| [rotten-manifest-stays-unhealthy](rotten-manifest-stays-unhealthy.md) | list | fixed |
+| [scans-run-out-of-memory](scans-run-out-of-memory.md) | new | fixed |
+| [scattered-file-cannot-migrate](scattered-file-cannot-migrate.md) | script | fixed |
+| [second-restore-stops-the-managers](second-restore-stops-the-managers.md) | script | fixed |
+| [setdirstripe-wrong-reason](setdirstripe-wrong-reason.md) | list | fixed |
+| [setstripe-drops-the-first-pool](setstripe-drops-the-first-pool.md) | new | fixed in 0.6 |
+| [shoal-stat-crashes-on-null](shoal-stat-crashes-on-null.md) | new | fixed |
+| [sixth-server-spoils-the-backup](sixth-server-spoils-the-backup.md) | new | fixed |
+| [sticky-bit-stale](sticky-bit-stale.md) | list | fixed |
+| [stopped-purge-leaves-no-record](stopped-purge-leaves-no-record.md) | new | fixed |
+| [stopping-daemon-panics](stopping-daemon-panics.md) | list | fixed |
+| [tools-fail-between-releases](tools-fail-between-releases.md) | new | fixed |
+| [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |
+| [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |
+| [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |
 
 ### Weak tests
 
-A reader of the history of release 0.4 (a model) also listed tests that hid a bug, or could fail by chance. They are not counted above. The limits that this reader found in the documents, in place of cures, are among the bugs above.
+A reader of the history of release 0.4 (a model) also listed tests that hid a bug, or could fail by chance. Those that are still weak are [with the open bugs](open.md#weak-tests). The limits that this reader found in the documents, in place of cures, count as bugs.
 
 | test, or the commit that changed it | state |
 |---|---|
@@ -440,21 +341,14 @@ A reader of the history of release 0.4 (a model) also listed tests that hid a bu
 | 690e1386: `evict` in `posix/eviction.rs` has the mount learn of its eviction, so no story shows what a mount does just after it wakes | fixed in 0.6: that step has gone. A mount doubts its session only after a pause of 20 s, and `shoal evict` needs none. So a write just after the wake can be buffered, as P35 allows. The one test that required `EIO` from such a write now has its mount hear of the eviction first |
 | 31536981: the judge of shared files excused an eviction that only the file's shard had made | [fixed in 0.6](judge-asks-the-wrong-shard.md) |
 | b93f4075: the test of a take-over had no delegated lock | [fixed in 0.6](fsync-hides-a-dead-delegate.md) |
-| 0a6ecef9: 13 s in place of 5 s after a power cut | **not reached** |
-| 460a5eba: remapped files are not tried on Linux 6.1 | **not reached** |
-| 3a4621ed: only the quicker of two walks is timed | **not reached** |
 | 0a27327b: slack in a count of redirects | no bug |
-| Counts of requests that included renewals, in `library`, `like_mount`, `preload` and `posix::users` | [fixed](flaky-request-counts.md), but `the_servers_count_the_same_requests_as_from_a_real_mount` has failed again, which is **not reached** |
-| Any mount in the namespace clears the preload library's answers | **not reached**; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
-| Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | **not reached** |
-| Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | **not reached** |
+| Counts of requests that included renewals, in `library`, `like_mount`, `preload` and `posix::users` | [fixed](flaky-request-counts.md), but `the_servers_count_the_same_requests_as_from_a_real_mount` has failed again, which is [open](open.md#tests) |
 | A test of growth needed certain groups to move | [fixed](growth-test-moves-too-little.md) |
 | Trials that repeat without bound on a slow machine | [fixed](test-run-hangs.md); a cluster's watchdog ends and names them |
-| The check for starvation excuses nearly any trial under load | **not reached** |
 
 ## Bugs from release 0.2 to release 0.4
 
-These pages go by an earlier scale of three ranks, and the states are those of release 0.4. What they left open is listed above.
+These pages go by an earlier scale of three ranks, and the states are those of release 0.4. What they left open is listed above, or [with the open bugs](open.md).
 
 ### Earlier rank 1
 
@@ -462,13 +356,10 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
-| [A preloaded create made its file and failed](preloaded-create-fails-after-effect.md) | P2, P58 | fixed |
 | [A server's open files grew with its age](table-files-outgrow-the-limit.md) | P11, P54 | fixed |
-| [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **given up** |
 | [A failed asynchronous write cut off what other nodes had saved](failed-asynchronous-write-truncates.md) | P13, P27 | fixed |
 | [A server trusted the page cache after a failed sync](failed-sync-is-trusted.md) | P13 | fixed |
 | [A mapping's first store was patched over, and loads saw writes in pieces](first-store-is-patched-over.md) | P33, P34 | fixed |
-| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | fixed |
 | [A truncation dropped the stores of its own mount's mapping](own-cut-drops-stores.md) | P32, P33 | fixed |
 | [A paused metadata server lost stores between sound mounts](paused-server-loses-a-store.md) | P11, P34 | fixed |
 | [A read or an `MPI_Put` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | fixed |
@@ -526,16 +417,11 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 
 | bug | breaks | state |
 |---|---|---|
-| [An asynchronous read past the old end finds nothing](asynchronous-read-misses-growth.md) | P28, P30 | **open** |
-| [Of several `syncfs` calls at once, only one fails](overlapping-syncfs-misses-the-error.md) | P5 | fixed |
 | [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | **partly fixed** |
 | [A read of over 1 MiB could mix two writes](long-read-is-torn.md) | P39 | **partly fixed** |
 | [A reader on another node never saw new bytes](reader-never-sees-more.md) | P30, P36 | **partly fixed** |
-| [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **partly fixed** |
-| [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
 | [A removed member was elected by a vote that its giver had forgotten](removed-member-wins-a-term.md) | P12, P13 | fixed |
 | [A directory that was moved out of a busy parent gave `ESTALE`](busy-parent-makes-a-move-stale.md) | P22 | fixed |
-| [A path through a moved directory gave `ESTALE` across a partition](move-gives-up-across-a-partition.md) | P7, P11, P22 | fixed |
 | [A census reaped a file that a client had open from before its eviction](census-misses-a-new-session.md) | P23 | fixed |
 | [A `close` moved the modification time](close-moves-mtime.md) | P79 | fixed |
 | [A first `sendfile` beside its own node's truncation gave zeros](first-sendfile-gives-zeros.md) | P40 | fixed |
@@ -546,7 +432,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A paused client stalled another user's checkpoint near its quota](paused-bystander-stalls-a-quota.md) | P16, P48 | fixed |
 | [Another node could overwrite a running program](running-program-is-overwritten.md) | P78 | fixed |
 | [The self-test refused a sound machine](self-test-meets-a-page-fault.md) |  | fixed |
-| [Starting a program discarded another node's stores into its file](start-discards-a-mappers-stores.md) | P34 | fixed |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | fixed |
 | [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | fixed |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | fixed |
@@ -578,7 +463,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A user could shed a group on the preload socket](groups-shed-by-a-reused-id.md) | P50 | fixed |
 | [A slip in the cluster file gave servers new ids](init-drops-ids.md) | P69 | fixed |
 | [A shard whose lost table had the last copy waited for good, and named no way on](last-table-waits-for-good.md) | P12, P62 | fixed |
-| [A rename that had timed out landed later](late-rename.md) | P11, P13 | fixed |
 | [`link` gave `ESTALE` if its target's directory was replaced twice](link-is-stale.md) | P22 | fixed |
 | [A node took a live directory for removed](live-directory-dead.md) | P2, P22 | fixed |
 | [`shoal local` refused folders that no stranger had touched](local-refuses-open-folders.md) |  | fixed |
@@ -611,7 +495,6 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A read that an eviction overtook missed its own mount's committed write](read-misses-commit-at-eviction.md) | P30, P38 | fixed |
 | [A read showed its mount's later write without another's earlier one](read-skips-earlier-write.md) | P27, P28 | fixed |
 | [A reader passed over a live writer whose relay had died](reader-passes-a-live-writer.md) | P11, P30 | fixed |
-| [A rename that an eviction had failed landed later](rename-lands-after-eviction.md) | P11, P13 | fixed |
 | [A restart after a surge stranded log files](restart-leaks-log-files.md) | P67 | fixed |
 | [After its daemon restarted, a job that had lost its lock wrote by path](restarted-mount-forgets-locks.md) | P11, P45 | fixed |
 | [Putting a table back for one group deleted what the others had gained](restore-deletes-later-rows.md) | P13 | fixed |
@@ -634,29 +517,18 @@ Rare and of little harm, or the kernel may allow no cure.
 | bug | breaks | state |
 |---|---|---|
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **partly fixed** |
-| [A stranger's `chown(-1, -1)` of a setuid file succeeded](empty-chown-is-not-refused.md) | P24 | fixed |
 | [`fallocate` reserves no space](fallocate-reserves-nothing.md) |  | **partly fixed** |
-| [`getcwd` is late after quick exchanges and moves by several mounts](getcwd-late-after-an-exchange.md) | P2 | **partly fixed** |
-| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **given up** |
-| [Mounts that mapped each other's files waited for each other](mappers-wait-for-each-other.md) | P48 | **partly fixed** |
 | [Three mappers that resized one file waited for each other for two minutes](resizing-mappers-deadlock.md) | P48 | fixed |
 | [A writer of several open files learned of its quota only at `close`](open-files-share-their-room.md) | P56 | **partly fixed** |
-| [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **given up** |
-| [A sandboxed program could not open an old file with `O_CREAT`](guess-refuses-a-sandboxed-open.md) | P2, P24 | fixed |
-| [A silent delegate held up locks that it never had](silent-delegate-holds-free-locks.md) | P43, P48 | **partly fixed** |
 | [A busy node missed hints, and sent more requests](busy-node-misses-hints.md) | P14 | fixed |
-| [A deadlock among `fcntl` locks was not detected](deadlocks-go-unnoticed.md) | P41 | fixed |
 | [`getcwd` missed a move if `/proc` hid the working directory](getcwd-hidden-from-proc.md) | P2 | fixed |
 | [With pages of 64 KiB a long write would be taken for several](large-pages-tear-writes.md) | P10, P29, P39 | fixed |
 | [`link` gave `ENOENT` while its own node replaced a source that has another name](link-beside-its-own-nodes-rename.md) | P2 | fixed |
-| [A wedged server's log took the room that it needed to drop its table](log-takes-the-last-room.md) | P67 | fixed |
 | [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | fixed |
 | [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
 | [A preloaded create failed if the whole mount was shut in its midst](preloaded-create-in-a-shut-mount.md) | P58 | fixed |
-| [A write went by its descriptor's opener in what it left of setgid and setuid](setgid-goes-by-the-opener.md) | P24, P52 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
 | [`syncfs` succeeded and saved nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | fixed |
-| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | fixed |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
 | [`link` could give `ESTALE` under a daemon that cannot read kernel stacks](blind-link-is-stale.md) | P22 | fixed |

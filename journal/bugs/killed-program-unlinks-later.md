@@ -7,7 +7,7 @@ Rank 1. Breaks P13, P58. Fixed.
 **Cause.** The library waited for the daemon on a socket, and `SIGKILL` ends that wait. The kernel keeps a program until the daemon has answered a request that it has read.
 
 **Fix.** The library no longer takes over `unlink`, and the daemon declines that of the old library. To have the exit wait for a descriptor's flush was not built: it would have been the shortcut's [second special case](preloaded-unlink-leaves-the-name-in-proc.md).
-A killed program's preloaded create can still make an empty file later; it truncates nothing. `shoal rm` had [the same bug](killed-rm.md).
+Until release 0.6, a killed program's preloaded create could [still make an empty file later](killed-program-creates-later.md). `shoal rm` had [the same bug](killed-rm.md).
 
 **Test.** `a_killed_programs_unlink_takes_no_effect_after_its_end`, which failed without the fix.
 
