@@ -172,10 +172,8 @@ A wrong answer.
 | [scan-misses-renamed-name](scan-misses-renamed-name.md) | list | fixed; its page names a case that is left |
 | [scan-shows-confined-root-all](scan-shows-confined-root-all.md) | script | fixed |
 | [sendfile-bytes-past-the-end](sendfile-bytes-past-the-end.md) | list | no bug |
-| [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | new | fixed |
 | [sendfile-short-in-own-resize](sendfile-short-in-own-resize.md) | list | fixed |
 | [short-ring-read-is-torn](short-ring-read-is-torn.md) | script | fixed |
-| [splice-gives-zeros](splice-gives-zeros.md) | list | fixed; its page names a case that is left |
 | [small-requests-tear-writes](small-requests-tear-writes.md) | new | fixed in 0.6 |
 | [stale-mode-detached](stale-mode-detached.md) | list | fixed in 0.6 |
 | [stale-pages-beside-evicted-holder](stale-pages-beside-evicted-holder.md) | list | fixed |

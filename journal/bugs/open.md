@@ -95,6 +95,8 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [sendfile-misses-writes](sendfile-misses-writes.md) | 2 | list | given up | yes |
 | [sendfile-misses-stores](sendfile-misses-stores.md) | 2 | list | given up | yes |
 | [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | 2 | new | given up; fixed but for a page in a pipe | yes |
+| [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | 2 | new | open for a case that its page names; the rest is fixed | none |
+| [splice-gives-zeros](splice-gives-zeros.md) | 2 | list | open for a case that its page names; the rest is fixed | none |
 | [setgid-goes-by-the-opener](setgid-goes-by-the-opener.md) | 2 | list | open for stores under `squash_root`; fixed for writes | none |
 | [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | 3 | new | given up; fixed but beside a silent client | yes |
 | [mappers-wait-for-each-other](mappers-wait-for-each-other.md) | 3 | list | given up | yes |
