@@ -1,6 +1,8 @@
 //! The rules for an operator's orders: backups, and the repairs of `fsck`. No mode stands in their way.
+//!
+//! Nor does an immutable directory, a quota or a lack of space, since nobody can mend those on a shard that is closed until its repair.
 
-use shoal_proto::meta::{NewNode, PAGE_ITEMS, RenameMode};
+use shoal_proto::meta::{NewNode, PAGE_ITEMS};
 use shoal_proto::recovery::{LOST_AND_FOUND, Link, Order};
 use shoal_proto::{
     Access, Attr, Capability, Entry, Errno, FileId, HashSet, Kind, Name, Rights, SessionId,
@@ -27,17 +29,14 @@ impl Planner<'_> {
                 self.here(Step::Backup(BackupStep::End { began, is_saved }))
             }
             Order::MakeLostAndFound => {
-                let node = NewNode::new(Kind::Directory, 0o700);
-                self.create(FileId::ROOT, &Name::new(LOST_AND_FOUND)?, &node, session, false)
-            }
-            Order::RenameLostAndFound => {
                 let name = Name::new(LOST_AND_FOUND)?;
-                let from = self.own_place(FileId::ROOT, &name)?;
-                let file = from.entry.ok_or(Errno::NotFound)?.file;
-                let aside = Name::new(format!("{name}.{file}"))?;
-                let to = self.any_place(FileId::ROOT, &aside, from.summary.stripes)?;
-                self.rename(from, to, RenameMode::NoReplace)
+                let place = self.own_place(FileId::ROOT, &name)?;
+                require(place.entry.is_none(), Errno::Exists)?;
+                // It inherits no group or project, since those may have quotas.
+                let node = NewNode::new(Kind::Directory, 0o700);
+                self.create_at(place, &node, Access::new(0, 0, node.mode), session, false)
             }
+            Order::RenameLostAndFound => self.rename_lost_and_found(),
             Order::DropDangling(ref link) => self.drop_dangling(link),
             Order::DropSecondName { ref link, kept: (dir, ref name) } => {
                 self.drop_second_name(link, dir, name)
@@ -74,6 +73,23 @@ impl Planner<'_> {
             Order::AddStripes { dir, parent } => self.add_missing_stripes(dir, parent),
             Order::MatchStripes(dir) => self.match_stripes(dir),
             Order::CorrectUsage(ref drift) => self.here(Step::Repair(Repair::Usage(drift.clone()))),
+        }
+    }
+
+    /// Adds the inode's number to the name, or the next number that gives a free name.
+    fn rename_lost_and_found(&mut self) -> Planned {
+        let name = Name::new(LOST_AND_FOUND)?;
+        let from = self.own_place(FileId::ROOT, &name)?;
+        let mut number = from.entry.ok_or(Errno::NotFound)?.file.0;
+        loop {
+            let aside = Name::new(format!("{name}.{number}"))?;
+            let to = self.any_place(FileId::ROOT, &aside, from.summary.stripes)?;
+            if to.entry.is_none() {
+                self.bind(&from, None);
+                self.bind(&to, from.entry);
+                return Ok(Outcome::Done);
+            }
+            number += 1;
         }
     }
 

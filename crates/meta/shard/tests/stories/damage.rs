@@ -186,6 +186,47 @@ fn the_order_to_make_lost_and_found_is_sent_on_by_the_wrong_stripes() {
     assert_eq!(outcomes.filter(|it| matches!(it, Err(Refusal::Moved(_)))).count(), 2);
 }
 
+fn make_immutable(world: &mut World, file: FileId) {
+    let set = SetAttr { is_immutable: Some(true), ..SetAttr::default() };
+    world.change(Change::SetAttr { file, set, capability: None }).unwrap();
+}
+
+/// Nobody could clear the obstacle away on a shard that is closed until the repair.
+#[test]
+fn lost_and_found_is_made_despite_an_immutable_root_a_short_disk_or_a_quota() {
+    let obstacles: [fn(&mut World); 3] = [
+        |world| make_immutable(world, ROOT),
+        |world| world.is_short_of_space = true,
+        |world| {
+            let set = SetAttr { mode: Some(0o2755), gid: Some(7), ..SetAttr::default() };
+            world.change(Change::SetAttr { file: ROOT, set, capability: None }).unwrap();
+            let limit = SetLimit::hard(Account::Group(7), None, Some(1));
+            world.change(Change::SetLimit(limit)).unwrap();
+            world.pass(SETTLING);
+        },
+    ];
+    for obstacle in obstacles {
+        let mut world = World::new(3, 1);
+        obstacle(&mut world);
+        let lost = lost_and_found(&mut world);
+        world.pass(SETTLING);
+        assert!(world.view(lost.shard()).attr(lost).unwrap().access.is_only_roots());
+    }
+}
+
+#[test]
+fn a_lost_and_found_is_moved_aside_though_it_is_immutable_and_its_new_name_is_taken() {
+    let mut world = World::new(3, 1);
+    let exposed = world.mkdir(ROOT, LOST_AND_FOUND);
+    let aside = |number| format!("{LOST_AND_FOUND}.{number}");
+    let squatter = world.mkdir(ROOT, &aside(exposed.0));
+    [exposed, ROOT].into_iter().for_each(|dir| make_immutable(&mut world, dir));
+    order(&mut world, ROOT.shard(), Order::RenameLostAndFound).unwrap();
+    assert_ne!(lost_and_found(&mut world), exposed);
+    assert_eq!(world.lookup(ROOT, &aside(exposed.0)), Some(squatter));
+    assert_eq!(world.lookup(ROOT, &aside(exposed.0 + 1)), Some(exposed));
+}
+
 /// All inodes that there have been, lost or not.
 struct Known {
     dirs: Vec<FileId>,
