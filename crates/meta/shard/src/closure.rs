@@ -50,9 +50,7 @@ impl Turn<'_, '_> {
     }
 
     fn has_unsettled_leap(&self) -> bool {
-        // A replica may come to lead before it is told the level.
-        let may_close = self.config.level >= Level::SIX || self.config.shards == 0;
-        may_close && self.leaps() > self.namespace.settled_leaps()
+        self.config.may_be_at(Level::SIX) && self.leaps() > self.namespace.settled_leaps()
     }
 
     fn leaps(&self) -> u64 {

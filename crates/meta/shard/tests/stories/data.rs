@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_proto::data::*;
+use shoal_proto::level::Level;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::*;
 use shoal_proto::timeouts::READER_GRACE;
@@ -64,6 +65,25 @@ fn an_object_is_garbage_once_its_last_byte_is_overwritten_and_readers_have_had_t
     assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(vec![old])));
     world.change(Change::Swept(vec![old.id])).unwrap();
     assert_eq!(judge(&mut world, old), Verdict::Dead);
+}
+
+#[test]
+fn replaced_objects_wait_for_a_lagging_member_only_where_the_map_can_tell_of_tight_disks() {
+    for (level, is_held) in [(Level::FIVE, false), (Level::SIX, true)] {
+        let mut world = World::at_level(level, 1, 1);
+        world.has_lagging_member = true;
+        let file = world.make(ROOT, "file", Kind::File).opened.unwrap().capability;
+        let (old, mut compaction) = (object(file, 0), write(file, object(file, 1), 0, 1000));
+        world.change(write(file, old, 0, 1000)).unwrap();
+        let Change::Commit { commit, .. } = &mut compaction else { panic!() };
+        let version = world.view(SHARD).attr(file.file).unwrap().version;
+        commit.mode = CommitMode::CompactSince { segment: 0, version, epoch: 0 };
+        world.change(compaction).unwrap();
+
+        world.pass(READER_GRACE + MOMENT);
+        let offered = Vec::from_iter((!is_held).then_some(old));
+        assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(offered)), "{level}");
+    }
 }
 
 #[test]
