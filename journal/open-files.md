@@ -1,6 +1,6 @@
 # One state machine for each open file
 
-**In force.**
+**In force.** The modules for mounts of release 0.3 went with [level 6](level-6.md).
 
 ## The problem
 
