@@ -29,6 +29,8 @@ The repair used to ask the operator to rename a `/lost+found` that others may en
 **Wrong guess.** The first version closed a shard only once its server had told it that level 6 is active. The new test restarts the servers while the managers are down, and a replica came to lead before that message.
 All 32 stray names were overwritten. A leader that has yet to hear of any map now counts as being at level 6.
 
+The first version also let an immutable root [keep a shard closed for good](bugs/repair-cannot-open-a-shard.md).
+
 **Costs.** After the loss of two replicas the outage lasts through the repair. An earlier study put that at 40 to 50 minutes a pass for a billion names; it was not measured again.
 A shard is also closed if its last disk had every change, since nobody can know that. After a restore, after a vouch that gave nothing up, and at the switch to level 6, a shard whose term has leapt is closed for one heartbeat, or for as long as the managers are away just then.
 The common path has one more comparison for each request.
@@ -46,6 +48,8 @@ The common path has one more comparison for each request.
 
 A new leader cannot tell replaced garbage from overwritten garbage, so it holds both for files that still exist. That is about 45 s of overwrites for each failover, and only while a member lags.
 A disk is tight with under an eighth free. *Full* would be too late: it leaves at most 256 MiB, and a writer that is refused does not wait for this room. The eighth is a judgement, and was not tuned.
+
+The first version held objects at level 5 too, where no disk is ever tight, and [filled the disks](bugs/level-5-holds-replaced-objects.md).
 
 **Costs.** While a member is down and has no successor, a migration frees no room and a narrowing does not end.
 

@@ -214,6 +214,7 @@ A crash, a hang, or a stall beyond a promise.
 | [known-late-server-stops-restored-managers](known-late-server-stops-restored-managers.md) | new | fixed |
 | [late-server-stops-restored-managers](late-server-stops-restored-managers.md) | script | fixed |
 | [leads-go-to-a-cut-off-server](leads-go-to-a-cut-off-server.md) | new | fixed |
+| [level-5-holds-replaced-objects](level-5-holds-replaced-objects.md) | new | fixed in 0.6; no release had it |
 | [link-retries-unbounded](link-retries-unbounded.md) | list | fixed |
 | [lock-waits-for-a-strangers-writer](lock-waits-for-a-strangers-writer.md) | new | fixed |
 | [missed-move-waits-for-ever](missed-move-waits-for-ever.md) | list | fixed |
@@ -221,6 +222,7 @@ A crash, a hang, or a stall beyond a promise.
 | [new-directories-go-to-a-stopped-shard](new-directories-go-to-a-stopped-shard.md) | new | fixed |
 | [one-full-heir-stops-a-rebuild](one-full-heir-stops-a-rebuild.md) | script | fixed |
 | [outsider-calls-after-append](outsider-calls-after-append.md) | new | fixed in 0.6 |
+| [repair-cannot-open-a-shard](repair-cannot-open-a-shard.md) | new | fixed in 0.6; no release had it |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |

@@ -1,6 +1,6 @@
 # A vouch that undoes a migration loses files that nobody changed
 
-Rank 1. Breaks P141 and P122. Fixed in release 0.6 for a member that lags. Found by an independent tester of the operator's tools (a model).
+Rank 1. Breaks P141 and P122. Fixed in release 0.6, from level 6 on, for a member that lags. Found by an independent tester of the operator's tools (a model).
 
 **How it showed.** Files were saved on all replicas. meta0 stopped, and `shoal migrate` moved the files. 55 s later meta1 and meta2 were lost, and vouched for. All 20 files gave `EIO`, and the repair wrote them off. Their bytes were in 20 orphan objects, which the end of the repair released for erasure. The emptying of a sparse pack does the same with no operator, and so, by reading, does any rewrite.
 
