@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use shoal_proto::Errno;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MOST_THREADS;
 use crate::open::OpenFile;
 use crate::ports::Activity;
 use crate::superblock::Superblock;
@@ -34,13 +33,11 @@ struct ShortRead {
     digest: u128,
 }
 
-impl Default for ShortReads {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MOST_THREADS)))
-    }
-}
-
 impl ShortReads {
+    pub fn new(most_threads: usize) -> Self {
+        Self(Mutex::new(LruCache::new(most_threads)))
+    }
+
     /// Returns the answer to a request for `wanted`, for which a read has found `bytes`.
     pub async fn check(
         &self,

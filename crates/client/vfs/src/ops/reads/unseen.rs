@@ -14,7 +14,6 @@ use shoal_client::{Edition, File, Snapshot};
 use shoal_proto::{Errno, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MOST_THREADS;
 use crate::open::OpenFile;
 use crate::request_limits::RequestLimits;
 use crate::types::Handle;
@@ -39,13 +38,11 @@ struct Piece {
     layout: u128,
 }
 
-impl Default for UnseenReads {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MOST_THREADS)))
-    }
-}
-
 impl UnseenReads {
+    pub fn new(most_threads: usize) -> Self {
+        Self(Mutex::new(LruCache::new(most_threads)))
+    }
+
     /// The row that a request of `thread` goes on with. Any other has ended.
     pub fn resume(&self, thread: u32, open: &OpenFile, offset: u64) -> Option<Row> {
         self.0.lock().remove(&thread).filter(|it| (it.handle, it.end) == (open.handle(), offset))
