@@ -82,7 +82,8 @@ impl Syscall {
             Self::Set(Field::Owner, uid) => chown(path, Some(uid as u32), None)?,
             Self::Set(Field::Modified, seconds) => {
                 let time = UNIX_EPOCH + Duration::from_secs(seconds);
-                File::open(path)?.set_times(FileTimes::new().set_modified(time))?;
+                let file = File::open(path)?;
+                unless_removed(&file, file.set_times(FileTimes::new().set_modified(time)))?;
             }
             Self::Get(field) => {
                 let found = fs::metadata(path)?;
@@ -140,12 +141,22 @@ fn enter(dir: &Path) -> io::Result<()> {
     Ok(unshare(CloneFlags::CLONE_FS).and_then(|()| chdir(dir))?)
 }
 
-/// A directory refuses a new name only if it is gone, and cannot go while it has one.
-fn visit(dir: &File) -> io::Result<()> {
-    dir.set_permissions(Permissions::from_mode(0o755))?;
-    let name = &*format!("{:x}", rand::random::<u64>());
-    match openat(dir, name, OFlag::O_CREAT | OFlag::O_EXCL, Mode::S_IRWXU).map(drop) {
-        Err(Errno::ENOENT) if dir.metadata()?.nlink() == 0 => Ok(()),
-        made => Ok(made.and_then(|()| unlinkat(dir, name, UnlinkatFlags::NoRemoveDir))?),
+/// A directory refuses a change through its descriptor only if it is gone. `None` tells that.
+fn unless_removed<T>(dir: &File, change: io::Result<T>) -> io::Result<Option<T>> {
+    let is_removed = || dir.metadata().map(|found| found.is_dir() && found.nlink() == 0);
+    match change {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && is_removed()? => Ok(None),
+        change => change.map(Some),
     }
+}
+
+/// A directory cannot go while it has a name in it.
+fn visit(dir: &File) -> io::Result<()> {
+    unless_removed(dir, dir.set_permissions(Permissions::from_mode(0o755)))?;
+    let name = &*format!("{:x}", rand::random::<u64>());
+    let made = openat(dir, name, OFlag::O_CREAT | OFlag::O_EXCL, Mode::S_IRWXU).map(drop);
+    if unless_removed(dir, made.map_err(io::Error::from))?.is_some() {
+        unlinkat(dir, name, UnlinkatFlags::NoRemoveDir)?;
+    }
+    Ok(())
 }
