@@ -1,5 +1,6 @@
 //! What an eviction takes from the programs on a mount stays taken.
 
+mod databases;
 mod holders;
 mod orphans;
 mod restarts;
@@ -143,12 +144,16 @@ pub fn try_open(path: &Path) -> std::io::Result<File> {
 
 #[test]
 fn a_lost_lock_is_not_passed_over_by_taking_another() {
+    [F_RDLCK, F_WRLCK].into_iter().for_each(lock_again_after_losing);
+}
+
+fn lock_again_after_losing(lost: i32) {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "counter");
     let set = |file: &File, kind, start| fcntl(file, F_SETLK(&range(kind, start, 1))).map(drop);
     with_eviction(&cluster, &there, |await_eviction| {
         let (holder, second) = (open(&here), open(&here));
-        set(&holder, F_RDLCK, 0).unwrap();
+        set(&holder, lost, 0).unwrap();
         await_eviction();
 
         let reopened = File::options().write(true).open(&here).unwrap();
@@ -249,28 +254,6 @@ fn a_job_that_has_outlived_its_script_changes_nothing_once_their_flock_is_lost()
 }
 
 #[test]
-fn sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock() {
-    let cluster = cluster!(mounts: 2);
-    let sql = |path: &Path, text: &str| run(Command::new("sqlite3").arg(path).arg(text));
-    let transactions = ["deferred", "immediate", "exclusive"].map(|kind| {
-        let [here, there] = on_both(&cluster, kind);
-        sql(&there, "create table rows (writer); insert into rows values ('first')");
-        let begin = format!("begin {kind}; select * from rows;");
-        (Program::start(Command::new("sqlite3").arg(here), &begin), there)
-    });
-    let paths = transactions.each_ref().map(|(_, path)| path.clone());
-    evict(&cluster, || {
-        paths.iter().for_each(|path| _ = sql(path, "insert into rows values ('other')"));
-    });
-
-    for (mut evicted, path) in transactions {
-        evicted.send("insert into rows values ('evicted'); commit;");
-        evicted.finish();
-        assert_eq!(sql(&path, "select * from rows; pragma integrity_check"), "first\nother\nok\n");
-    }
-}
-
-#[test]
 fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
     lose_stores_after(|_| {});
 }
@@ -286,22 +269,27 @@ fn lose_stores_after(call: fn(&File)) {
         return;
     }
     let cluster = cluster!(mounts: 2);
-    let [[here, there], [idle_here, idle_there]] = ["file", "idle"].map(|it| on_both(&cluster, it));
-    [&there, &idle_there].map(|path| fs::write(path, "older")).into_iter().for_each(Result::unwrap);
+    let [[here, there], [alone_here, alone_there], [idle_here, idle_there]] =
+        ["file", "left-alone", "idle"].map(|it| on_both(&cluster, it));
+    [&there, &alone_there, &idle_there]
+        .map(|path| fs::write(path, "older"))
+        .into_iter()
+        .for_each(Result::unwrap);
     let store = |file: &File| {
         let mut mapping = map(file);
         mapping[..2].copy_from_slice(b"XX");
         mapping
     };
     with_eviction(&cluster, &there, |await_eviction| {
-        let (file, idle) = (open(here), open(idle_here));
-        let mapping = store(&file);
-        call(&file);
+        let idle = open(idle_here);
+        let stored = [here, alone_here].map(open).map(|file| (store(&file), file));
+        stored.iter().for_each(|(_, file)| call(file));
         await_eviction();
 
-        assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
-        drop((mapping, file));
-        assert_eq!(fs::read(&there).unwrap(), b"newer");
+        for (mapping, file) in stored {
+            assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
+        }
+        assert_eq!([&there, &alone_there].map(|it| fs::read(it).unwrap()), [b"newer", b"older"]);
         store(&idle).flush().expect("a file that had no pages has lost nothing");
         assert_eq!(fs::read(&idle_there).unwrap(), b"XXder");
     });

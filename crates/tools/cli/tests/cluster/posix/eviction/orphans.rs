@@ -60,7 +60,7 @@ fn a_job_is_fenced_whose_lost_lock_is_on_its_own_program() {
 
 #[test]
 fn a_job_is_fenced_that_keeps_opening_and_closing_the_locked_file() {
-    assert_eq!(output_of("poll(); changes(10); os.close(lock); print(change())"), "0\n1\n");
+    assert_eq!(output_of("poll(); changes(300); os.close(lock); print(change())"), "0\n1\n");
 }
 
 #[test]
