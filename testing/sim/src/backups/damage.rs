@@ -266,6 +266,29 @@ fn a_vouch_calls_for_no_repair_because_a_newcomer_is_empty() {
     });
 }
 
+/// A vouch closes the shards that it takes back. A restore of different backups closes none.
+#[test]
+fn a_write_before_the_repair_spares_a_file_under_its_other_name() {
+    let cluster = &mut Cluster::boot(0);
+    undo_half_of_some_renames(cluster, false);
+    let stage_again = async |client: &Client, _: &Operator| {
+        let root = Caller::root();
+        let paths = client.paths(&root);
+        for [staged, done] in twice_named(client).await {
+            let Ok(file) = paths.open(staged, OpenFlags::WRITE).await else { continue };
+            file.write(0, b"next").await.unwrap();
+            file.close().await.unwrap();
+            if paths.stat(&done).await.unwrap().size > 0 {
+                return Err(format!("{done} was overwritten"));
+            }
+        }
+        Ok(())
+    };
+    shoal_testkit::known_bug::always("half-undone-rename-leaves-two-names", || {
+        operate(cluster, stage_again).unwrap()
+    });
+}
+
 #[test]
 fn a_write_to_a_name_that_has_come_back_spares_the_renamed_file() {
     let cluster = &mut Cluster::boot(0);

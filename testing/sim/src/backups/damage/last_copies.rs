@@ -8,6 +8,7 @@ use shoal_scan::undelete::{Undelete, Wanted};
 use super::*;
 use crate::PACK_SEEDS;
 use crate::backups::stories::{FILE_BYTES, read};
+use crate::perform::DIRECT_READ;
 use crate::server::Drive;
 use crate::slips::{copy, restart, swap};
 use crate::user::User;
@@ -173,6 +174,13 @@ fn replaced_objects_go_once_the_member_is_back_or_their_disks_are_tight() {
 fn the_new_objects_of_files_whose_move_a_vouch_has_undone_stay_until_the_files_are_deleted() {
     let (mut cluster, old) = empty_a_pack(false);
     go_on_from(&mut cluster, old);
+    let read = async |client: &Client, _: &Operator| {
+        let file = client.paths(&Caller::root()).open("/0", DIRECT_READ).await.unwrap();
+        file.read(0, 1).await.map(drop).map_err(|errno| format!("an unchanged file gives {errno}"))
+    };
+    shoal_testkit::known_bug::always("vouch-after-migration-loses-old-files", || {
+        operate(&mut cluster, read).unwrap()
+    });
     assert_ne!(orphans(&mut cluster), 0);
     delete_and_wait(&mut cluster, 0..20);
     assert_eq!(orphans(&mut cluster), 0);
