@@ -405,6 +405,18 @@ fn failovers_in_a_row_do_not_keep_room_from_a_writer_for_longer_than_it_waits() 
 }
 
 #[test]
+fn many_failovers_do_not_keep_room_from_a_writer_for_longer_than_it_waits() {
+    for failovers in [3, 6] {
+        let (mut world, file) = fill_after_an_eviction();
+        for _ in 0..failovers {
+            world.fail_over(ShardId(0));
+            be_refused_for(&mut world, READER_GRACE * 8 / 3 / failovers);
+        }
+        assert!(!is_there(&world, file), "{failovers} failovers");
+    }
+}
+
+#[test]
 fn the_wait_for_one_evicted_reader_takes_nothing_from_the_time_of_the_next() {
     let (mut world, file) = fill_after_an_eviction();
     world.fail_over(ShardId(0));

@@ -65,7 +65,10 @@ fn after_a_vouch_for_two_empty_disks_programs_wait_for_the_repair_and_find_every
     cluster.wait_until_healthy();
     cluster.kill("meta2");
     ["meta0", "meta1"].iter().for_each(|server| cluster.wipe(server));
-    cluster.names(Role::Meta).iter().for_each(|server| cluster.restart(server));
+    ["meta0", "meta1"].iter().for_each(|server| cluster.restart(server));
+    // The only disk that has the files comes last, and the vouch at once.
+    thread::sleep(std::time::Duration::from_secs(8));
+    cluster.restart("meta2");
     let says = |command: &str, words: &str| {
         String::from_utf8_lossy(&cluster.shoal(command).output().unwrap().stdout).contains(words)
     };

@@ -229,7 +229,7 @@ fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_left_th
             assert_eq!([saved[0], saved[1], saved[100]], [round, 7, round]);
         };
         // A write-back that comes between the store and the write leaves a new copy.
-        (0..2).for_each(store);
+        (0..4).for_each(store);
     });
 }
 

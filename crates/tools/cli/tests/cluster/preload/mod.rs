@@ -242,13 +242,16 @@ fn a_killed_rank_leaves_nothing_in_the_daemon_and_a_killed_daemon_hangs_no_rank(
         let table = fs::read_to_string("/proc/net/unix").unwrap();
         table.matches(str::from_utf8(&address).unwrap()).count()
     };
-    let [killed, mut waiting, mut idle] = ["a", "b", "c"].map(|name| {
+    let [mut killed, mut waiting, mut idle] = ["a", "b", "c"].map(|name| {
         let mut rank = Rank::start(&preloaded(), &program);
         rank.link(&path(name));
         rank
     });
     let servers = cluster.names(shoal_testkit::Role::Meta);
     let connected = sockets();
+    killed.hold_in_create(&cluster, &path("orphan"));
+    killed.0.kill().unwrap();
+    servers.iter().for_each(|server| cluster.resume(server));
     drop(killed);
     eventually("its connection is gone", Duration::from_secs(60), || sockets() == connected - 1);
 

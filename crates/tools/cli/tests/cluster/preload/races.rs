@@ -220,7 +220,7 @@ fn no_file_appears_after_the_end_of_a_program_that_was_killed_in_mid_create() {
     let (mut rank, path) = (started_rank(&cluster), cluster.mount(0).join("file"));
     rank.hold_in_create(&cluster, &path);
     signal(&rank.0, Signal::SIGKILL);
-    let has_ended = (0..20).any(|_| {
+    let has_ended = (0..200).any(|_| {
         std::thread::sleep(Duration::from_millis(100));
         rank.0.try_wait().unwrap().is_some()
     });

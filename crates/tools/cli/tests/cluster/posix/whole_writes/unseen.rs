@@ -3,14 +3,19 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::UNIX_EPOCH;
 
 use memmap2::MmapOptions;
-use rustix::fs::{FallocateFlags, fallocate, fgetxattr};
+use rustix::fs::{
+    FallocateFlags, IFlags, XattrFlags, fallocate, fgetxattr, fremovexattr, fsetxattr,
+    ioctl_setflags,
+};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use shoal_testkit::{TestCluster, cluster, known_bug, open, run};
 
@@ -216,16 +221,23 @@ fn a_write_from_a_bad_address_undoes_no_truncation() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     let file = open_direct(&here);
-    let preludes: [&dyn Fn(); 3] =
-        [&|| (), &|| fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap(), &|| {
-            _ = fgetxattr(&file, "security.capability", &mut [0_u8; 0]).unwrap_err()
-        }];
+    let preludes: [&dyn Fn(); 4] = [
+        &|| (),
+        &|| fchown(&file, Some(0), None).unwrap(),
+        &|| fallocate(&file, FallocateFlags::empty(), 0, 70).unwrap(),
+        &|| _ = fgetxattr(&file, "security.capability", &mut [0_u8; 0]).unwrap_err(),
+    ];
     for prelude in preludes {
         file.set_len(50).unwrap();
         prelude();
         fs::write(&there, "").unwrap();
         fail_to_write(&ring, &file);
         assert_eq!(there.metadata().unwrap().len(), 0);
+        // A rank may size the file as before, after another has emptied it.
+        for len in [50, 50, 70] {
+            fs::write(&there, "").and_then(|()| file.set_len(len)).unwrap();
+            assert_eq!(there.metadata().unwrap().len(), len);
+        }
     }
 }
 
@@ -356,6 +368,29 @@ fn large_appends_through_io_uring_are_not_torn() {
 }
 
 #[test]
+fn no_change_waits_for_a_large_append_of_a_hidden_ring_that_has_ended() {
+    let Some(ring) = Ring::hidden() else { return };
+    let cluster = cluster!(mounts: 1);
+    let record = memmap2::MmapMut::map_anon(MIB).unwrap();
+    let changes: [&dyn Fn(&File); 7] = [
+        &|log| log.set_len(1).unwrap(),
+        &|log| log.set_permissions(PermissionsExt::from_mode(0o600)).unwrap(),
+        &|log| fchown(log, Some(5), None).unwrap(),
+        &|log| log.set_modified(UNIX_EPOCH).unwrap(),
+        &|log| fsetxattr(log, "user.a", b"b", XattrFlags::empty()).unwrap(),
+        &|log| fremovexattr(log, "user.a").unwrap(),
+        &|log| ioctl_setflags(log, IFlags::IMMUTABLE).unwrap(),
+    ];
+    let path = cluster.mount(0).join("log");
+    let log = File::options().create(true).append(true).open(path).unwrap();
+    for (number, change) in changes.iter().enumerate() {
+        write(&ring, &log, &record, 0);
+        change(&log);
+        assert!(!has_stalled(&cluster), "change {number}");
+    }
+}
+
+#[test]
 fn an_append_by_flag_through_io_uring_overwrites_nothing_beside_a_stat() {
     if Ring::new().is_none() {
         return;
@@ -450,16 +485,35 @@ fn fail_to_write(ring: &Ring, file: &File) {
 
 #[test]
 fn no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_node_knows_of() {
-    if Ring::new().is_none_or(|it| !it.shows_in_proc()) {
-        return;
+    if Ring::new().is_some_and(|it| it.shows_in_proc()) {
+        swap_slices(Ring::new, 0);
     }
+}
+
+/// Only a write at exactly an outdated size looks like an append.
+#[test]
+fn a_hidden_ring_that_fills_two_slices_of_a_shared_file_is_refused_at_most_once_in_each() {
+    if Ring::new().is_some() {
+        swap_slices(Ring::hidden, 1);
+    }
+}
+
+/// Two mounts each fill a slice, and then the other's.
+fn swap_slices(new_ring: fn() -> Option<Ring>, most_refusals: usize) {
     let cluster = cluster!(mounts: 2);
     for len in [1000, MIB] {
-        let paths = on_both(&cluster, &format!("file-{len}"));
+        let (paths, refusals) = (on_both(&cluster, &format!("file-{len}")), Mutex::new(Vec::new()));
         race(|side, letter, barrier| {
-            let (ring, file, block) = (Ring::new().unwrap(), open(&paths[side]), vec![letter; len]);
-            let fill =
-                |slice| (0..8).for_each(|it| write(&ring, &file, &block, (8 * slice + it) * len));
+            let (ring, file, block) = (new_ring().unwrap(), open(&paths[side]), vec![letter; len]);
+            let fill = |slice| {
+                for offset in (0..8).map(|it| (8 * slice + it) * len) {
+                    let written = ring.write(0, &file, &block, offset as u64);
+                    if written != len as i32 {
+                        refusals.lock().unwrap().push((side, slice, -written));
+                        write(&ring, &file, &block, offset);
+                    }
+                }
+            };
             // The later slice is there first.
             for turn in [1, 0] {
                 barrier.wait();
@@ -473,6 +527,12 @@ fn no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_
             fill(1 - side);
         });
         assert!(fs::read(&paths[0]).unwrap() == b"ba".map(|it| vec![it; 8 * len]).concat());
+        let refusals = refusals.into_inner().unwrap();
+        let count = |refusal| refusals.iter().filter(|it| *it == refusal).count();
+        assert!(
+            refusals.iter().all(|it| it.2 == libc::EAGAIN && count(it) <= most_refusals),
+            "{refusals:?}"
+        );
     }
 }
 
