@@ -1,6 +1,6 @@
 # A half-undone rename left two names for one inode
 
-Rank 1. Breaks P141. Fixed from the repair on at level 5, and for the time before it in release 0.6, at level 6.
+Rank 1. Breaks P141. Fixed from the repair on at level 5, and for the time before it in release 0.6, at level 6. Open for a restore of different backups.
 
 **How it showed.** The repair's engineer (a model) found it by reasoning, beside [the unlink before a repair](unlink-before-repair-loses-a-file.md), and staged it in the simulator. A write to a staging name that had come back changed the file under its final name.
 By reasoning, `rm -r` of a directory's old name before the repair emptied it under the new name too.
@@ -11,7 +11,7 @@ By reasoning, `rm -r` of a directory's old name before the repair emptied it und
 Until the repair, [a shard that has gone back serves only the operator](../closed-shards.md).
 
 **Test.** `a_write_to_a_name_that_has_come_back_spares_the_renamed_file`, which failed without the fix. `no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair` and `no_rename_on_an_open_shard_replaces_a_name_on_a_closed_one` cover the time before.
-The first replaces an expected failure that had staged the loss by restoring two backups, and not by a vouch.
+`a_write_before_the_repair_spares_a_file_under_its_other_name` is an expected failure for what is left.
 
 **Cost.** An open for writing or an unlink of a file with several names reads one more row.
 

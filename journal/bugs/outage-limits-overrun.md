@@ -12,4 +12,6 @@ Rank 3. Breaks P7. Fixed for reads. From the list of known bugs.
 
 **Cost.** Another program that touches those pages within the 10 s also waits only 3 s.
 
+**A write to a silent server.** A write that lacks servers tries one that the map calls down. That attempt had 65 s of its own, so a write in a pool of two failed after 132 s. From release 0.6 on it ends with the write's 120 s. `with_one_of_two_servers_down_no_write_is_confirmed` failed without that.
+
 **Left.** The row's other half was not reached. A session learns of an outage only by an attempt of its own, so a write in a crowd can pass its 120 s by two turns of its relay's line. `a_close_that_stands_in_a_long_line_of_other_nodes_gives_up_in_time` is expected to fail: with turns of 105 s, the close takes 315 s.

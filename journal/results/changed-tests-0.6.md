@@ -1,0 +1,74 @@
+# Tests and scripts that release 0.6 has changed
+
+A model that wrote none of the cures read every changed test between 44b707c5 and the commit that added this page. It asked whether a decision needs the change, and whether the replacement is as strict. The verdicts are model-labelled. Every run was made once, on a busy machine.
+
+## Scripts that require what a decision ends
+
+| script | why it cannot hold | what stands for it |
+|---|---|---|
+| `hung-disk-hangs-closes --pair` | A pool of two confirms no write without both servers. | `with_one_of_two_servers_down_no_write_is_confirmed`: `EIO` after 120 to 130 s. `no_write_stays_with_a_stalled_server_that_the_map_calls_down`, on three and six. |
+| `vouch-wipes-the-current-disk` | It reads before the repair, so all 24 reads wait. A copy that repairs first holds. | `after_a_vouch_for_two_empty_disks_programs_wait_for_the_repair_and_find_every_file`, whose current disk now starts 8 s late too |
+| `unlink-before-repair-loses-a-file` | Its job waits for the repair, which it runs only afterwards. | `no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair`, and `an_unlink_before_the_repair_destroys_no_file_under_its_other_name` |
+
+The next scripts keep a lost lock of root's, and then require that root can write on that mount. [The fence by user](../fence-by-user.md) ends that. Each holds on a copy whose probe may get `EIO`, but for the one that is marked.
+
+| script | what stands for it |
+|---|---|
+| `lost-lock-counter` | `a_lost_lock_is_not_passed_over_by_taking_another`, now with a lost write lock too |
+| `lost-lock-sqlite-staged`, also with `--exclusive` | `sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock`, now with an index and up to 300 rows |
+| `lost-lock-sqlite` | `sqlite_loses_no_committed_row_to_evictions_at_no_special_moment`, which is new |
+| `evicted-mapping` | `stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so`, now also with a file that nobody else writes |
+| `evicted-mapping-beside-a-new-one`; the fence refuses its second open | `an_evicted_holders_store_is_not_written_back_through_a_newer_mapping` |
+| `fenced-process-maps` | `a_process_that_lost_its_lock_stores_nothing_through_a_mapping` |
+| `restarted-mount-forgets-locks --control` | `a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_spared` |
+| `fsync-after-eviction`, `unlock-after-eviction` | Simulated: `a_handle_that_lay_idle_across_an_eviction_syncs_and_closes_for_the_others_too`, and `…_ends_its_owners_locks` |
+| `unlinked-after-eviction` | Simulated: `an_idle_open_file_outlives_an_unlink_that_follows_an_eviction` |
+| `unlinked-while-cut-off` | Simulated: the three tests `an_unlinked_file_is_kept_for_…` |
+
+## Tests that had become weaker, and are strict again
+
+| test | what it had lost |
+|---|---|
+| `with_one_of_two_servers_down_no_write_is_confirmed` | Its bound had risen from 130 to 180 s after it failed. The write took 132 s, and [the client is fixed](../bugs/outage-limits-overrun.md). |
+| `a_write_before_the_repair_spares_a_file_under_its_other_name` | This expected failure had gone, though a restore of different backups [still loses the file](../bugs/half-undone-rename-leaves-two-names.md). The known issues had dropped it too. |
+| `the_new_objects_of_files_whose_move_a_vouch_has_undone_…` | Its expected failure, for a loss that is still listed |
+| `a_job_is_fenced_that_keeps_opening_and_closing_the_locked_file` | 290 of its 300 changes |
+| `a_holder_whose_first_thread_has_ended_…` | It ended before a search could have lifted the fence. |
+| Stores into what was mapped before a lock's daemon died; a range lock across a restart | No test was left. The first can still happen on a second mount. Both have a new test. |
+| `failovers_in_a_row_…` | Its third failover. `many_failovers_…` has three and six. |
+| `no_file_appears_after_the_end_of_a_program_that_was_killed_in_mid_create` | 18 s of its 20 |
+| `a_killed_rank_leaves_nothing_in_the_daemon_…` | The rank was idle when it was killed. |
+| `a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_…` | Two of its four rounds |
+| `a_write_from_a_bad_address_undoes_no_truncation` | The `fchown`, and the truncations that must still pass |
+| A hidden ring's own slices, and changes after its large append | No test was left. Each has one now. |
+
+Only the first of these failed in its strict form.
+
+## Changes that stand
+
+| change | verdict |
+|---|---|
+| Tests of outsiders, of preloaded creates, and of levels 3 and 4 | A decision ends their behaviour, and refusals are tested. The stories of unlogged mappers have their like for logged ones. |
+| One `EIO` for a dead writer's successor; the gateways' tests; bystanders of another user | Decisions require them. Each asserts the exact outcome. |
+| Pools of three for two; a client that is cut off from the managers; three tests that repair first; one `EAGAIN` for a hidden ring | The same |
+| `a_script_whose_flock_went_with_its_daemon_…` | **An assertion has become an expected failure.** It is a cost of the fence, and [is listed](../bugs/fence-outlasts-its-holder.md). So is the one for twenty creates in flight. |
+| `a_drain_waits_until_the_other_disks_…` takes its baseline after filling | The drain must still move nothing. |
+| Three counts of requests moved to the simulator; retries are bounded | The counts are the same. |
+| The harness waits 300 s for last actions, not 65, and judges each write of a save | Each call is still held to 60 s. |
+| The harness accepts `ENOENT` through a directory's descriptor | Only if `fstat` then shows no links |
+| Eight families of seeds are one test; the search for an order has a budget | All seeds and assertions stay. A search that runs out fails. |
+| `make test` | Its two filters are complements, and lint and the documents' tests still run. |
+
+## The seven tests that release 0.5 had weakened
+
+All are strict again.
+
+| test | now |
+|---|---|
+| `sendfile_gives_no_zeros_after_one_that_met_an_append_to_a_cut_file` | It is a plain test. |
+| `what_was_written_while_servers_were_paused_…`, `a_write_beside_full_disks_waits_…` | Six servers, and no confirmed weak write; a wait of 60 s, and then `ENOSPC` |
+| `a_sync_tells_of_no_evicted_writer_once_…` | It takes over delegated and contended locks. |
+| The judge of shared files | It excuses a shard's own eviction only after a full silence, and only if the root's shard follows. |
+| `a_client_is_not_called_back_for_its_own_changes` | It has the `rmdir`, on real processes, 24 times. |
+| `a_repair_waits_for_the_object_servers_…` | It runs with both workloads. |
+| `a_fetch_that_finds_a_cut_…` | It runs 60 rounds once, and counts the stalls in the log. |
