@@ -26,7 +26,6 @@ Loses confirmed data, or is a serious security hole.
 | [fsync-hides-a-cut-off-writer](fsync-hides-a-cut-off-writer.md) | new | fixed in 0.6 |
 | [fsync-hides-an-old-mounts-loss](fsync-hides-an-old-mounts-loss.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
 | [gateway-tells-one-client-of-a-descriptor](gateway-tells-one-client-of-a-descriptor.md) | new | fixed in 0.6 |
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | new | fixed in 0.6; from level 6 on |
 | [old-mount-writes-weak-pool](../pools.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
 | [preload-socket-passes-sandbox](preload-socket-passes-sandbox.md) | list | fixed |
 | [replaced-mount-takes-a-holders-stores](replaced-mount-takes-a-holders-stores.md) | new | fixed in 0.6 |

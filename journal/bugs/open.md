@@ -34,7 +34,8 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
-| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | 1 | new | open for a case that its page names; the rest is fixed | none |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | 1 | new | open for a case that its page names; the rest is fixed | yes |
+| [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | 1 | new | open for a case that its page names; the rest is fixed | yes |
 | [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
 | [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
 | [restore-after-new-metadata-servers](restore-after-new-metadata-servers.md) | 4 | new | open for a case that its page names; the rest is fixed | yes |
