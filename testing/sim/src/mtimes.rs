@@ -165,6 +165,16 @@ fn a_commits_wait_for_a_leader_does_not_move_the_time() {
     }
 }
 
+#[test]
+fn a_write_through_a_descriptor_from_before_a_step_of_all_clocks_has_the_new_time() {
+    tell(|cluster, writer, other| {
+        cluster.world.hosts().for_each(|host| cluster.world.step_wall_clock(host, 3));
+        let written = write(cluster, writer, 0, 1);
+        save(cluster, writer);
+        assert_modified_at(cluster, other, written);
+    });
+}
+
 fn create(cluster: &mut Cluster, user: &User, path: String) -> File {
     user.run(cluster, async move |client| {
         client.paths(&Caller::root()).open(path, OpenFlags::WRITE.create(0o644)).await.unwrap()
