@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_client::File;
 use shoal_proto::Errno;
 use shoal_proto::timeouts::READ_TIMEOUT;
 use tokio::time::{Instant, timeout};
@@ -22,8 +21,14 @@ const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Refetches(Mutex<Vec<(Instant, Range<u64>)>>);
 
 impl Refetches {
-    pub async fn fetch(&self, file: &File, offset: u64, len: usize) -> Result<Bytes, Errno> {
-        let (began, read) = (Instant::now(), Box::pin(file.read_beside_writers(offset, len)));
+    /// Makes a `read` of these bytes.
+    pub async fn fetch(
+        &self,
+        offset: u64,
+        len: usize,
+        read: impl Future<Output = Result<Bytes, Errno>>,
+    ) -> Result<Bytes, Errno> {
+        let (began, read) = (Instant::now(), Box::pin(read));
         if self.is_repeat(offset) {
             return timeout(REPEAT_TIMEOUT, read).await.unwrap_or(Err(Errno::Io));
         }

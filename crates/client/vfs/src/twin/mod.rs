@@ -176,7 +176,8 @@ impl Twin {
         self.pages.note_fetch();
         self.is_mapped_to_store.fetch_or(file.is_writable(), SeqCst);
         self.ages.lock().fill(Freshness::Version(file.committed_version()));
-        let mut bytes = self.refetches.fetch(file, offset, len).await?;
+        let mut bytes =
+            self.refetches.fetch(offset, len, file.read_beside_writers(offset, len)).await?;
         self.first_fetch.get_or_init(|| file.session());
         let mut size = self.size.write();
         let shown = *size.shown.get_or_insert_with(|| {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -49,6 +49,40 @@ const GIVING_UP: &str = "a splice has waited in vain";
 /// What a call gives that meets a cut to `size` beside its own mount's change.
 fn refusal(cluster: &TestCluster, size: usize) -> Result<usize, Errno> {
     if splices_directly(cluster) { Ok(size) } else { Err(Errno::INVAL) }
+}
+
+#[test]
+fn sendfile_that_follows_two_mounts_records_sends_no_zeros_for_an_earlier_one() {
+    const RECORD: [u8; 8] = [7; 8];
+    const RECORDS: u64 = 500;
+    let cluster = cluster!(mounts: 3);
+    let follow = |name: String| {
+        let [first, second, third] = [0, 1, 2].map(|it| cluster.mount(it).join(&name));
+        let early = File::create(first).unwrap();
+        let late = File::options().write(true).custom_flags(libc::O_DSYNC).open(second).unwrap();
+        let (source, copy) = (File::open(third).unwrap(), cluster.scratch(&name));
+        let (sink, len) = (File::create(&copy).unwrap(), RECORDS * RECORD.len() as u64);
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let places = (0..len).step_by(RECORD.len());
+                let turns = places.zip([&early, &late].into_iter().cycle());
+                turns.for_each(|(at, file)| file.write_all_at(&RECORD, at).unwrap());
+            });
+            let mut is_last = false;
+            while !is_last {
+                is_last = writer.is_finished();
+                source.metadata().unwrap();
+                sendfile(&sink, &source, None, PAGE).unwrap();
+            }
+        });
+        let bytes = fs::read(copy).unwrap();
+        assert_eq!((bytes.iter().position(|it| *it != 7), bytes.len() as u64), (None, len));
+    };
+    thread::scope(|scope| {
+        for job in 0..8 {
+            scope.spawn(move || (0..3).for_each(|round| follow(format!("{job}.{round}"))));
+        }
+    });
 }
 
 /// A write that ends during a fetch has the kernel disregard that the fetch was short.
