@@ -59,6 +59,7 @@ fn heed(state: &SessionState, owner: impl Fn() -> Option<Client>, notice: Notice
         Notice::Recall(shard, Recall::Mapping(file, stamp)) => {
             let can_store = state.files.is_written(file);
             state.session.release(shard, Releases::Mapping { file, stamp, can_store });
+            owner().inspect(|client| client.disown_if_closed(file));
         }
         Notice::Renewed(renewed) => state.with_cache(|cache, _| {
             for Renewed { renewal, shard, grant } in renewed {

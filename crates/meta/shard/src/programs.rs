@@ -128,6 +128,7 @@ impl Turn<'_, '_> {
 
     /// For a session that would run the file. A writer that has closed it answers by deregistering.
     /// A mapper is a rival before it has written, as the stores in its pages could not be saved during the run.
+    /// So is a session that could yet map the file.
     pub fn refuse_if_written(
         &mut self,
         id: OpId,
@@ -136,7 +137,9 @@ impl Turn<'_, '_> {
     ) -> Checking {
         let (file, fences) = (inode.attr.file, self.namespace.fences());
         let writers = self.view().writers(inode).into_iter().filter(|it| !fences.has_ended(*it));
-        let mappers = self.namespace.uses().sessions(file, UseMode::Map);
+        let mappers =
+            [UseMode::Map, UseMode::Open].map(|it| self.namespace.uses().sessions(file, it));
+        let mappers = mappers.into_iter().flatten();
         let writers = writers.map(|it| (it, Role::Writer));
         self.check_rivals(id, holdings, file, writers.chain(mappers.map(|it| (it, Role::Mapper))))
     }

@@ -41,7 +41,7 @@ impl Turn<'_, '_> {
         if mode == UseMode::Map {
             // The holder of an older write lock knows of no mapper, and so would announce no write.
             self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Read)?;
-        } else if self.leader.openers.may_be_cached(file) {
+        } else if mode == UseMode::Run && self.leader.openers.may_be_cached(file) {
             // The last leader's cache locks cannot be recalled.
             if self.cx.now < self.leader.changes_from {
                 return Err(self.block_until(id, self.leader.changes_from).into());

@@ -20,6 +20,7 @@ use super::table::Binding;
 use crate::Client;
 use crate::budget::Budget;
 use crate::connection::unpack;
+use crate::uses::OpenHold;
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +76,7 @@ impl OpenFlags {
 /// If the file's unflushed writes are lost, every handle that is open by then fails until it is closed.
 /// So does the next sync through any handle, unless a sync or a close has reported the loss.
 pub struct File {
-    pub(super) client: Client,
+    pub(crate) client: Client,
     pub(super) flags: OpenFlags,
     pub(super) attr: Attr,
     pub(super) is_new: bool,
@@ -85,6 +86,7 @@ pub struct File {
     pub(super) locked_at: Mutex<Time>,
     pub(super) lock_budget: Option<Budget>,
     pub(super) pattern: Mutex<Pattern>,
+    pub(crate) open_hold: Option<OpenHold>,
     state: Mutex<HandleState>,
 }
 
@@ -133,7 +135,7 @@ impl File {
             has_written: false,
             write_backs: 0,
         });
-        let (is_gateways, lock_budget, pattern) = Default::default();
+        let (is_gateways, lock_budget, pattern, open_hold) = Default::default();
         Self {
             client,
             flags,
@@ -143,6 +145,7 @@ impl File {
             locked_at: Mutex::default(),
             lock_budget,
             pattern,
+            open_hold,
             state,
         }
     }

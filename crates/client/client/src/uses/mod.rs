@@ -4,12 +4,14 @@
 //! a use by the numbers of their requests. So each is sent with the table locked.
 
 mod mapping;
+mod openers;
 mod program;
 mod table;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use mapping::{Acknowledger, MappingHold};
+pub use openers::OpenHold;
 pub use program::RunHold;
 use shoal_proto::meta::{Query, Refusal};
 use shoal_proto::{Caller, Errno, FileId};

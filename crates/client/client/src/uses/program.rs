@@ -102,8 +102,8 @@ impl Client {
         }
     }
 
-    /// A program runs on through an eviction.
-    async fn log_in_each_session(&self, key: Key) {
+    /// A program runs on through an eviction, and a descriptor stays open.
+    pub(super) async fn log_in_each_session(&self, key: Key) {
         loop {
             let session = self.session();
             match self.log_use(key).await {

@@ -103,6 +103,30 @@ fn a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_ke
 }
 
 #[test]
+fn a_paused_node_that_has_not_mapped_a_file_with_an_execute_bit_holds_up_no_open_and_no_write() {
+    let cluster = cluster!(mounts: 2);
+    let [opened, written] = ["opened", "written"].map(|name| on_both(&cluster, name));
+    with_own_descriptors(|| {
+        let files = [&opened, &written].map(|[here, there]| {
+            fs::write(here, "data").unwrap();
+            chmod(here, 0o755);
+            // Or its node would still be the file's writer.
+            fs::read(there).unwrap();
+            open(here)
+        });
+        files[1].write_all_at(b"kept", 0).unwrap();
+        cluster.pause("mount0");
+        open(&opened[1]).write_all_at(b"more", 4).unwrap();
+        drop(open(&written[1]));
+        cluster.resume("mount0");
+        // Either call could have waited only until the node's eviction, which drops this write.
+        files[1].sync_all().unwrap();
+        assert_eq!(fs::read(&written[1]).unwrap(), b"kept");
+        assert_eq!(fs::read(&opened[0]).unwrap(), b"datamore");
+    });
+}
+
+#[test]
 fn an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed() {
     if !super::can_map_shared() {
         return;
