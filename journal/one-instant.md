@@ -25,6 +25,7 @@ A `stat` on a client that has no writes to add simply shows the first answer. A 
 **What is not one instant.**
 
 - A call that skips a silent writer lacks that writer's bytes, and may show later ones.
+- [Pages of a mapping, and those of a splice on a node that writes the file](bugs/pages-show-a-hole-before-a-record.md), show the latest known version.
 - A seek over several segments looks at each in turn.
 - A read whose extents take over 16 MiB does not fit in the answer. It shows the latest version.
 - An overtaken `stat` waits only 0.25 s for a long write of its own client, which may be waiting for that `stat`. It then adds its client's writes as they are.

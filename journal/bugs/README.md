@@ -197,7 +197,7 @@ A crash, a hang, or a stall beyond a promise.
 |---|---|---|
 | [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |
 | [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |
-| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | new | fixed |
+| [execute-bit-makes-a-mapper](execute-bit-makes-a-mapper.md) | new | fixed, and in no release |
 | [contained-daemon-keeps-closed-flocks](contained-daemon-keeps-closed-flocks.md) | new | fixed |
 | [dead-pool-stops-the-other](dead-pool-stops-the-other.md) | script | fixed |
 | [dead-rack-passes-for-healthy](dead-rack-passes-for-healthy.md) | list | fixed |

@@ -76,6 +76,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
 | [unseen-append](unseen-append.md) | 1 | list | open for a case that its page names; the rest is fixed | none |
+| [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | 2 | new | open for a clock that drifts; the rest is fixed | none |
 | [ring-noappend-appends](ring-noappend-appends.md) | 2 | new | given up at an outdated size; refused elsewhere in 0.6 | yes |
 | [append-offset](append-offset.md) | 2 | list | given up | yes |
 | [large-write-in-part](large-write-in-part.md) | 2 | list | given up | yes |
@@ -97,9 +98,11 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [sendfile-misses-stores](sendfile-misses-stores.md) | 2 | list | given up | yes |
 | [sendfile-gives-zeros-after-a-cut](sendfile-gives-zeros-after-a-cut.md) | 2 | new | given up; fixed but for a page in a pipe | yes |
 | [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | 2 | new | open for a case that its page names; the rest is fixed | none |
+| [pages-show-a-hole-before-a-record](pages-show-a-hole-before-a-record.md) | 2 | new | open for mappings, and on a node that writes the file; the rest is fixed | none |
 | [splice-gives-zeros](splice-gives-zeros.md) | 2 | list | open for a case that its page names; the rest is fixed | none |
 | [setgid-goes-by-the-opener](setgid-goes-by-the-opener.md) | 2 | list | open for stores under `squash_root`; fixed for writes | none |
 | [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | 3 | new | given up; fixed but beside a silent client | yes |
+| [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | 3 | new | open for a rare race; the rest is fixed | none |
 | [mappers-wait-for-each-other](mappers-wait-for-each-other.md) | 3 | list | given up | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | 3 | list | given up | yes |
 | [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | 3 | new | no bug, but its test still asks for more | yes |

@@ -1,6 +1,6 @@
 # `sendfile` of a log that another node cuts stalls its appends
 
-Rank 3. Breaks P7. Fixed for writes within the file in release 0.5, and for the rest in 0.6. Found by an independent tester of the fixes of bytes and locks (a model).
+Rank 3. Breaks P7. Fixed for writes within the file in release 0.5, and for the rest in 0.6, but for a rare race. Found by an independent tester of the fixes of bytes and locks (a model).
 
 **How it showed.** With no fault, appends on the sender's node stalled for 1 to 3.5 s, and `sendfile` gave `EINTR` without a signal.
 
@@ -15,5 +15,7 @@ And a kernel takes no smaller size during its own truncation or `fallocate`. If 
 
 **Test.** A fetch that gives up says so in the log, and the tests count those lines. `a_fetch_that_finds_a_cut_and_a_write_to_its_page_do_not_wait_for_each_other` allows none in 60 rounds. `sendfile_is_not_interrupted_after_a_cut_during_its_own_mounts_allocation` and `…_truncation` fail on release 0.5.
 `a_fetch_that_finds_a_cut_and_the_appends_of_its_mount_do_not_wait_for_each_other` stages the append. `no_fetch_stalls_beside_stats_and_appends_of_a_log_that_another_mount_keeps_cutting` runs the race of two probes, which it is too short to meet often. Neither was seen to fail without its fix.
+
+**Left.** That last test has failed once, on a machine with ten times more threads to run than cores: one fetch gave up, and no call failed. The cause has not been traced.
 
 **Cost.** None.

@@ -10,12 +10,12 @@ Breaks P34. Fixed, and in no release.
 A silent mapper refuses the start until its eviction, as a silent writer does.
 
 **A later mapping.** A mapping whose first page was touched after the start, through a descriptor from before it, still lost its stores. `fuse_passthrough_mmap` sends no request, and a refused fetch is a `SIGBUS`.
-So from release 0.6 on, an `O_RDWR` open of an existing file with an execute bit makes its node a mapper at once. It then opens the file once more, mostly from its cache, since a start may have come between. A creator is a writer already.
+So from level 6 on, an `O_RDWR` open of an existing file with an execute bit logs a use that a start heeds. At first [that was a mapping's](execute-bit-makes-a-mapper.md). The mount then opens the file once more, mostly from its cache, since a start may have come between. A creator is a writer already.
 
-**Left.** A descriptor that is older than the file's execute bit. To log every `O_RDWR` open would make each write of a shared file a commit.
+**Left.** A descriptor that is older than the file's execute bit. To log every `O_RDWR` open would cost each two logged requests.
 
 **Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`. `a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_keeps_the_stores` and `an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed` fail on release 0.5.
 
 **Cost.** Nothing for a file that nobody has mapped to store. Otherwise each mapper is asked at least twice for a start.
 
-By counting, an `O_RDWR` open of a file with an execute bit logs a use and its end, and waits for a silent writer. While it lasts, other nodes commit each write to that file. So ranks that share an existing data file of mode 755 pay what mappers pay.
+By counting, an `O_RDWR` open of a file with an execute bit logs a use and its end.
