@@ -50,5 +50,6 @@ In a storm, nine programs on three mounts make, enter, rename and remove the sam
 No call gave `ESTALE`. Each is one run at a load average of 500, and the slow calls were not traced.
 
 **A mistake.** The first version asked for an `rmdir`'s directory while it held the table of inodes, which hung the daemon below an alias. `directories_that_other_mounts_move_and_replace_never_turn_stale` found that.
+The second try also [detached mounts](bugs/waiting-rmdir-detaches-mounts.md), and could [give `ESTALE`](bugs/waiting-rename-is-stale.md).
 
 **Cost.** An `rmdir` or a directory's `rename` takes one more query, on a node that watches anything. For a directory that another node watches it takes two, and such calls go one at a time in the whole cluster.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use shoal_proto::FileId;
 use shoal_proto::timeouts::{LEASE, WATCHER_LIMIT};
-use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of};
+use shoal_testkit::{Role, TestCluster, cluster, eventually, hold, path_of, run};
 
 use super::moves::idle_in;
 use crate::posix::Daemon;
@@ -264,6 +264,63 @@ fn getcwd_is_right_at_once_on_two_mounts_that_move_or_remove_each_others_working
         cross(&cluster, |from, _| fs::remove_dir(from)),
     ];
     assert_eq!(late, [0; 3]);
+}
+
+/// Makes `call` while the turn is with a move whose watcher is paused. It is sent back, and walks its path again.
+fn behind_a_move<T>(cluster: &TestCluster, call: impl FnOnce() -> T) -> T {
+    let [here, there, slow] = &[0, 1, 2].map(|it| cluster.mount(it));
+    fs::create_dir_all(slow.join("moves/from")).unwrap();
+    let _watcher = idle_in(&slow.join("moves/from"));
+    cluster.pause("mount2");
+    let outcome = thread::scope(|threads| {
+        threads.spawn(|| fs::rename(there.join("moves/from"), there.join("moves/to")).unwrap());
+        eventually("it has moved", Duration::from_secs(60), || here.join("moves/to").exists());
+        call()
+    });
+    cluster.resume("mount2");
+    fs::remove_dir(there.join("moves/to")).unwrap();
+    outcome
+}
+
+#[test]
+fn a_removal_that_waits_for_its_turn_detaches_no_mount_below_its_directory_or_its_path() {
+    let cluster = cluster!(mounts: 3);
+    let [here, there] = &[0, 1].map(|it| cluster.mount(it));
+    let below = &here.join("job/input");
+    fs::create_dir_all(below).unwrap();
+    fs::create_dir(here.join("job/job")).unwrap();
+    let bare = below.metadata().unwrap().dev();
+    run(Command::new("mount").args(["-t", "tmpfs", "none"]).arg(below));
+    let _idle = [here, there].map(|it| idle_in(&it.join("job/job")));
+    let outcomes = ["job", "job/job"].map(|name| {
+        let removed = behind_a_move(&cluster, || fs::remove_dir(here.join(name)));
+        (removed.map_err(|it| it.kind()), below.metadata().unwrap().dev() != bare)
+    });
+    let _unless_detached = Command::new("umount").arg(below).output();
+    assert_eq!(outcomes, [(Err(io::ErrorKind::DirectoryNotEmpty), true), (Ok(()), true)]);
+}
+
+#[test]
+fn a_rename_that_waits_for_its_turn_is_not_stale_though_its_target_comes_and_goes() {
+    let cluster = cluster!(mounts: 3);
+    let [here, there] = &[0, 1].map(|it| cluster.mount(it));
+    let _idle = Vec::from_iter((0..RANKS).map(|rank| {
+        fs::create_dir_all(here.join(format!("{rank}/source"))).unwrap();
+        [here, there].map(|it| idle_in(&it.join(format!("{rank}/source"))))
+    }));
+    let rename = |rank: usize| {
+        let (dir, target) = (here.join(rank.to_string()), there.join(format!("{rank}/target")));
+        thread::scope(|threads| {
+            let rename = threads.spawn(|| fs::rename(dir.join("source"), dir.join("target")));
+            while !rename.is_finished() {
+                let _unless_taken = fs::create_dir(&target).and_then(|()| fs::remove_dir(&target));
+            }
+            rename.join().unwrap().unwrap();
+        })
+    };
+    behind_a_move(&cluster, || {
+        thread::scope(|threads| (0..RANKS).for_each(|rank| _ = threads.spawn(move || rename(rank))))
+    });
 }
 
 /// Each rename holds its kernel's rename lock, which that node needs to follow the other's.
