@@ -11,6 +11,7 @@ use shoal_proto::FileId;
 use shoal_vfs::RequestLimits;
 
 use crate::batches::Sent;
+use crate::fields::ThreadStat;
 use crate::io_calls::{inodes, may_be_of, submitted_writes};
 use crate::syscall::{self, memory};
 
@@ -33,6 +34,10 @@ const AT_POSITION: u64 = u64::MAX;
 
 /// Whether the write of which `thread` has sent `request` is shown to be without `RWF_APPEND`.
 pub fn is_positioned(thread: u32, file: FileId, request: &Range<u64>) -> Option<bool> {
+    // A loop device's thread names every offset, as does nfsd's. Before Linux 5.12 io_uring had such threads too.
+    if ThreadStat::of(thread).ok()?.is_kernel_thread {
+        return Some(!fs::read(format!("/proc/{thread}/comm")).ok()?.starts_with(b"io_"));
+    }
     Some(match syscall::awaited(thread)? {
         (libc::SYS_io_uring_enter, _) => {
             let writes = ring_writes(thread, file)?;

@@ -149,3 +149,14 @@ fn a_loop_devices_kernel_thread_is_served_unless_it_is_outside_the_daemons_conta
     let said = run(Command::new("bash").args(["-ec", THROUGH_A_LOOP_DEVICE]).arg(cluster.mount(1)));
     assert!(said == "done\n" && has_only(&image, 1));
 }
+
+#[test]
+fn a_loop_device_is_written_at_the_former_end_of_a_file_that_another_mount_has_grown() {
+    const GROWS: &str = r#"truncate -s 4M "$0/image"; device=$(losetup --find --show "$0/image")
+    trap 'losetup --detach $device' EXIT
+    truncate -s 8M "$1/image"; test -s "$0/image"; losetup --set-capacity $device
+    printf new | dd of=$device bs=4k seek=1k conv=sync,fsync status=none"#;
+    let cluster = cluster!(mounts: 2);
+    run(Command::new("bash").args(["-ec", GROWS]).args([0, 1].map(|it| cluster.mount(it))));
+    assert_eq!(&fs::read(cluster.mount(1).join("image")).unwrap()[4 << 20..][..3], b"new");
+}
