@@ -52,10 +52,8 @@ struct Hold {
 struct ByUser(BTreeMap<u32, BTreeSet<Key>>);
 
 impl ByUser {
-    /// Returns whether that is the user's first.
-    fn insert(&mut self, user: u32, key: Key) -> bool {
-        let keys = self.0.entry(user).or_default();
-        keys.insert(key) && keys.len() == 1
+    fn insert(&mut self, user: u32, key: Key) {
+        self.0.entry(user).or_default().insert(key);
     }
 
     /// Returns whether that was the user's last.
@@ -70,20 +68,23 @@ impl Holders {
         self.now
     }
 
-    pub fn grant(&mut self, open: &Arc<OpenFile>, locker: Thread, records: &dyn Processes) {
-        let (key, users) = (key_of(open), BTreeSet::from([open.user()]));
+    /// False if the next daemon would not know of the lock.
+    pub fn grant(&mut self, open: &Arc<OpenFile>, locker: Thread, records: &dyn Processes) -> bool {
+        let (key, users) = (key_of(open), BTreeSet::new());
         let new = || Hold { open: open.clone(), users, locker: 0, is_logged: false };
         let hold = self.holds.entry(key).or_insert_with(new);
         hold.locker = locker.id;
-        hold.users.insert(locker.uid);
-        for &user in &hold.users {
-            if self.all.insert(user, key) {
-                records.record_locks(user, true);
+        for user in [open.user(), locker.uid] {
+            if !self.all.0.contains_key(&user) && !records.record_locks(user, true) {
+                return false;
             }
+            hold.users.insert(user);
+            self.all.insert(user, key);
             if open.file().holds_lost_lock() {
                 self.lost.insert(user, key);
             }
         }
+        true
     }
 
     /// After a call on `open` that may have ended locks. An `fcntl` lock ends through any handle of its file.
@@ -110,7 +111,7 @@ impl Holders {
     pub fn losers(&mut self, epoch: Epoch) -> impl Iterator<Item = u32> {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             for (&key, hold) in self.holds.iter().filter(|it| it.1.open.file().holds_lost_lock()) {
-                hold.users.iter().for_each(|&user| _ = self.lost.insert(user, key));
+                hold.users.iter().for_each(|&user| self.lost.insert(user, key));
             }
         }
         self.lost.0.keys().copied()

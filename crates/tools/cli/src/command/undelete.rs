@@ -146,7 +146,7 @@ fn explain_rival((file, deleted_at): (FileId, Timestamp)) -> String {
 fn explain(error: io::Error) -> anyhow::Error {
     let why = match error.raw_os_error() {
         Some(libc::EACCES) => {
-            "undelete does not work where a part of the file system is mounted read-only"
+            "undelete does not work in a sandbox, or where a part of the file system is mounted read-only"
         }
         Some(libc::EROFS) => "the mount is read-only",
         Some(libc::EPERM) => {

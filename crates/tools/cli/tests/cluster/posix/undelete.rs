@@ -10,7 +10,7 @@ use serde_json::Value;
 use shoal_testkit::{TestCluster, chmod, cluster, run};
 
 use super::users::as_user;
-use super::{on_both, with_own_descriptors};
+use super::{fixture, on_both, with_own_descriptors};
 
 const OWNER: u32 = 1000;
 const STRANGER: u32 = 1001;
@@ -181,4 +181,20 @@ fn a_retention_time_that_cannot_be_read_is_not_told_as_zero() {
     let output = failing.arg(show.get_program()).args(show.get_args()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("deleted files"), "{output:?}");
+}
+
+#[test]
+fn a_user_whom_landlock_forbids_to_make_files_undeletes_none() {
+    let cluster = cluster!(mounts: 2);
+    let file = keeping_project(&cluster)[0].join("file");
+    fs::write(&file, "kept").unwrap();
+    chown(&file, Some(OWNER), Some(OWNER)).unwrap();
+    fs::remove_file(&file).unwrap();
+    let sandbox = cluster.scratch("sandbox");
+    run(Command::new("cc").arg(fixture("../like_mount/sandbox.c")).arg("-o").arg(&sandbox));
+    let mut tool = Command::new("setpriv");
+    tool.arg("--no-new-privs").args([sandbox, cluster.scratch("shoal")]).uid(OWNER).gid(OWNER);
+    let said = tool.args(["undelete", "--since", "1h"]).arg(&file).output().unwrap().stderr;
+    assert!(!file.exists() && String::from_utf8(said).unwrap().contains("in a sandbox"));
+    assert_eq!(undelete(&cluster, OWNER, &file), (true, [1, 0, 0]));
 }

@@ -1,6 +1,7 @@
 //! A mount fences the users who had locks on the one before it, for as long as that one is in use.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 use shoal_config::ClientConfig;
 use shoal_testkit::{Shape, TestCluster, chmod, cluster, eventually, known_bug, run};
 
@@ -88,6 +90,45 @@ fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() 
     bystander.finish();
     await_change(USER, &dir);
     holder.finish();
+}
+
+#[test]
+fn a_daemon_that_runs_out_of_descriptors_ends_no_fence_and_grants_no_unrecorded_lock() {
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    let starved = |act: &mut dyn FnMut()| {
+        let daemon = cluster.local().pid(cluster.node("mount0")).unwrap();
+        let daemon = rustix::process::Pid::from_raw(daemon as i32);
+        let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+        let before = prlimit(daemon, Resource::Nofile, none).unwrap();
+        act();
+        prlimit(daemon, Resource::Nofile, before).unwrap();
+    };
+    let mut holder = holder(USER, &dir);
+    restart(&cluster);
+    starved(&mut || assert!(fs::create_dir(dir.join("by root")).is_err()));
+    assert_eq!(holder.ask(&change(&dir)), "");
+    holder.finish();
+    await_change(0, &dir);
+
+    let mut latecomer = Program::shell_of(0, &dir, "exec 3<lock");
+    starved(&mut || assert_eq!(latecomer.ask("flock 3 && echo locked"), ""));
+    assert_eq!(latecomer.ask("flock 3 && echo locked"), "locked");
+    latecomer.finish();
+}
+
+#[test]
+fn a_mount_grants_locks_again_once_another_that_has_covered_it_is_gone() {
+    let cluster = cluster!(mounts: 1);
+    let (dir, path) = (cluster.mount(0), &cluster.node("mount0").config);
+    ClientConfig { metrics: None, ..ClientConfig::load(path).unwrap() }.save(path).unwrap();
+    let device = || dir.metadata().unwrap().dev();
+    let first = device();
+    let second = Daemon(cluster.tool("mount --config").arg(path).arg(&dir).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || device() != first);
+    drop(second);
+    assert_eq!(device(), first);
+    run(Command::new("flock").arg(dir.join("lock")).arg("true"));
 }
 
 #[test]
