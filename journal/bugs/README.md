@@ -110,6 +110,8 @@ Loses confirmed data, or is a serious security hole.
 | [write-only-rank-misses-a-dead-rank](write-only-rank-misses-a-dead-rank.md) | new | fixed; from level 5 on |
 | [written-off-replica-is-erased](written-off-replica-is-erased.md) | new | fixed |
 | [wrong-wall-clock-drops-kept-files](wrong-wall-clock-drops-kept-files.md) | new | fixed; from level 5 on |
+| [starved-daemon-ends-a-fence](starved-daemon-ends-a-fence.md) | new | fixed in 0.6 |
+| [undelete-passes-sandbox](undelete-passes-sandbox.md) | new | fixed in 0.6 |
 
 ### Rank 2
 
@@ -188,6 +190,7 @@ A wrong answer.
 | [untouched-mapping-passes-on-no-stores](untouched-mapping-passes-on-no-stores.md) | new | fixed, at level 5 |
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |
 | [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |
+| [waiting-rmdir-detaches-mounts](waiting-rmdir-detaches-mounts.md) | new | fixed in 0.6 |
 
 ### Rank 3
 
@@ -325,6 +328,9 @@ A wrong error, or another broken promise.
 | [undelete-denies-an-owners-files](undelete-denies-an-owners-files.md) | script | fixed |
 | [undelete-never-ends-a-large-tree](undelete-never-ends-a-large-tree.md) | script | fixed |
 | [undelete-passes-a-new-limit](undelete-passes-a-new-limit.md) | new | fixed |
+| [covered-mount-refuses-locks](covered-mount-refuses-locks.md) | new | fixed in 0.6 |
+| [grown-loop-file-refuses-a-write](grown-loop-file-refuses-a-write.md) | new | fixed in 0.6 |
+| [waiting-rename-is-stale](waiting-rename-is-stale.md) | new | fixed in 0.6 |
 
 ### Weak tests
 
