@@ -117,7 +117,8 @@ fn a_shard_whose_every_disk_was_rolled_back_leaves_dangling_names() {
             let _told_again = cluster.shoal(advice.split_once('`').unwrap().0).output();
         }
         let problems = status["problems"].as_array().map_or(&[][..], Vec::as_slice);
-        matches!(problems, [only] if only.to_string().contains("names and inodes may disagree"))
+        matches!(problems, [closed, due] if closed.to_string().contains("programs wait there")
+            && due.to_string().contains("names and inodes may disagree"))
     });
     let is_lost =
         |home: &&ShardId| map.shards[usize::from(home.0)].iter().all(|it| victim.contains(it));
