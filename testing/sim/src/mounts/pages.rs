@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use parking_lot::Mutex;
 use shoal_kernel_model::{Descriptor, ModelMount};
+use shoal_proto::Caller;
 use tokio::time::sleep;
 
 use super::{Stage, tell, touch};
@@ -125,4 +128,38 @@ fn open_new(flags: i32) -> impl AsyncFnOnce(ModelMount) -> Rc<Descriptor> {
 fn close(stage: &mut Stage, file: Rc<Descriptor>) {
     let file = Rc::into_inner(file).unwrap();
     stage.run(async |mount| mount.close(file).await).unwrap();
+}
+
+#[test]
+fn a_late_reply_to_a_change_of_times_undoes_no_later_size_though_the_daemon_lacks_descriptors() {
+    tell(|stage| {
+        stage.run(async |mount| touch(&mount, "file").await);
+        let hints = stage.hints;
+        let sent = stage.nodes[0].user.begin(async move |client| {
+            let next_delay = Arc::new(Mutex::new(Duration::ZERO));
+            let delay = next_delay.clone();
+            let delay = Box::new(move || std::mem::take(&mut *delay.lock()));
+            let mount = ModelMount::exact(client.clone(), Caller::root(), hints, delay);
+            let file = mount.open("file", libc::O_RDONLY, 0).await.unwrap();
+            *next_delay.lock() = Duration::from_secs(10);
+            let stat_meanwhile = async {
+                sleep(Duration::from_secs(8)).await;
+                mount.set_lacks_descriptors(true);
+                assert_eq!(mount.fstat(&file).await.unwrap().size, 5);
+            };
+            let recover = async {
+                sleep(Duration::from_secs(9)).await;
+                mount.set_lacks_descriptors(false);
+            };
+            tokio::join!(mount.futimens(&file), stat_meanwhile, recover).0.unwrap();
+            mount.sendfile(&file).await.unwrap()
+        });
+        stage.cluster.world.run_for(2000);
+        let grown = stage.begin(1, async |mount| {
+            let file = mount.open("file", libc::O_WRONLY, 0).await.unwrap();
+            mount.write(&file, 0, b"grown").await.and(mount.close(file).await).unwrap();
+        });
+        stage.finish(grown);
+        check(&stage.finish(sent), b"grown");
+    });
 }
