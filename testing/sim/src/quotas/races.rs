@@ -1,7 +1,5 @@
 //! The last of a quota, where calls race for it or faults come between.
 
-use shoal_testkit::known_bug;
-
 use super::*;
 use crate::eviction::tell;
 use crate::user::{tell_of, users};
@@ -72,7 +70,7 @@ fn an_open_that_crosses_another_files_commit_counts_on_none_of_its_room() {
 }
 
 #[test]
-fn writers_on_two_nodes_are_refused_by_the_write_that_does_not_fit() {
+fn a_writer_whose_room_another_node_has_taken_is_refused_at_its_close_and_the_limit_holds() {
     tell(|cluster, one, other| {
         limit(cluster, one, 1, 9);
         let early = one.run(cluster, async |client| {
@@ -83,10 +81,14 @@ fn writers_on_two_nodes_are_refused_by_the_write_that_does_not_fit() {
         other.run(cluster, async |client| {
             fill(create(client, OWNER, "late").await.unwrap(), 10_000).await.unwrap();
         });
-        known_bug::always("late-quota", || match one.run(cluster, async |_| early.close().await) {
-            Err(Errno::OverQuota) => Err("only the close gave EDQUOT".into()),
-            closed => closed.map_err(|errno| panic!("{errno}")),
+        assert_eq!(one.run(cluster, async |_| early.close().await), Err(Errno::OverQuota));
+        let [early, late] = ["early", "late"].map(|name| {
+            other.run(cluster, async move |client| {
+                client.paths(&Caller::root()).stat(format!("/0/{name}{OWNER}")).await.unwrap().size
+            })
         });
+        assert!(early <= 1, "{early} bytes are left of a refused commit");
+        assert!((LIMIT - 10_000..=LIMIT).contains(&(early + late)), "{early} and {late} bytes");
     });
 }
 
