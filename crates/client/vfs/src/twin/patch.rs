@@ -19,12 +19,6 @@ use crate::ports::Span;
 use crate::types::IO_BYTES;
 
 impl Twin {
-    /// Returns whether the next store into `range` will fetch its page.
-    pub async fn evict(&self, range: Range<u64>) -> Result<bool, Errno> {
-        self.flush(range.clone()).await?;
-        self.pages.evict(range).await
-    }
-
     /// Makes a `change` to the file, which returns what bytes it has changed: the `expected`, unless it appends.
     /// They are `bytes`, or else what the file then has. It leaves the file at least `end` long.
     pub async fn around_edit(
