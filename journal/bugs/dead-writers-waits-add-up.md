@@ -1,6 +1,6 @@
 # The waits for several dead writers add up
 
-No bug, on a later reading (model-labelled): P48 allows 1.5 s for each silent client, and promises one wait only to `ls -l`. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+No bug, on a later reading (model-labelled): P48 allows 1.5 s for each silent client, and promises one wait only to `ls -l`. [The semantics](../../docs/use/semantics.md) describe it, and a plain test holds it to that. It was listed as follows.
 
 Rank 3. Breaks P48. Open. Gathered from [the journal of limits](../limits.md).
 
@@ -10,4 +10,4 @@ Rank 3. Breaks P48. Open. Gathered from [the journal of limits](../limits.md).
 
 **Fix.** None was tried. A shard would have to probe all its writers when one falls silent.
 
-**Test.** `writers_that_have_died_together_cost_a_reader_of_all_their_files_one_deadline` is an expected failure.
+**Test.** `writers_that_have_died_together_cost_a_reader_of_all_their_files_one_deadline_each` allows the four opens 6 s. As an expected failure it allowed 3 s.

@@ -18,11 +18,16 @@ Rank 1 (model-labelled). Broke P13, P29 and P100. Fixed in 0.6. Found by a revie
 | A lock's call | a process's lock | It takes no part in the search for deadlocks. |
 | Working directories | nobody's | All watches stay. |
 | The way to an inode whose mode is outdated | an inode that the kernel has dropped | `EIO` |
-| The kernel's size before a short fetch | a size that is small enough | The daemon goes by the last that it has sent. |
+| The kernel's size before a short fetch | a size that is small enough | The daemon goes by the largest that the kernel may hold, and refuses a `splice` in doubt with `EINVAL`. |
+| Whether the reply to a `chmod` has landed | one that has, so its size could undo a later one | The daemon looks again, for up to 30 s. |
+| The way to an inode whose size is in doubt | an inode that nothing leads to, so a `stat` left the kernel its old size | The same. A `stat`, sync or lock then gives `EIO`. |
 | A caller's groups under `hidepid` | a thread that has ended | `EIO` |
 | SELinux's policy, `protected_hardlinks`, `protected_regular` | none | the strictest |
 | The kernel's version | an old one | It comes from `uname`. |
 
-**Tests.** `a_ring_is_read_though_its_program_has_mapped_a_file_whose_name_is_any_bytes`, `a_daemon_that_has_run_out_of_descriptors_neither_truncates_nor_overwrites_by_mistake` and `a_threads_name_may_be_any_bytes`. The other rows rest on reading.
+**Tests.** `a_ring_is_read_though_its_program_has_mapped_a_file_whose_name_is_any_bytes`, `a_daemon_that_has_run_out_of_descriptors_neither_truncates_nor_overwrites_by_mistake`, `a_late_reply_to_a_change_of_times_undoes_no_later_size_though_the_daemon_lacks_descriptors` and `a_threads_name_may_be_any_bytes`. The other rows rest on reading.
 
-One failed look still passes: if the daemon cannot reach an inode, it does not wait for the reply to a `chmod` to land before it sends a later size. No run has shown harm from that.
+The first cure of the short fetch went by the last size that the daemon had sent. That is not the safe side: the kernel may have discarded that reply, and still hold a larger size.
+
+The wait for a `chmod`'s reply came first, and its test still failed: the kernel discards a `stat`'s reply that the `chmod` has overtaken, and the correction of the size had given up at the same failed look.
+A correction that only follows a refused write, a short fetch, a first open or another node's change still gives up after those 30 s, with no error.

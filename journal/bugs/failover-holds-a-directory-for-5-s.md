@@ -1,6 +1,6 @@
 # A frozen metadata server holds up a directory for 5 s
 
-No bug, on a later reading (model-labelled): P80 has allowed these 5 s since release 0.5, and P7 allows 60 s. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+**What is left today.** P80 has allowed 5 s since release 0.5, so the wait itself is no bug. But the simulator's move takes 5.23 s, which is over that bound. The bug was listed as follows.
 
 Rank 3. Breaks P80. Open. Found by an independent tester of the clients' fixes (a model).
 
@@ -10,4 +10,4 @@ Rank 3. Breaks P80. Open. Found by an independent tester of the clients' fixes (
 
 **Fix.** None. The cure stays, since a wait is better than a wrong path. Logging who watches would end the wait.
 
-**Test.** `a_move_that_nobody_watches_goes_on_within_2_s_of_a_servers_silent_death` is an expected failure. The move takes 5.0 s on the simulator's clock.
+**Test.** `a_move_that_nobody_watches_goes_on_within_5_s_of_a_servers_silent_death` is an expected failure. It allowed 2 s until the bound was checked, and this page then gave the move's time as 5.0 s.

@@ -1,6 +1,6 @@
 # An `open` to write can wait for a dead writer's eviction
 
-No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and a plain test holds it to that. It was listed as follows.
 
 Rank 3. Open. It is only a wait.
 
@@ -22,4 +22,4 @@ So a reader's page fault holds its page until the eviction, and the drop waits f
 
 **A cure, not tried.** `invalidate_inode_pages2_range` waits for a locked page. The daemon could drop only the pages that it has served, but a fault on one of those can still come first. The reader would wait in any case.
 
-**Test.** `an_open_to_write_passes_a_paused_writer_over_beside_a_readers_page_fault` is an expected failure. Such an open now [waits beside an idle reader too](open-waits-beside-a-readers-mapping.md), so the test cannot tell the two causes apart.
+**Test.** `an_open_to_write_beside_a_readers_page_fault_ends_at_a_paused_writers_eviction` has the staging of the former expected failure. The open must succeed within 6 s of the eviction's 30 s, while the writer is still paused. Such an open now [waits beside an idle reader too](open-waits-beside-a-readers-mapping.md), so the test cannot tell the two causes apart.

@@ -1,6 +1,6 @@
 # An open to write waits for a silent writer, beside a reader's mapping
 
-No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and its test still asks for more. It was listed as follows.
+No bug, on a later reading (model-labelled): an `O_RDWR` open makes a writer, and P48 lets a silent client hold other writers up until its eviction. [The semantics](../../docs/use/semantics.md) describe it, and a plain test holds it to that. It was listed as follows.
 
 Rank 4. Breaks P48. Open, and new in release 0.5.
 
@@ -10,6 +10,6 @@ Rank 4. Breaks P48. Open, and new in release 0.5.
 
 **Fix.** None was tried. The kernel fetches no page past the twin's size. So without the wait, a load of what the silent writer has appended would give `SIGBUS`, though that write has returned.
 
-**Test.** `an_open_to_write_passes_a_paused_writer_over_beside_an_idle_readers_mapping` is an expected failure.
+**Test.** `an_open_to_write_beside_an_idle_readers_mapping_ends_at_a_paused_writers_eviction` has the staging of the former expected failure. The open must succeed within 6 s of the eviction's 30 s, while the writer is still paused.
 
 **Cost.** None.

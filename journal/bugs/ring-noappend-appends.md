@@ -2,8 +2,14 @@
 
 Rank 2. Breaks P33. Refused in 0.6, but at exactly an outdated size. Found by an independent tester of the clients (a model).
 
-[A write in doubt is now refused](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). An offset that the kernel has not held as its size shows the flag, whether or not the ring can be read.
-At an outdated size the request equals an append, which P29 forbids to refuse. Its expected failure is `a_write_that_declines_to_append_at_an_outdated_size_is_not_appended_though_its_ring_is_hidden`. The rest of this page tells of release 0.5 and its tests.
+**What is left today.** An io_uring write with `RWF_NOAPPEND`, on a descriptor with `O_APPEND`, names exactly a size that another node has outdated. It is appended if the daemon cannot read the ring, or if the ring also holds an append. The request then equals an append, which P29 forbids to refuse.
+The expected failure is `a_write_that_declines_to_append_at_an_outdated_size_is_not_appended_though_its_ring_is_hidden`.
+
+**Containers are no trigger any more,** since a caller that the daemon cannot see is refused. [At any other offset the write is refused too](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size): an offset that the kernel has not held as its size shows the flag, whether or not the ring can be read.
+
+## In release 0.5
+
+The tests that are named below are those of that release.
 
 **How it showed.** A program rewrote a log's header through io_uring, on a descriptor with `O_APPEND`. The write succeeded, and its bytes were at the log's end.
 
@@ -19,6 +25,6 @@ At an outdated size the request equals an append, which P29 forbids to refuse. I
 
 **Tests.** `a_write_through_io_uring_that_declines_to_append_is_not_appended` and `a_write_that_declines_to_append_is_not_appended_beside_another_of_its_batch` failed without the fix.
 
-**Left.** The write is still appended for a caller outside the daemon's container, which has an expected failure. By reading, so it is for a ring that the daemon cannot read or whose entry is reused, and [at the kernel's outdated size](noappend-at-an-old-size.md) if the ring also holds an append.
+**Left in 0.5.** The write was still appended for a caller outside the daemon's container, which had an expected failure. By reading, so it was for a ring that the daemon cannot read or whose entry is reused, and [at the kernel's outdated size](noappend-at-an-old-size.md) if the ring also holds an append.
 
 **Cost.** An unseen append to a file that others change takes a look at its program's rings.

@@ -15,6 +15,6 @@ Release 0.4 read the groups only if the mode that it last saw had the bit, and s
 Under `squash_root` no commit is root's, so stores still clear the bits as the opener's write would. POSIX lets any change of a file's bytes clear them, and that grants nobody anything. A commit would need a flag to leave the bits, and a shard could not check that flag: any client could then change a writable setuid program of root's.
 
 **Test.** `a_write_through_anothers_descriptor_goes_by_the_writers_groups`, `a_users_store_into_a_mapping_leaves_setuid_unless_a_write_goes_with_it`.
-`a_write_goes_by_the_writers_groups_though_its_node_has_not_heard_of_the_setgid_bit` failed with the shortcut. `a_users_store_into_a_mapping_clears_setuid_as_a_write_does_if_root_is_squashed` holds the documented behaviour.
+`a_write_goes_by_the_writers_groups_though_its_node_has_not_heard_of_the_setgid_bit` failed with the shortcut. `a_users_store_into_a_mapping_leaves_setuid_though_root_is_squashed` is an expected failure.
 
 **Cost.** A user's writes read `/proc` once a second for each thread. A thread that may change its groups pays that for each write.

@@ -2,8 +2,13 @@
 
 Rank 1. Breaks P27, P29. Fixed in 0.6, but for a ring whose entry is reused.
 
-[A write in doubt is now refused](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). `an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end` and `an_append_by_flag_through_io_uring_overwrites_nothing_beside_a_stat` test that.
-By reading, an append still passes if its program has put another write into the same entry before the daemon looks, and that write could have sent the request. The rest of this page tells of release 0.5 and its tests.
+**What is left today.** A program appends through io_uring with `RWF_APPEND`, after another node has changed the file's size. Before the daemon looks, the program puts another write into the same entry of its ring, and that write could have sent the request. The append then lands at the old size. That is by reading: no run has shown it, and no test stages it.
+
+**Containers are no trigger any more,** since a caller that the daemon cannot see is refused. [Any other write in doubt gives `EAGAIN`](../callers-in-doubt.md#an-unseen-write-at-an-outdated-size). `an_append_by_flag_through_io_uring_lands_neither_in_a_hole_nor_past_the_end` and `an_append_by_flag_through_io_uring_overwrites_nothing_beside_a_stat` test that.
+
+## In release 0.5
+
+The tests that are named below are those of that release.
 
 **How it shows.** It is what [an earlier fix](append-by-flag.md) has left, by the account of its developer (a model). Both cases need an append that the daemon cannot find in a ring, as from outside its namespace of process ids.
 
