@@ -191,6 +191,7 @@ A wrong answer.
 | [wide-objects-do-not-spill](wide-objects-do-not-spill.md) | script | fixed |
 | [writable-open-copies-nothing](writable-open-copies-nothing.md) | script | fixed |
 | [waiting-rmdir-detaches-mounts](waiting-rmdir-detaches-mounts.md) | new | fixed in 0.6 |
+| [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | new | no bug |
 
 ### Rank 3
 
@@ -227,6 +228,8 @@ A crash, a hang, or a stall beyond a promise.
 | [repair-cannot-open-a-shard](repair-cannot-open-a-shard.md) | new | fixed in 0.6; no release had it |
 | [repair-of-many-files-kills-servers](repair-of-many-files-kills-servers.md) | script | fixed |
 | [repair-spares-nameless](repair-spares-nameless.md) | list | fixed; from level 5 on |
+| [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | list | no bug |
+| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | new | no bug |
 | [repeated-pauses-slow-failover](repeated-pauses-slow-failover.md) | list | no bug |
 | [replaced-disk-wedges-narrowing](replaced-disk-wedges-narrowing.md) | new | fixed |
 | [restarted-object-servers-lack-detour](restarted-object-servers-lack-detour.md) | list | fixed |
@@ -296,6 +299,8 @@ A wrong error, or another broken promise.
 | [removed-directory-changes-on-one-node](removed-directory-changes-on-one-node.md) | list | fixed |
 | [own-rmdir-is-called-back](own-rmdir-is-called-back.md) | new | fixed |
 | [pack-seeds-have-no-margin](pack-seeds-have-no-margin.md) | new | fixed |
+| [late-quota](late-quota.md) | list | no bug |
+| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | new | no bug |
 | [pinned-rows-unbounded](pinned-rows-unbounded.md) | list | no bug |
 | [pool-cannot-be-removed](pool-cannot-be-removed.md) | list | fixed |
 | [preloaded-retry-fails-for-a-reported-loss](preloaded-retry-fails-for-a-reported-loss.md) | new | fixed |

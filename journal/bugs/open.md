@@ -44,9 +44,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
-| [slow-scan-counts-a-file-twice](slow-scan-counts-a-file-twice.md) | 2 | new | no bug, but its test still asks for more | yes |
 | [open-near-a-quota-stalls](open-near-a-quota-stalls.md) | 3 | list | open; the simulator does not show it | none |
-| [late-quota](late-quota.md) | 4 | list | no bug, but its test still asks for more | yes |
 | [quota-overshoot](quota-overshoot.md) | 4 | list | given up | yes |
 | [grace-outlasts-an-unseen-clean-up](grace-outlasts-an-unseen-clean-up.md) | 4 | new | open | yes |
 | [kept-files-pass-quota](kept-files-pass-quota.md) | 4 | list | given up | yes |
@@ -58,7 +56,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 |---|---|---|---|---|
 | [moved-directory-parent](moved-directory-parent.md) | 2 | earlier | given up for `getcwd` on a silent node; fixed for `..` | yes |
 | [getcwd-late-after-an-exchange](getcwd-late-after-an-exchange.md) | 2 | earlier | open for a case that its page names; the rest is fixed | none |
-| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | 3 | new | no bug, but its test still asks for more | yes |
+| [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | 3 | new | open for 0.23 s; the wait of 5 s is no bug | yes |
 | [late-rename](late-rename.md) | 3 | list | open for a killed program; the wait itself is no bug | yes |
 | [rename-lands-after-eviction](rename-lands-after-eviction.md) | 3 | list | open for a killed program; the wait itself is no bug | yes |
 | [moved-directory-estale](moved-directory-estale.md) | 4 | list | open; fixed for `umount -l` | yes |
@@ -84,7 +82,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [asynchronous-read-misses-growth](asynchronous-read-misses-growth.md) | 2 | list | given up | yes |
 | [reader-passes-live-writer](reader-passes-live-writer.md) | 2 | list | open for a case that its page names; the rest is fixed | none |
 | [read-starved-by-commits](read-starved-by-commits.md) | 3 | list | open for a case that its page names; the rest is fixed | none |
-| [dead-writers-waits-add-up](dead-writers-waits-add-up.md) | 3 | list | no bug, but its test still asks for more | yes |
 | [unseen-write-eagain](unseen-write-eagain.md) | 4 | list | given up | none |
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | 4 | new | open; a part is fixed | yes |
 | [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | 4 | list | open | yes |
@@ -100,17 +97,15 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [sendfile-gives-zeros-after-growth](sendfile-gives-zeros-after-growth.md) | 2 | new | open for a case that its page names; the rest is fixed | none |
 | [pages-show-a-hole-before-a-record](pages-show-a-hole-before-a-record.md) | 2 | new | open for mappings, and on a node that writes the file; the rest is fixed | none |
 | [splice-gives-zeros](splice-gives-zeros.md) | 2 | list | open for a case that its page names; the rest is fixed | none |
-| [setgid-goes-by-the-opener](setgid-goes-by-the-opener.md) | 2 | list | open for stores under `squash_root`; fixed for writes | none |
+| [setgid-goes-by-the-opener](setgid-goes-by-the-opener.md) | 2 | list | open for stores under `squash_root`; fixed for writes | yes |
 | [own-cut-stalls-sendfile](own-cut-stalls-sendfile.md) | 3 | new | given up; fixed but beside a silent client | yes |
 | [sendfile-stalls-a-rotated-log](sendfile-stalls-a-rotated-log.md) | 3 | new | open for a rare race; the rest is fixed | none |
 | [mappers-wait-for-each-other](mappers-wait-for-each-other.md) | 3 | list | given up | yes |
 | [evicted-mapping-sigbus](evicted-mapping-sigbus.md) | 3 | list | given up | yes |
-| [open-waits-behind-a-fault](open-waits-behind-a-fault.md) | 3 | new | no bug, but its test still asks for more | yes |
 | [foreign-change-drops-every-page](foreign-change-drops-every-page.md) | 4 | earlier | open for a case that its page names; the rest is fixed | none |
 | [stores-refused](stores-refused.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | 4 | list | given up; a part is fixed | yes |
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | 4 | list | given up | yes |
-| [open-waits-beside-a-readers-mapping](open-waits-beside-a-readers-mapping.md) | 4 | new | no bug, but its test still asks for more | yes |
 | [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | 4 | list | open; no run shows it | none |
