@@ -1,0 +1,41 @@
+# The promise checks of release 0.6
+
+**A record of runs.** None lost confirmed data. Every run with faults broke promises: by known issues, and by two new wrong errors, which are open. All causes are model-labelled.
+
+A model that wrote none of the code recorded the calls of over 200 programs on three mounts while nodes failed, and judged the record by [the promises](../../testing/promises.md). It extended [the check of 0.4](reliability-0.4.md), which is not in this repository.
+
+- **New rules.** `EIO` on a mount that kept its session is allowed in three cases: once from a sync after another writer's eviction, from `syncfs` beside a failing `close`, and for a fenced user's change while the record shows the lost lock's descriptor, or a use of the dead mount. Each load has its own user, but for eight that need root.
+- **New loads.** They try the fence, syncs beside another node's writes, times of files written in turn, followers of `pwrite` records and their sizes, and crossing moves of working directories.
+
+## Runs
+
+All used development builds, on 32 cores at a load average of 70 to 230. No run avoided a known bug, and none was repeated.
+
+| commit | seed | kind | seconds | calls | faults | broken |
+|---|---|---|---|---|---|---|
+| 67b776b6 | 601 | plain | 150 | 323,979 | 23 | P5, P7, P11, P29, P30, P41, P50, P86, P103 |
+| 5e354c92 | 602 | preloaded | 150 | 359,607 | 21 | those, and P39, P44, P59, P95 |
+| 5e354c92 | 603 | five replicas, two pools | 150 | 202,340 | 15 | those of 601, and P39, P95 |
+| 4aee7c0e | 604 | preloaded, mostly faults of mounts | 130 | 273,840 | 23 | P5, P7, P11, P24, P29, P30, P41, P50, P103, P132 to P134, P177 |
+| 30799f0f | 605 | plain | 100 | 383,965 | 5 | P5, P29, P30, P41, P49, P50, P103 |
+
+| cause | 601 | 602 | 603 | 604 | 605 |
+|---|---|---|---|---|---|
+| **New:** [a closed writer fails a sync](../bugs/closed-writer-fails-a-sync.md) | 1 | 1 | 1 | | |
+| **New:** [the preload library keeps a fence up](../bugs/preload-keeps-the-fence-up.md) | | | | 538 | |
+| The offset after an append | 257 | 217 | 199 | 170 | 456 |
+| A lock on a directory is local | 62 | 62 | 63 | 35 | 107 |
+| A new owner's `fchmod` | 18 | 4 | 18 | 13 | 21 |
+| `sendfile`, `splice`, AIO or io_uring misses an append | 29 | 1 | 14 | 3 | 56 |
+| A preloaded `splice` on a stopped daemon's mount ends at the old size | | | | 1 | |
+| An old `getcwd` beside a fault | 3 | 2 | 2 | | |
+| A long write under `O_DSYNC` shows in part; in 603 its node was evicted, and the part stayed | | 3 | 2 | | |
+| The judge lacked a documented limit: a short long read by io_uring, and `EAGAIN` for its `RWF_APPEND` | 1 | 1 | | | 5 |
+
+The judge learned those two limits after the runs, but still blames such an `EAGAIN` with no fault beside it. The known issues were matched by their triggers, and the old `getcwd`s were not traced. A script showed the cause of 604's errors, but the processes that its logs name were not identified.
+
+**Times.** No judged time limit was missed. Only `shoal purge` took over 60 s. Moves of watched directories queue: with no fault they took up to 11 s, and beside faults up to 44 s. The machine's share in that is unknown. All three migrations of 603 were cut off by the check after 40 s.
+
+**The check's own test** caught 123 of 124 doctored records. The missed case moved a lock to a time when nobody held it. With a second holder in its place, all are caught. A first attempt, with seed 600, ended on a mistake in a new load.
+
+**Not tried:** upgrades, restores, full disks, losses of power, and scale.
