@@ -156,9 +156,16 @@ fn the_main_families_keep_every_promise_and_reach_every_mark() {
     ];
     let mut total = Summary::default();
     families.iter().for_each(|family| total.add(&family()));
-    // Only two seeds in 500 reach this one. A story in `launches` stages it, and requires it.
-    let staged = "a reader went back to the owner of a hot fragment";
-    assert_eq!(Vec::from_iter(total.unreached_marks().into_iter().filter(|it| it.0 != staged)), []);
+    let required_by_stories = [
+        // Only two seeds in 500 reach this one. Its story is in `launches`.
+        "a reader went back to the owner of a hot fragment",
+        // These families take no shard back. The story is in `backups::damage::closure`.
+        "a closed shard turned a request away",
+        "a shard reopened after a vouch or a restore",
+    ];
+    let mut unreached = total.unreached_marks();
+    unreached.retain(|it| !required_by_stories.contains(&it.0));
+    assert_eq!(unreached, []);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures_util::future::join_all;
+use shoal_proto::marks::{self, Mark};
 
 use super::*;
 use crate::absence::kill_managers;
@@ -98,9 +99,11 @@ fn no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair() {
         cluster.world.run_for(10_000);
         let before = reader.run(cluster, readable);
         assert!(staging.try_recv().is_err() && written.get() == 0, "the job has not waited");
+        assert!(marks::take().contains_key(&Mark("a closed shard turned a request away")));
 
         assert!(!repair(cluster).unwrap().1.overnamed_inodes.is_empty());
         cluster.world.run_for(5000);
+        assert!(marks::take().contains_key(&Mark("a shard reopened after a vouch or a restore")));
         let refusals = staging.try_recv().unwrap();
         assert!(refusals.contains(&Some(Errno::NotPermitted)), "{refusals:?}");
         let after = reader.run(cluster, readable);
