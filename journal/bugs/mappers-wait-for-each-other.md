@@ -31,6 +31,8 @@ Not built: a daemon that takes in all of a long write, up to 2 GiB, before it ta
 **Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
 `a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.
 `writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other` is an expected failure that stages the wait that is left, by a paused mount and a look at each thread's stack, and `benchmarks/crossing-mappers.py` measures it.
+The stores' faults are in processes of their own. A fault that waits keeps its process's memory map locked, so in the test's process it held up the start of the next thread until the first write gave up, and the bug often did not show.
+The test goes by the daemons' warning that a write has stalled, and counts it only if it came after all was in place.
 In that staging both nodes store into bytes that the other is writing. A store was then [refused](store-over-fresh-write-gives-eio.md) now and then, and in 2 of 9 rounds its program died of `SIGBUS`.
 
 **Cost.** A fetch does not show what a mount of release 0.2 has yet to commit, until a `stat` or `fsync`. `Announce` has one more field.

@@ -45,6 +45,7 @@ use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use procfs::KernelVersion;
 use rustix::fs::CWD;
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
@@ -95,16 +96,26 @@ fn spawn_until_in<'scope, T: Send + 'scope>(
     function: &str,
     call: impl FnOnce() -> T + Send + 'scope,
 ) -> ScopedJoinHandle<'scope, T> {
+    let (thread, caller) = spawn_with_id(threads, call);
+    eventually(function, Duration::from_secs(20), || sleeps_in(thread, function));
+    caller
+}
+
+fn spawn_with_id<'scope, T: Send + 'scope>(
+    threads: &'scope Scope<'scope, '_>,
+    call: impl FnOnce() -> T + Send + 'scope,
+) -> (Pid, ScopedJoinHandle<'scope, T>) {
     let (tell, told) = mpsc::channel();
     let caller = threads.spawn(move || {
         tell.send(nix::unistd::gettid()).unwrap();
         call()
     });
-    let stack = format!("/proc/self/task/{}/stack", told.recv().unwrap());
-    eventually(function, Duration::from_secs(20), || {
-        std::fs::read_to_string(&stack).expect("the call has not returned").contains(function)
-    });
-    caller
+    (told.recv().unwrap(), caller)
+}
+
+/// Whether a thread of any process sleeps in the kernel's `function`.
+fn sleeps_in(thread: Pid, function: &str) -> bool {
+    std::fs::read_to_string(format!("/proc/{thread}/stack")).is_ok_and(|it| it.contains(function))
 }
 
 /// One name, as two clients see it.

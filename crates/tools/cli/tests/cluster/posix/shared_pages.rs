@@ -8,13 +8,15 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use memmap2::Advice;
-use shoal_testkit::{chmod, cluster, known_bug, open};
+use memmap2::{Advice, MmapMut};
+use nix::sys::wait::waitpid;
+use nix::unistd::{ForkResult, Pid, fork};
+use shoal_testkit::{chmod, cluster, eventually, known_bug, open};
 
 use super::eviction::{try_open, with_eviction};
 use super::mappings::map;
 use super::users::as_user;
-use super::{PAGE, can_map_shared, errno, on_both, spawn_until_in, with_own_descriptors};
+use super::{PAGE, can_map_shared, errno, on_both, sleeps_in, spawn_with_id, with_own_descriptors};
 
 fn load(byte: &u8) -> u8 {
     // SAFETY: it is a reference.
@@ -233,6 +235,19 @@ fn a_store_is_kept_beside_another_mounts_write_though_its_pages_copy_has_left_th
     });
 }
 
+/// Starts a process that faults as a store into `mapping` does. While such a fault waits, it keeps its process's memory
+/// map locked, so in our own process it would hold up the start of each thread.
+fn fork_store(mapping: &MmapMut) -> Pid {
+    mapping.advise(Advice::DoFork).unwrap();
+    // SAFETY: the child makes only two system calls.
+    let ForkResult::Parent { child } = unsafe { fork() }.unwrap() else {
+        let _may_be_refused = mapping.advise(Advice::PopulateWrite);
+        // SAFETY: it has no preconditions.
+        unsafe { libc::_exit(0) }
+    };
+    child
+}
+
 /// Each write keeps its lock while it waits for its source's page. A store's fault holds that page until it is written
 /// back, which takes the other write's lock. A page of a paused mount holds both writes up until all is in place.
 #[test]
@@ -241,6 +256,12 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
         return;
     }
     let (cluster, start) = (cluster!(mounts: 3), vec![3; 4 << 20]);
+    let stalls = || {
+        let logs =
+            ["mount0", "mount1"].map(|it| fs::read_to_string(&cluster.node(it).log).unwrap());
+        logs.concat().matches("a long write has stalled").count()
+    };
+    // Gives nothing if the machine was so slow that a write gave its lock up before all was in place.
     let stage = |round: u32| {
         let path = |mount, file: usize| cluster.mount(mount).join(format!("{round}.{file}"));
         (0..3).for_each(|file| fs::write(path(0, file), [1; PAGE]).unwrap());
@@ -248,29 +269,36 @@ fn writes_out_of_dirty_mappings_of_each_others_files_do_not_wait_for_each_other(
         let mut stored = [0, 1].map(|it| map(&open(path(it, 1 - it))));
         assert!(stored.iter().all(|it| it[0] == 1));
         let copiers = [0, 1].map(|it| (open(path(it, it)), map(&open(path(it, 1 - it)))));
+        let before = stalls();
+        let await_sleep = |thread, function| {
+            let is_over = || sleeps_in(thread, function) || stalls() > before;
+            eventually(function, Duration::from_secs(60), is_over);
+        };
         cluster.pause("mount2");
-        thread::scope(|threads| {
+        let is_staged = thread::scope(|threads| {
             // Stores that meet another mount's write may be refused, so no outcome counts.
-            let writes = copiers.each_ref().map(|(target, source)| {
+            for (target, source) in &copiers {
                 let pieces = [&start[..], &gate[..], &source[..]].map(IoSlice::new);
-                spawn_until_in(threads, "get_user_pages", move || {
-                    (&*target).write_vectored(&pieces)
-                })
-            });
-            for dirty in &mut stored {
-                dirty[0] = 2;
-                spawn_until_in(threads, "_sys_msync", || dirty.flush());
-                spawn_until_in(threads, "fuse_page_mkwrite", || {
-                    dirty.advise(Advice::PopulateWrite)
-                });
+                let write = move || (&*target).write_vectored(&pieces);
+                await_sleep(spawn_with_id(threads, write).0, "filemap_fault");
             }
+            stored.iter_mut().for_each(|it| it[0] = 2);
+            let stores = stored.each_ref().map(|dirty| {
+                await_sleep(spawn_with_id(threads, || dirty.flush()).0, "folio_wait_writeback");
+                let store = fork_store(dirty);
+                await_sleep(store, "fuse_page_mkwrite");
+                store
+            });
+            let is_staged = stalls() == before;
             cluster.resume("mount2");
-            // The stall lasts for 10 s or more. A slow machine can only make this look like it.
-            thread::sleep(Duration::from_secs(3));
-            writes.iter().all(|it| it.is_finished()).then_some(()).ok_or("they stall".to_owned())
-        })
+            for store in stores {
+                waitpid(store, None).unwrap();
+            }
+            is_staged
+        });
+        // Only a write that gives its lock up ends the wait.
+        is_staged.then(|| (stalls() == before).then_some(()).ok_or("a write has stalled".into()))
     };
-    // On a starved machine a round can miss the stall, as a write gives its lock up after 10 s without a request.
-    let rounds = || (0..8).try_for_each(stage);
-    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", rounds));
+    let staged = || (0..8).find_map(stage).expect("a round in which all was in place");
+    with_own_descriptors(|| known_bug::always("mappers-wait-for-each-other", staged));
 }
