@@ -6,3 +6,84 @@
 
 With 19,200 clients and 32 metadata servers, what do the machines do until nine in ten have closed, and who is last? One machine cannot tell. It has the cores for a quarter of the clients, its loopback costs far less than a network, and no host withholds its cores from one server at a time.
 That takes 32 servers and 32 machines of clients, with 4 cores each. Files of 4 KiB never reach the 12 object servers, so those get one core each.
+
+## Before the work on speed: b689fa4f
+
+This build has the first cures of 0.6, and no work on speed. It ran once, on 76 virtual machines, with three replicas: 403,200 ranks of 4 KiB on 19,200 clients. "Mounts" are 192 real ones, and modelled ones for the rest.
+Traffic went through tunnels that use the machines' own cores, and the machines differ in speed by up to a factor of two. These were poor ones: the echo took 0.54 to 1.02 s. **Release 0.5 did not run on them,** so nothing here compares two builds.
+The steps were `checkpoint` and `series --rounds 5` of `benchmarks/full-scale`, and `where.py` made the figures. Every file of every checkpoint was read back right.
+
+### How long it took, and the limit
+
+| load | slowest close of each round, s | median, times the limit |
+|---|---|---|
+| Libraries | 4.36, 3.83, 5.72 | 5 |
+| Mounts, Fortran | 7.53, 5.17, 4.91 | 6 |
+| Mounts, netCDF-4 | 11.53, 8.26 | 12 |
+| Mounts, Fortran, beside analysis and deletion | **16.91, 16.65, 16.04, 17.06, 15.66** | 20 |
+
+**The limit is 0.85 s, and the network sets it.** Three replicas need each rank's bytes to reach three servers, which is 155 MB for each. Plain TCP took 0.85 and 1.11 s to send that from the machines of clients (`benchmarks/raw-send.py`), and 0.55 and 0.80 s to send it once.
+The cores would need 0.05 s, at the 16 µs a rank that a study counted as the servers' roofline. The disks were not timed alone. The last row's limit leaves out the analysis.
+
+### Phases
+
+Times count from the barrier. A machine has finished a phase when its last rank has. Each row is the load's median round, or the worse of two.
+
+| load | creates: half / 90% / all machines, s | closes, s | one create: p50 / p99, s | one close, s | reading back, s |
+|---|---|---|---|---|---|
+| Libraries | 2.48 / 2.96 / 2.97 | 4.34 / 4.34 / 4.36 | 0.67 / 1.34 | 1.31 / 4.04 | 2.9 |
+| Mounts, Fortran | 4.73 / 4.80 / 5.12 | 4.76 / 4.83 / 5.17 | 1.82 / 4.26 | 1.97 / 4.38 | 3.1 |
+| Mounts, netCDF-4 | 11.28 / 11.42 / 11.46 | 11.41 / 11.49 / 11.52 | 2.11 / 9.43 | 2.59 / 9.86 | 3.8 |
+| Beside analysis and deletion | 15.04 / 16.10 / 16.53 | 15.30 / 16.34 / 16.64 | 2.49 / 8.84 | 2.68 / 8.96 | 4.3 |
+
+**The long tail is among the ranks, and not among the machines.** From 90% of the machines to the last is at most 1 s in any round, because every machine has some ranks on the slow server. But 90% of the ranks have closed after 1.8, 3.3, 4.9 and 5.0 s.
+
+### What the machines did until 90% of them had closed
+
+Percent of a machine's cores, as the mean of the rounds. Each cell has the machine of median idle time, and then the least idle one.
+
+| | libraries | mounts, Fortran | mounts, netCDF-4 | beside analysis and deletion |
+|---|---|---|---|---|
+| **Metadata servers:** computing in Shoal | 12, 12 | 16, 13 | 12, 16 | 21, 25 |
+| In the kernel for Shoal's calls | 8, 11 | 10, 9 | 8, 9 | 11, 11 |
+| Busy outside Shoal: the network's stack and tunnel, and the disk's | 20, 14 | 31, 21 | 25, 19 | 34, 33 |
+| Withheld by the host | 9, **45** | 10, **40** | 17, **42** | 11, 18 |
+| Idle, waiting for requests or peers | 51, 18 | 33, 16 | 37, 14 | 24, 13 |
+| The disk had work, percent of the time | 26, 43 | 60, 64 | 48, 60 | 49, 53 |
+| Sent, MB/s | 41, 56 | 36, 36 | 22, 22 | 21, 22 |
+| The network's threads ran | 5, 7 | 11, 11 | 9, 12 | 10, 11 |
+| They were ready, and had no core | 12, 29 | 33, 44 | 25, 56 | **51, 66** |
+| The shards' threads ran | 7, 11 | 11, 8 | 8, 10 | 14, 17 |
+| They were ready, and had no core | 7, 21 | 21, 32 | 14, 40 | **38, 47** |
+| **Machines of clients:** busy | 20, 17 | 42, 29 | 40, 30 | 56, 44 |
+| Withheld by the host | 7, 57 | 9, 60 | 9, 50 | 6, 39 |
+| Idle, waiting for replies | 73, 26 | 49, 11 | 50, 20 | 38, 17 |
+
+The third row is the machine's busy time less Shoal's. The recorder of these counters is in it too. What an idle core waited for is inferred, and not measured.
+
+### Why the last were last
+
+Each cell is the one server or machine that had most of a round's slowest 1% of ranks.
+
+| load | who | why |
+|---|---|---|
+| Libraries | **One leader had all of them,** in all three rounds. It was another server in the third. | A slower machine. It had an even share of the ranks, and its host withheld 40 to 48%. |
+| Mounts, Fortran | A relay had 10, 45 and 33%. A machine of clients had 6, 40 and 74%. | Slower machines on both sides: in the last two rounds those relays lost 46 and 32%, and those machines of clients 60 and 59%. So a part of this tail is the generator's. |
+| Mounts, netCDF-4 | **One relay had 100 and 75%.** No leader had over 30%. | A slower machine, which lost 37 and 30%. All of a mount's round trips pass through its relay, 21 creates in a row. |
+| Beside analysis and deletion | A relay had 33 to 59%, and no machine of clients over 7%. | Those relays had no more ranks than others, and only 5 to 22% withheld. They were 14 to 18% idle, as their threads queued for cores. Slower processors are the likely cause. |
+
+There was no fault and no eviction. The first two loads had four changes of leader each, and the last two none.
+
+### Analysis did not keep up
+
+These machines could not carry 200,000 operations a second, even before the first checkpoint. The median operation mostly took 34 to 162 ms, and in one round 1.2 and 6.9 s, but the p99 was 45 to 102 s. At the end 3.6 million operations were given up. A deletion took 27 to 32 s.
+
+**3,764 operations failed, and the report did not say how.** They were probably timeouts: the report breaks 2,197 of them down by when they were due, and only stretches with waits of over 120 s have any. That is not proven. The report now names each kind of failure (30799f0f).
+Why some operations waited for minutes while the median took a tenth of a second was not traced. An overload of one machine's four servers gave waits of up to 32 s with either release, and no failure.
+
+### What follows
+
+1. **For mounts, leave a slow relay.** Moving leaders would have helped only the libraries. For netCDF-4 the relay alone made the tail.
+2. **Send fewer packets, and cross fewer threads.** Outside Shoal a server spends as much as in it. Its threads wait for a core two to five times as long as they run, on machines that are a quarter to a third idle.
+3. **Take the creates out of their row.** A mount's last create and last close come together.
+4. **Find out what starves some reads under overload,** before the next run.
