@@ -57,7 +57,8 @@ fn heed(state: &SessionState, owner: impl Fn() -> Option<Client>, notice: Notice
             owner().inspect(|client| client.answer_program_recall(file, stamp));
         }
         Notice::Recall(shard, Recall::Mapping(file, stamp)) => {
-            let can_store = state.files.is_written(file);
+            let can_store =
+                state.files.is_written(file) || owner().is_some_and(|it| it.has_open_hold(file));
             state.session.release(shard, Releases::Mapping { file, stamp, can_store });
             owner().inspect(|client| client.disown_if_closed(file));
         }

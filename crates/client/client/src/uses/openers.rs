@@ -46,6 +46,11 @@ impl Hold {
 }
 
 impl Client {
+    /// A session knows nothing of a handle that has lain idle since an eviction, but the handle's hold lasts.
+    pub(crate) fn has_open_hold(&self, file: FileId) -> bool {
+        self.0.uses.0.lock().contains_key(&(file, UseMode::Open))
+    }
+
     pub(crate) fn disown_if_closed(&self, file: FileId) {
         if self.session().map().has_level(Level::SIX) {
             self.disown_if_unused((file, UseMode::Open));

@@ -8,8 +8,10 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate};
-use shoal_testkit::{chmod, cluster, open, run};
+use shoal_proto::timeouts::LEASE;
+use shoal_testkit::{chmod, cluster, eventually, open, run};
 
+use super::eviction::with_eviction;
 use super::mappings::map;
 use super::page_cache::number_at;
 use super::{Launcher, PAGE, errno, on_both, with_own_descriptors};
@@ -99,6 +101,31 @@ fn a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_ke
             run(&mut Command::new(&there));
             assert_eq!(fs::read(&there).unwrap().last(), Some(&round));
         }
+    });
+}
+
+#[test]
+fn a_descriptor_that_lay_idle_across_an_eviction_keeps_its_program_from_running_again() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    run(Command::new("cp").arg("/bin/true").arg(&there));
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let file = open(&here);
+        await_eviction();
+        eventually("the new session refuses a start", Duration::from_secs(60), || {
+            // A run that follows another at once asks nobody.
+            thread::sleep(2 * LEASE);
+            Command::new(&there).status().is_err_and(|it| it.raw_os_error() == Some(libc::ETXTBSY))
+        });
+        let mut mapping = map(&file);
+        *mapping.last_mut().unwrap() = 7;
+        mapping.flush().unwrap();
+        drop((mapping, file));
+        run(&mut Command::new(&there));
+        assert_eq!(fs::read(&there).unwrap().last(), Some(&7));
     });
 }
 
