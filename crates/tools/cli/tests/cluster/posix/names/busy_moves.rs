@@ -301,6 +301,20 @@ fn a_removal_that_waits_for_its_turn_detaches_no_mount_below_its_directory_or_it
 }
 
 #[test]
+fn a_rename_that_waits_for_its_turn_detaches_no_empty_parent_of_its_targets_name() {
+    let cluster = cluster!(mounts: 3);
+    let [here, there] = &[0, 1].map(|it| cluster.mount(it));
+    let (source, parent) = (here.join("in/job"), here.join("out/job"));
+    fs::create_dir_all(&source).and(fs::create_dir_all(&parent)).unwrap();
+    let ((_worker, link), _watcher) = (idle_in(&parent), idle_in(&there.join("in/job")));
+    let works_in = behind_a_move(&cluster, || {
+        fs::rename(&source, parent.join("job")).unwrap();
+        fs::read_link(&link).unwrap()
+    });
+    assert_eq!(works_in, parent);
+}
+
+#[test]
 fn a_rename_that_waits_for_its_turn_is_not_stale_though_its_target_comes_and_goes() {
     let cluster = cluster!(mounts: 3);
     let [here, there] = &[0, 1].map(|it| cluster.mount(it));
