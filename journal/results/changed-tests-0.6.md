@@ -59,6 +59,28 @@ Only the first of these failed in its strict form.
 | Eight families of seeds are one test; the search for an order has a budget | All seeds and assertions stay. A search that runs out fails. |
 | `make test` | Its two filters are complements, and lint and the documents' tests still run. |
 
+## Later changes
+
+A second reading covered the changes from 5e354c92 to be30ec1e.
+
+**Five expected failures became plain tests, and no code changed with them.** Each keeps its staging and asks for less than before, so none is as strict as its former wish, and none counts as a cure. Release 0.5 listed all five behaviours as open bugs.
+The question is thus whether a promise allows the behaviour, and whether the test holds it to that bound.
+
+| test | verdict |
+|---|---|
+| `a_writer_whose_room_another_node_has_taken_…` | It stands. P35 lets `close` report the failure. The test now also checks the limit, and that the commit is dropped whole. |
+| `writers_that_have_died_together_…` | It stands. The semantics of 0.5 say 1.5 s for each client, and the test allows no more. |
+| Both `an_open_to_write_beside_…` | They stand. The semantics of 0.5 state this wait, though P48 covers it only if an open counts as a writer. The tests add a bound of 36 s, and that a lost write is reported. They also require the wait, so a cure must change them. |
+| `a_slow_scan_keeps_a_replaced_name_…` | **It has the weakest ground.** The sentence that allows the double count is new in 0.6, and no decision asks for it. P126's own check allows it, since a walk of the tree can count that file twice too. The test requires the double count. |
+
+| other change | verdict |
+|---|---|
+| `a_move_that_nobody_watches_…` allows 5 s, not 2 s | It stands. The changelog of 0.5 states 5 s, and the test is still an expected failure, at 5.23 s. P80's row lacked that limit, and now has it. |
+| The main families of seeds need not reach two marks of closed shards (86420436) | It stands. Both marks are new in 0.6, and a story requires each at its proper step. No seed or assertion has gone. But those families never close a shard. |
+| The crossing writes are staged anew (be30ec1e) | It is stricter as an expected failure: the first round that is fully staged must show the stall, where any of eight could, and a slow machine can no longer pass for the bug. It goes by a warning's text, so after a cure it needs a bound on the writes too. |
+| The test of a squashed store's set-id bits is an expected failure again | It is stricter: it no longer requires the bug. |
+| The test of a shard that was rolled back expects two problems | It is as strict: it names both, and allows no third. |
+
 ## The seven tests that release 0.5 had weakened
 
 All are strict again.

@@ -38,4 +38,12 @@ The judge learned those two limits after the runs, but still blames such an `EAG
 
 **The check's own test** caught 123 of 124 doctored records. The missed case moved a lock to a time when nobody held it. With a second holder in its place, all are caught. A first attempt, with seed 600, ended on a mistake in a new load.
 
+**The check's three changes after failures** were read by another model, which did not run them.
+
+| change | verdict |
+|---|---|
+| A long read by io_uring may end short | It stands. That is the chosen cure of [torn reads](../bugs/long-read-torn.md), which the changelog and P39's limit state. The limit is new in 0.6. The judge allows it only for a read of over 1 MiB that has returned some bytes, while a later write was under way. Those bytes must still be of one version, and not stale. |
+| `RWF_APPEND` by io_uring may give `EAGAIN` on an evicted mount | It stands. P29 had that limit before 0.6, and the judge allows it for no other call. It does not check that the size was outdated, or that the refused append is absent from the file. It never did so for a failed append. |
+| The doctored record has a second holder | It stands. The old case could yield a legal record. The new one never does, and the judge of locks is unchanged. |
+
 **Not tried:** upgrades, restores, full disks, losses of power, and scale.
