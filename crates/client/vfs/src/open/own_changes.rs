@@ -3,22 +3,25 @@
 //! The kernel fills a short answer up with zeros, which pass for the file's if its size is larger, then or later.
 //! Each of those calls leaves the kernel at least as long as the end that it has named, whatever the reply says. If the
 //! file is shorter than that, another node has cut it. The fetch cannot wait for the call, which may be waiting for
-//! the fetch's pages.
+//! the fetch's pages. The same holds for the daemon's own notification of a larger size.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct OwnChanges(Mutex<State>);
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct State {
     under_way: usize,
     /// The largest end that the file has had by a call whose reply the kernel may not have taken yet.
     coming_size: u64,
     /// The kernel takes no size from a `stat` meanwhile.
     is_allocating: bool,
+    /// The size of which the kernel is being notified. It takes that, and then waits for its last page. No smaller
+    /// size is sent meanwhile.
+    growth: Option<u64>,
 }
 
 /// One call, until its reply.
@@ -26,6 +29,9 @@ pub struct OwnChange<'a> {
     changes: &'a OwnChanges,
     has_pages: &'a AtomicBool,
 }
+
+/// One notification of a larger size, until the kernel is done with it.
+pub struct Growth<'a>(&'a OwnChanges);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ShortAnswer {
@@ -41,6 +47,12 @@ impl OwnChanges {
         self.settle();
         self.0.lock().under_way += 1;
         OwnChange { changes: self, has_pages }
+    }
+
+    /// They must not overlap.
+    pub fn begin_growth(&self, size: u64) -> Growth<'_> {
+        self.0.lock().growth = Some(size);
+        Growth(self)
     }
 
     /// Within an allocation that may make the file longer.
@@ -77,7 +89,11 @@ impl OwnChanges {
     /// change drops the fetch's page. The kernel has since been seen to have `held`.
     pub fn judge(&self, came_before: u64, end: u64, held: u64) -> ShortAnswer {
         let state = self.0.lock();
-        if end < came_before.min(state.coming_size) || (end < held && state.is_allocating) {
+        let holds_up_growth = state.growth.is_some_and(|size| end < held.max(size));
+        if holds_up_growth
+            || end < came_before.min(state.coming_size)
+            || (end < held && state.is_allocating)
+        {
             ShortAnswer::Wrong
         } else if end < held {
             ShortAnswer::Early
@@ -96,6 +112,12 @@ impl Drop for OwnChange<'_> {
         if state.under_way == 0 && !self.has_pages.load(SeqCst) {
             state.coming_size = 0;
         }
+    }
+}
+
+impl Drop for Growth<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().growth = None;
     }
 }
 
@@ -119,6 +141,16 @@ mod tests {
         assert_eq!([judge(31), judge(20)], [Wrong, Wrong]);
         drop(append);
         assert_eq!([judge(20), judge(31), judge(20)], [Wrong, Early, Right]);
+    }
+
+    #[test]
+    fn a_fetch_that_finds_a_cut_does_not_wait_for_a_growth_that_may_need_its_page() {
+        let changes = OwnChanges::default();
+        let growth = changes.begin_growth(40);
+        assert_eq!([20, 40].map(|held| changes.judge(0, 20, held)), [Wrong, Wrong]);
+        assert_eq!([50, 40].map(|held| changes.judge(0, 40, held)), [Wrong, Right]);
+        drop(growth);
+        assert_eq!(changes.judge(0, 20, 40), Early);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Changes the size that the kernel holds of an open inode, by a `stat` of the daemon's own, whose end it sees.
 //! Under pages, a notification makes the inode longer.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -72,17 +72,18 @@ impl Probe {
 }
 
 impl Resizer {
-    /// Has the kernel hold `size`, or one between that and the `latest`. Returns what it holds.
+    /// Has the kernel hold one of `sizes`, or one between those and the `latest`. Returns what it holds.
     pub async fn correct<F: Future<Output = Result<u64, Errno>>>(
         &self,
         probe: &Probe,
         cached: &CachedCell,
-        size: u64,
+        sizes: RangeInclusive<u64>,
         has_pages: bool,
         latest: impl Fn() -> F,
     ) -> Option<u64> {
-        let (mut newest, mut pause) = (size, FIRST_PAUSE);
-        let is_right = |held, newest| (size.min(newest)..=size.max(newest)).contains(&held);
+        let (least, most) = sizes.into_inner();
+        let (mut newest, mut pause) = (most, FIRST_PAUSE);
+        let is_right = |held, newest| (least.min(newest)..=most.max(newest)).contains(&held);
         loop {
             let (turn, has_joined) = self.take_turn().await;
             let (held, cuts) = (self.observe(probe, cached)?, *self.cuts.lock().await);
@@ -148,6 +149,7 @@ impl Resizer {
             cached.send_size(growth.end);
             cached.in_flight.is_none()
         })?;
+        let _growth = self.own_changes.begin_growth(growth.end);
         probe.kernel.extend_size(probe.ino, growth.end).await;
         // Only a `stat` waits for a reply that may yet bring an older size.
         self.observe(probe, cached).filter(|_| is_settled)
