@@ -9,4 +9,4 @@ With 7 s between the close and the kill, nothing waits or fails. Release 0.5 wai
 
 **Fix.** None was tried. A close that waited for the shard would cost a request, and one that only told it would narrow the window.
 
-**Test.** None.
+**Test.** `a_sync_tells_of_no_writer_that_has_synced_and_closed_just_before_its_death` is an expected failure in the simulator.

@@ -11,6 +11,6 @@ Rank 2. Breaks P79. Fixed for a step that the writer's node makes too, and that 
 **Left.** A node whose clocks both drift from the servers', or a step of the servers' clocks alone. With clocks that ran 4% slow, a write after 25 idle seconds was 1 s early. At 50 parts in a million that takes six hours.
 A limit on the age of a check would bound that. It was not built, since it would give up the order of writes through long-open files also where all clocks are right.
 
-**Test.** `a_write_through_a_descriptor_from_before_a_step_of_all_clocks_has_the_new_time`.
+**Test.** `a_write_through_a_descriptor_from_before_a_step_of_all_clocks_has_the_new_time`. For the drift, `a_write_by_an_idle_client_whose_clocks_run_slow_has_the_shards_time` is an expected failure.
 
 **Cost.** Two more readings of a clock for each write.

@@ -6,6 +6,7 @@ use shoal_client::{File, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{SetAttr, SetTime};
 use shoal_proto::{Caller, FileId, ShardId, Timestamp};
+use shoal_testkit::known_bug;
 
 use crate::cluster::Cluster;
 use crate::eviction::directory_on;
@@ -172,6 +173,24 @@ fn a_write_through_a_descriptor_from_before_a_step_of_all_clocks_has_the_new_tim
         let written = write(cluster, writer, 0, 1);
         save(cluster, writer);
         assert_modified_at(cluster, other, written);
+    });
+}
+
+#[test]
+fn a_write_by_an_idle_client_whose_clocks_run_slow_has_the_shards_time() {
+    tell(|cluster, _, other| {
+        // Slower than any server's, whatever the seed.
+        let host = cluster.world.add_host_with_rate("slow".into(), 0.92);
+        let user = User::start(cluster, host);
+        let writer = Opener::open(cluster, user, OpenFlags::READ_WRITE);
+        cluster.world.run_for(30_000);
+        let written = write(cluster, &writer, 0, 1);
+        save(cluster, &writer);
+        let found = modified(cluster, other);
+        known_bug::always("stepped-clocks-backdate-a-write", || {
+            let is_in_time = found >= written - TOLERANCE;
+            is_in_time.then_some(()).ok_or(format!("{found:?} for a write at {written:?}"))
+        });
     });
 }
 

@@ -11,6 +11,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno};
+use shoal_testkit::known_bug;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
@@ -424,6 +425,26 @@ fn a_sync_tells_of_no_writer_that_has_saved_and_left() {
         });
         cluster.world.run_for(5000);
         assert_eq!(sync_twice(cluster, other, ours), [Ok(()), Ok(())]);
+    });
+}
+
+#[test]
+fn a_sync_tells_of_no_writer_that_has_synced_and_closed_just_before_its_death() {
+    tell(|cluster, writer, other| {
+        writer.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            file.write(0, b"x").await.unwrap();
+            file.sync().await.unwrap();
+            Rc::into_inner(file).unwrap().close().await.unwrap();
+        });
+        cluster.world.set_paused(writer.host, true);
+        let ours = other.run(cluster, open_to_write);
+        let [first, second] = write_and_sync_twice(cluster, other, ours);
+        let read = other.run(cluster, async |client| open_to_read(client).await.read(0, 1).await);
+        assert_eq!((read, second), (Ok("x".into()), Ok(())));
+        known_bug::always("closed-writer-fails-a-sync", || {
+            first.map_err(|errno| format!("{errno:?}, though nothing is lost"))
+        });
     });
 }
 

@@ -101,9 +101,15 @@ impl World {
     }
 
     pub fn add_host(&mut self, name: String) -> Host {
+        let rate = 1.0 + DRIFT * f64::from(self.rng.i8(-1..=1));
+        self.add_host_with_rate(name, rate)
+    }
+
+    /// Its clocks count `rate` seconds in each true one.
+    pub fn add_host_with_rate(&mut self, name: String, rate: f64) -> Host {
         let clock = Arc::new(DriftingClock {
             true_time: self.now.clone(),
-            rate: 1.0 + DRIFT * f64::from(self.rng.i8(-1..=1)),
+            rate,
             wall_offset_s: 1_800_000_000.into(),
         });
         self.machines.push(Machine {
