@@ -199,6 +199,7 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state |
 |---|---|---|
+| [preload-keeps-the-fence-up](preload-keeps-the-fence-up.md) | new | fixed in 0.6 |
 | [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |
 | [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |
 | [execute-bit-makes-a-mapper](execute-bit-makes-a-mapper.md) | new | fixed, and in no release |

@@ -14,3 +14,4 @@ Rank 4. Breaks P58. Partly fixed.
 
 **Left.** The finder's script still fails: no private name shows, but only 897 of its 900 opens succeed under a limit of 1,024.
 `many_threads_leave_their_program_every_descriptor_that_its_limit_allows` is an expected failure.
+The library [no longer keeps directories](preload-keeps-the-fence-up.md). That does not cure this, as each thread still keeps a socket and a mount table.

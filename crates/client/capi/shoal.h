@@ -1,5 +1,6 @@
-/* Opens and stats files on a Shoal mount without the kernel's walk of the path. Creates and
- * unlinks are the kernel's own. Link with `pkg-config --cflags --libs shoal`.
+/* Stats files on a Shoal mount, and refuses opens of absent ones, without the kernel's walk of the
+ * path. Other opens, creates and unlinks are the kernel's own.
+ * Link with `pkg-config --cflags --libs shoal`.
  *
  * Each function takes the arguments of its namesake in the C library, and returns and sets errno
  * as that does. Any path may be given: one that is not on a Shoal mount goes to the namesake. All

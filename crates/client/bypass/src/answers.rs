@@ -33,12 +33,6 @@ pub struct Answers {
     opened: Option<(Start, Vec<u8>)>,
 }
 
-pub struct Found {
-    pub stat: Stat,
-    /// The inode number of the directory that it is in.
-    pub dir: u64,
-}
-
 /// Where a path begins: a mount's id, and a directory's inode number.
 type Start = (u64, u64);
 
@@ -57,14 +51,14 @@ impl Answers {
     }
 
     /// What `lstat` gives now, if that is known.
-    pub fn get(&mut self, place: &Place) -> Option<Outcome<Found>> {
+    pub fn get(&mut self, place: &Place) -> Option<Outcome<Stat>> {
         self.look_up(&(start(&place.start), place.rest.into()))
     }
 
     /// What `fstat` gives now for the file that the kernel says is `open`, if it is the one that was opened last.
     pub fn get_opened(&mut self, open: &Statx) -> Option<Stat> {
         let path = self.opened.clone().filter(|((mount, _), _)| *mount == open.stx_mnt_id)?;
-        Some(self.look_up(&path)?.ok()?.stat).filter(|stat| stat.inode == open.stx_ino)
+        self.look_up(&path)?.ok().filter(|stat| stat.inode == open.stx_ino)
     }
 
     /// Returns the size that the file was last known to have.
@@ -73,19 +67,15 @@ impl Answers {
         Some(self.known.get(path)?.answer.ok()?.size)
     }
 
-    fn look_up(&mut self, path: &(Start, Vec<u8>)) -> Option<Outcome<Found>> {
+    fn look_up(&mut self, path: &(Start, Vec<u8>)) -> Option<Outcome<Stat>> {
         // The daemon renews only the leases that it sees being used.
         let now = Some(now()).filter(|now| *now < self.last_asked + RENEWAL_NOTICE)?;
-        let Known { answer, dir, .. } =
-            *self.known.get(path).filter(|it| self.board.upholds(&it.proof, now))?;
+        let answer = self.known.get(path).filter(|it| self.board.upholds(&it.proof, now))?.answer;
         if self.may_have_new_mounts() {
             self.clear();
             return None;
         }
-        Some(match answer {
-            Ok(stat) => Ok(Found { stat, dir: dir? }),
-            Err(errno) => Err(Errno::from_raw_os_error(errno.code())),
-        })
+        Some(answer.map_err(|errno| Errno::from_raw_os_error(errno.code())))
     }
 
     /// Takes what came with the reply to a request about `place`.

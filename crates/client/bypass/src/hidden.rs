@@ -18,33 +18,24 @@ const HIGH_NUMBER: u64 = 768;
 pub struct Hidden {
     descriptor: ManuallyDrop<OwnedFd>,
     /// The major and minor of the device, and the inode number.
-    pub identity: (u32, u32, u64),
-    /// In which quarter of the [`high_numbers`] it is, from 0.
-    quarter: Option<u64>,
+    identity: (u32, u32, u64),
 }
 
 impl Hidden {
     /// For one call. It keeps its low number if no high one is free.
     pub fn new(low: OwnedFd) -> Option<Self> {
-        let high = high_numbers();
-        let descriptor = fcntl_dupfd_cloexec(&low, high.start as i32).unwrap_or(low);
-        let height = (descriptor.as_raw_fd() as u64).checked_sub(high.start);
-        let quarter = height.and_then(|height| (height * 4).checked_div(high.end - high.start));
+        let descriptor = fcntl_dupfd_cloexec(&low, high_numbers().start as i32).unwrap_or(low);
         let identity = identify(&descriptor)?;
-        Some(Self { descriptor: ManuallyDrop::new(descriptor), identity, quarter })
+        Some(Self { descriptor: ManuallyDrop::new(descriptor), identity })
     }
 
     /// For a link. However many threads have one, the upper half of the high numbers stays the program's.
     pub fn lasting(low: OwnedFd) -> Option<Self> {
-        Self::new(low).filter(|it| matches!(it.quarter, Some(0 | 1)))
+        let Range { start, end } = high_numbers();
+        Self::new(low).filter(|it| (start..start.midpoint(end)).contains(&(it.number() as u64)))
     }
 
-    /// Whether to keep it would still leave room for other threads' links.
-    pub fn is_spare(&self) -> bool {
-        self.quarter == Some(0)
-    }
-
-    /// Has the kernel walk to a directory. It stays the same, whatever becomes of the path.
+    /// Has the kernel walk to a directory. It must not outlast the call, as it keeps its mount in use.
     pub fn directory(at: BorrowedFd, path: &[u8]) -> Option<Self> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Self::new(rustix::fs::openat(at, path, flags, Mode::empty()).ok()?)

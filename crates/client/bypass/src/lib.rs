@@ -9,7 +9,6 @@
 
 mod answers;
 mod board;
-mod directories;
 mod fresh;
 mod hidden;
 mod inside;
@@ -66,7 +65,7 @@ pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>>
             other => other.and(Err(Errno::IO)),
         })
     };
-    match link::known(|answers| Some(answers.get(&place)?.map(|it| it.stat))).or_else(ask)? {
+    match link::known(|answers| answers.get(&place)).or_else(ask)? {
         // Only the kernel knows where it leads.
         Ok(stat) if follows && FileType::from_raw_mode(stat.mode.into()).is_symlink() => None,
         found => Some(found.map(|stat| Status::new(place.start, &stat))),
@@ -79,7 +78,7 @@ pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
     let is_acl = [c"system.posix_acl_access", c"system.posix_acl_default"].contains(&xattr);
     let known = || {
         let (_inside, place) = (Inside::enter()?, Place::from(libc::AT_FDCWD, path)?);
-        link::known(|answers| answers.get(&place))?.ok().map(|it| it.stat)
+        link::known(|answers| answers.get(&place))?.ok()
     };
     let lacks = |it: Stat| !it.has_acl && !FileType::from_raw_mode(it.mode.into()).is_symlink();
     is_acl && known().is_some_and(lacks)

@@ -27,7 +27,6 @@ use shoal_proto::codec;
 use crate::Outcome;
 use crate::answers::Answers;
 use crate::board::{MappedBoard, now};
-use crate::directories::Directories;
 use crate::hidden::Hidden;
 use crate::inside::Inside;
 use crate::loans;
@@ -48,7 +47,6 @@ pub struct Link {
     credentials: UCred,
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
-    pub directories: Directories,
     answers: Option<Answers>,
     is_broken: bool,
 }
@@ -216,7 +214,6 @@ impl Link {
                 gid: key.owner.gid,
             },
             shares_ids,
-            directories: Directories::default(),
             answers: board.filter(|_| shares_clock && shares_ids).and_then(Answers::new),
             is_broken: false,
         })
@@ -224,7 +221,7 @@ impl Link {
 
     pub fn descriptors(&self) -> impl Iterator<Item = &Hidden> {
         let mounts = self.answers.as_ref().map(|answers| &answers.mounts);
-        self.directories.descriptors().chain(mounts).chain([&self.socket.descriptor])
+        mounts.into_iter().chain([&self.socket.descriptor])
     }
 
     /// `None` if the daemon has done nothing. If it dies with the request, that may have been

@@ -1,7 +1,8 @@
-//! Has the daemon find a file's directory, and then has the kernel open the file there. The kernel makes every create.
+//! Answers an open that must fail, and learns what an `fstat` after one that succeeds will give. The kernel opens the
+//! file, and makes every create.
 
 use std::ffi::{CStr, c_int};
-use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{IntoRawFd, RawFd};
 
 use rustix::fs::{FileType, Mode, OFlags, openat};
 use rustix::io::Errno;
@@ -30,23 +31,21 @@ pub fn open_at(at: c_int, path: &CStr, flags: c_int) -> Option<Outcome<RawFd>> {
     };
     let _inside = is_plain.then(Inside::enter)??;
     let place = Place::from(at, path)?;
-    let known = match link::known(|answers| answers.get(&place)) {
+    let is_known = match link::known(|answers| answers.get(&place)) {
         Some(Err(errno)) => return Some(Err(errno)),
-        Some(Ok(found)) if FileType::from_raw_mode(found.stat.mode.into()).is_file() => {
-            Some(found.dir)
-        }
+        Some(Ok(stat)) if FileType::from_raw_mode(stat.mode.into()).is_file() => true,
         Some(Ok(_)) => return None,
         // The kernel has no walk to be spared.
-        None if !is_standalone(at, path) && Place::split_last(path).is_none() => return None,
-        None => None,
+        None if !is_standalone(at, path) && !path.to_bytes().contains(&b'/') => return None,
+        None => false,
     };
     link::with(&place, |link| {
-        let dir = match known.map(Ok).or_else(|| find_directory(link, &place, flags))? {
-            Ok(dir) => dir,
-            Err(errno) => return Some(Err(errno)),
-        };
+        if !is_known && let Err(errno) = find(link, &place, flags)? {
+            return Some(Err(errno));
+        }
+        let flags = OFlags::from_bits_retain(flags as u32);
         // If this fails it has done nothing, and the kernel's own open tells why.
-        let descriptor = open_in(link, &place, path, dir, flags)?.into_raw_fd();
+        let descriptor = openat(place.at, path, flags, Mode::empty()).ok()?.into_raw_fd();
         if let Some(size) = link.note_opened(&place) {
             fresh::note(descriptor, size);
         }
@@ -55,22 +54,11 @@ pub fn open_at(at: c_int, path: &CStr, flags: c_int) -> Option<Outcome<RawFd>> {
     .inspect(|opened| opened.iter().copied().for_each(loans::forget_habit))
 }
 
-/// The inode number of the directory in which the path names a regular file.
-fn find_directory(link: &mut Link, place: &Place, flags: c_int) -> Option<Outcome<u64>> {
+/// Succeeds if the path names a regular file.
+fn find(link: &mut Link, place: &Place, flags: c_int) -> Option<Outcome<()>> {
     let (path, from) = (place.rest, place.open_directory());
     Some(match link.call(place, &Request::Find { path, from, flags, unused: (0, 0) })? {
-        Ok(Reply::Found { dir, .. }) => Ok(dir),
+        Ok(Reply::Found { .. }) => Ok(()),
         other => other.and(Err(Errno::IO)),
     })
-}
-
-/// Has the kernel open the last name of `path` in `dir`, to which the daemon says that the rest leads.
-fn open_in(link: &mut Link, place: &Place, path: &CStr, dir: u64, flags: c_int) -> Option<OwnedFd> {
-    let (lead, name) = Place::split_last(path).unwrap_or((b".", path.to_bytes()));
-    let flags = OFlags::from_bits_retain(flags as u32);
-    let open = |dir: BorrowedFd| openat(dir, name, flags, Mode::empty()).ok();
-    if place.open_directory().is_some() && name == place.rest {
-        return open(place.at);
-    }
-    link.directories.within((place, lead), dir, |dir| open(dir.as_fd()))?
 }

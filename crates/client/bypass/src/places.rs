@@ -68,11 +68,6 @@ impl<'a> Place<'a> {
         Self::cut(mounts(), lead, b".")
     }
 
-    pub fn split_last(path: &CStr) -> Option<(&[u8], &[u8])> {
-        let path = path.to_bytes();
-        Some(path.split_at(path.iter().rposition(|&byte| byte == b'/')? + 1))
-    }
-
     /// The table only suggests where to look. What `lead` is now is the kernel's to say, which also
     /// checks that the caller may get there.
     fn cut(mounts: &[Mounted], lead: &'a [u8], rest: &'a [u8]) -> Option<Self> {

@@ -1,10 +1,11 @@
 //! A mount fences the users who had locks on the one before it, for as long as that one is in use.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -90,6 +91,26 @@ fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() 
     bystander.finish();
     await_change(USER, &dir);
     holder.finish();
+}
+
+#[test]
+fn a_preloaded_program_that_has_closed_its_files_keeps_no_fence_up() {
+    const OPENS: &str = "
+import os, sys
+for _ in range(200): os.close(os.open(sys.argv[1], os.O_RDONLY))
+print(flush=True); sys.stdin.read()";
+    let cluster = open_to_all(cluster!(mounts: 1));
+    let dir = cluster.mount(0);
+    let holder = holder(USER, &dir);
+    let mut job = crate::preload::preloaded().command("python3");
+    job.args(["-Ic", OPENS]).arg(dir.join("lock")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut job = job.spawn().unwrap();
+    job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    restart(&cluster);
+    assert!(!changes(USER, &dir));
+    holder.finish();
+    await_change(USER, &dir);
+    assert!(job.wait().unwrap().success());
 }
 
 #[test]
