@@ -35,7 +35,28 @@ The first version also let an immutable root [keep a shard closed for good](bugs
 A shard is also closed if its last disk had every change, since nobody can know that. After a restore, after a vouch that gave nothing up, and at the switch to level 6, a shard whose term has leapt is closed for one heartbeat, or for as long as the managers are away just then.
 The common path has one more comparison for each request.
 
-**Left.** A restore of different backups on different servers leaves the same stray names, and closes nothing. The managers notice it only once the shards serve, and the guide has the repair come before any mount.
+### Different backups
+
+The first version closed nothing after a restore of different backups, since the managers noticed that only once the shards served.
+
+| option | outcome |
+|---|---|
+| Close the shards when the managers notice | Not built. A job that is already waiting gets through first. |
+| Close only the shards of the older backups | Not built. After an earlier restore, the latest backup may lack a rename that an older one has. |
+| Keep all closed until every shard has told of its backup | Not built. One missing shard would stop a plain restore for good. |
+| **The same, but wait only 30 s for a missing shard** | Chosen. Different backups close every shard. The 30 s are a judgement, and no test is aimed at their end. |
+
+The simulator's stories that use a damaged tree before its repair now run at level 5, where nothing closes. For that the simulator can form a cluster at that level.
+
+### Managers that forget
+
+Managers that went back to before a vouch forgot the shards that it had closed. Leaders now report that they are closed, and the vouch for the managers closes those shards again.
+The first version dated that loss by the new map, so no repair counted as later, and the shard stayed closed. The test caught it.
+
+### Three shards
+
+If a rename's coordinator goes back, one participant can commit while the other aborts. A story shows all four outcomes. In none has a file two open names, because the coordinator has the old name.
+The replaced file can keep its name with no links, which the repair sets right. [The bug's page](bugs/half-undone-rename-leaves-two-names.md) has what is left.
 
 ## Holding replaced objects
 

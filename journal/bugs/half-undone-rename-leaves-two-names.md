@@ -1,6 +1,6 @@
 # A half-undone rename left two names for one inode
 
-Rank 1. Breaks P141. Fixed from the repair on at level 5, and for the time before it in release 0.6, at level 6. Open for a restore of different backups.
+Rank 1. Breaks P141. Fixed from the repair on at level 5, and for the time before it in release 0.6, at level 6. Open for three suspected cases.
 
 **How it showed.** The repair's engineer (a model) found it by reasoning, beside [the unlink before a repair](unlink-before-repair-loses-a-file.md), and staged it in the simulator. A write to a staging name that had come back changed the file under its final name.
 By reasoning, `rm -r` of a directory's old name before the repair emptied it under the new name too.
@@ -11,11 +11,15 @@ By reasoning, `rm -r` of a directory's old name before the repair emptied it und
 Until the repair, [a shard that has gone back serves only the operator](../closed-shards.md).
 
 **Test.** `a_write_to_a_name_that_has_come_back_spares_the_renamed_file`, which failed without the fix. `no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair` and `no_rename_on_an_open_shard_replaces_a_name_on_a_closed_one` cover the time before.
-`a_write_before_the_repair_spares_a_file_under_its_other_name` is an expected failure for what is left.
+`a_write_before_the_repair_spares_a_file_under_its_other_name` covers a restore of different backups, and `managers_that_go_back_to_before_a_vouch_keep_its_shard_closed` managers that forget.
 
 **Cost.** An open for writing or an unlink of a file with several names reads one more row.
 
-**Left.** A restore of different backups closes no shard. An operator who does that, and mounts before the repair, still has the bug.
+**Left.** These come from reading, and none has been staged:
+
+- After a restore, the shards wait only 30 s for one that does not start. If that one has another backup, they are open until it does.
+- Managers that have gone back learn of closed shards from the leaders, at their own vouch. A closed shard that has no leader just then reopens.
+- If a coordinator goes back, one participant can commit while another aborts. [For a rename that is harmless](../closed-shards.md#three-shards). A widening moves names between its participants, and was not examined.
 
 **Tried and taken out.** Commit 6c287301 refused to write, truncate or unlink any earlier file until the repair. That stopped the loss, but also failed every job that changes a file after a vouch that lost nothing, such as the one after a power cut. After a failover it refused new files too. No shard knows which of its files have two names, so release 0.6 has all calls wait, but only on the shards that have gone back.
 

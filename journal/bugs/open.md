@@ -34,7 +34,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | 1 | new | open for a case that its page names; the rest is fixed | yes |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | 1 | new | open for three suspected cases that its page names; the rest is fixed | none |
 | [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | 1 | new | open for a case that its page names; the rest is fixed | yes |
 | [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
 | [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | 3 | new | open for a case that its page names; the rest is fixed | none |

@@ -123,6 +123,16 @@ pub fn repair(cluster: &mut Cluster) -> Result<(Findings, Repairs), Failure> {
     })?
 }
 
+/// For a story that uses a damaged tree before its repair, which level 6 would close.
+#[cfg(test)]
+fn tell_at_level_5(seeds: std::ops::Range<u64>, story: impl Fn(&mut Cluster)) {
+    crate::user::tell_of(seeds, |cluster| {
+        cluster.first_level = Some(shoal_proto::level::Level::FIVE);
+        crate::slips::restart(cluster, &cluster.hosts_of(Some(Role::Manager)));
+        story(cluster);
+    });
+}
+
 /// For a cluster that lacks servers, and so cannot become healthy.
 #[cfg(test)]
 pub fn repair_at_once(cluster: &mut Cluster) -> Repairs {

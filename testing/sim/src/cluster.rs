@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use shoal_backup::Operator;
 use shoal_client::{Client, Options};
 use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
+use shoal_proto::level::Level;
 use shoal_proto::manager::{Request, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::pool::PoolName;
@@ -36,6 +37,8 @@ pub struct Cluster {
     /// Whether a server that gets another drive keeps its host's mark. If not, the whole machine is swapped.
     pub keeps_marks: bool,
     pub pools: BTreeMap<Host, PoolName>,
+    /// For the managers that start from now on, if they form the cluster.
+    pub first_level: Option<Level>,
     strain: Option<Strain>,
     pub roster: Roster,
     keys: ServerKeys,
@@ -99,6 +102,7 @@ impl Cluster {
             inline_bytes: SMALL_BLOCK_BYTES,
             domains,
             pools: BTreeMap::new(),
+            first_level: None,
             keeps_marks: crate::slips::keeps_marks(seed),
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders, replicas },
             keys: ServerKeys::from_seed(seed),
@@ -301,7 +305,12 @@ impl Cluster {
         let listen = member.address.parse().expect("a host's address is numeric");
         let plain = self.roster.node(member, listen, PathBuf::new(), PathBuf::new());
         let pool = self.pools.get(&host).copied().unwrap_or_default();
-        NodeConfig { shards_per_server: self.shards_per_server, pool, ..plain }
+        NodeConfig {
+            shards_per_server: self.shards_per_server,
+            first_level: self.first_level,
+            pool,
+            ..plain
+        }
     }
 }
 

@@ -74,6 +74,9 @@ pub struct NodeConfig {
     /// How many shards the managers make for each metadata server.
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
+    /// Of a new cluster, if not the newest. No file can set it: it lets the simulator run the level before.
+    #[serde(skip)]
+    pub first_level: Option<shoal_proto::level::Level>,
     /// How many replicas the managers give each shard of a new file system, if not three.
     pub replicas: Option<ReplicaCount>,
     /// The pool that an object server is in.

@@ -64,6 +64,7 @@ impl Roster {
             squash_root: false,
             tls: false,
             shards_per_server: NodeConfig::default_shards_per_server(),
+            first_level: None,
             replicas: Some(self.replicas).filter(|count| *count != ReplicaCount::default()),
             pool: Default::default(),
             capacity_bytes: None,

@@ -73,6 +73,7 @@ impl World {
                 name_key,
                 founders,
                 shards_per_server: 2,
+                first_level: shoal_proto::level::Levels::OURS.newest,
                 replicas: Default::default(),
                 seed: 1,
             }),

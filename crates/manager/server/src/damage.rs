@@ -47,12 +47,16 @@ impl Cluster {
                 && (says_so || 2 * absent.count() > seats.members.len())
         };
         let losing = self.numbered().take(self.born()).filter(is_losing).map(|(shard, _)| shard);
-        let losing = Vec::from_iter(losing.chain(lost.iter().copied()));
-        if !losing.is_empty() {
+        self.close(losing.chain(lost.iter().copied()).collect());
+    }
+
+    /// Calls for a repair, until which these shards serve only the operator.
+    pub fn close(&mut self, shards: Vec<ShardId>) {
+        if !shards.is_empty() {
             self.suspect_damage();
         }
         if self.map.has_level(Level::SIX) {
-            self.closed.extend(losing);
+            self.closed.extend(shards);
         }
     }
 
@@ -64,12 +68,21 @@ impl Cluster {
         closed.into_iter().chain(self.needs_repair().then(|| PROBLEM.into()))
     }
 
-    /// One backup is a sound tree, so only a restore from several is suspect.
-    pub fn note_damage(&mut self, survey: &Survey<'_>) {
+    /// One backup is a sound tree, so only a restore from several is suspect. That closes every shard: after an
+    /// earlier restore, even the latest backup may lack a rename that another has.
+    ///
+    /// Restored shards open together, once all have told of their backups or the others `have_waited` for long.
+    pub fn note_damage(&mut self, survey: &Survey<'_>, have_waited: bool) {
         let repaired_at = self.damage.repaired_at;
         // A restore leaps the epoch to its time.
         let restore = self.restore.filter(|restore| repaired_at < restore.at.millis());
         let is_mixed = restore.is_some_and(|restore| survey.has_several_backups_before(restore.at));
+        if is_mixed && !self.uncompared.is_empty() {
+            self.uncompared.clear();
+            self.close(self.map.shard_ids().collect());
+        } else if have_waited || self.uncompared.iter().all(|it| survey.has_told_of_backup(*it)) {
+            self.uncompared.retain(|shard| !survey.has_told_of_backup(*shard));
+        }
         if !self.needs_repair() && (is_mixed || survey.damaged_at() > Some(repaired_at)) {
             self.suspect_damage();
         }
@@ -80,6 +93,7 @@ impl Cluster {
         if self.damage.suspected_at.is_some_and(|loss| loss < began) {
             self.damage = Damage { suspected_at: None, repaired_at: self.map.epoch };
             self.closed.clear();
+            self.uncompared.clear();
             self.await_collection();
             if survey.retentions().count() < self.born() {
                 self.spoiled_backup = survey.retention().map(|backup| backup.began);

@@ -20,6 +20,7 @@ pub struct Config {
     pub shards_per_server: u16,
     /// Of a new cluster's shards.
     pub replicas: ReplicaCount,
+    pub first_level: Level,
     pub seed: u64,
 }
 

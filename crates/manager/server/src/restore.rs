@@ -83,13 +83,17 @@ pub fn is_left_over(cluster: &Cluster, beat: &Heartbeat, shown: Reach) -> bool {
                 && shown.epoch <= cluster.map.epoch)
 }
 
-/// Ends every session, and turns collection off. No count rises a thousand times a second, so the time in
+/// Ends every session, turns collection off, and closes the shards until their backups have been compared.
+/// No count rises a thousand times a second, so the time in
 /// milliseconds is beyond all. With a clock that is wrong the managers stop, as on old disks.
 pub fn go_on(cluster: &mut Cluster, ledger: &mut Ledger, clock: &mut u64, at: Timestamp) {
     let leap = |count: u64| at.millis().max(count + 1);
     let map = cluster.map_mut();
     map.supersede(leap(map.epoch));
     cluster.restore = Some(Restore { at, is_collecting: false });
+    if cluster.map.has_level(Level::SIX) {
+        cluster.uncompared = cluster.map.shard_ids().collect();
+    }
     *clock = leap(*clock);
     let fences = std::sync::Arc::make_mut(&mut ledger.fences);
     fences.version = leap(fences.version);

@@ -60,9 +60,16 @@ impl<'a> Survey<'a> {
     }
 
     pub fn retentions(&self) -> impl Iterator<Item = Retention> {
-        let reports = self.shards.values().flatten().map(|(_, replica)| replica);
-        let leaders = reports.filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
-        leaders.filter_map(|leader| leader.retention)
+        self.leaders().filter_map(|leader| leader.retention)
+    }
+
+    pub fn has_told_of_backup(&self, shard: ShardId) -> bool {
+        self.replicas(shard).any(|(_, replica)| replica.retention.is_some())
+    }
+
+    /// The shards whose leaders serve only the operator.
+    pub fn closed_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.leaders().filter(|leader| leader.is_closed).map(|leader| leader.shard)
     }
 
     /// Whether the shards take different backups from before this time for their last.
@@ -97,6 +104,11 @@ impl<'a> Survey<'a> {
         self.shards.values().flatten().any(|(_, replica)| {
             matches!(&replica.state, ReplicaState::Rejoining { awaited } if awaited.contains(&server))
         })
+    }
+
+    fn leaders(&self) -> impl Iterator<Item = &'a ReplicaReport> {
+        let reports = self.shards.values().flatten().map(|(_, replica)| *replica);
+        reports.filter(|it| matches!(it.state, ReplicaState::Leading { .. }))
     }
 
     fn replicas(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &'a ReplicaReport)> {

@@ -87,6 +87,7 @@ impl World {
             name_key: NameKey(1),
             founders,
             shards_per_server: 2,
+            first_level: shoal_proto::level::Levels::OURS.newest,
             replicas: Default::default(),
             seed: 9,
         };
@@ -186,6 +187,7 @@ impl World {
                 inodes: 0,
                 retention: None,
                 damaged_at: None,
+                is_closed: false,
                 is_forgetful: false,
             })
         });

@@ -143,6 +143,7 @@ pub struct Told {
     pub inodes: u64,
     pub retention: Option<Retention>,
     pub damaged_at: Option<u64>,
+    pub is_closed: bool,
 }
 
 impl Host {
@@ -245,6 +246,10 @@ impl Owner for Host {
             }
             Output::Retaining(retention) => {
                 self.told.lock().entry(shard).or_default().retention = Some(retention);
+                None
+            }
+            Output::Closed(is_so) => {
+                self.told.lock().entry(shard).or_default().is_closed = is_so;
                 None
             }
             Output::Damaged(epoch) => {

@@ -14,6 +14,7 @@ use shoal_proto::recovery::LOST_AND_FOUND;
 use shoal_proto::{FileId, Time, mark};
 use shoal_state_machine::VOUCH_LEAP;
 
+use crate::Output;
 use crate::leader::Turn;
 
 pub struct Closure {
@@ -22,17 +23,26 @@ pub struct Closure {
     /// The managers' last word. It closes the shard even if the lost servers have returned before any leap.
     awaits_repair: bool,
     is_reopening: bool,
+    told: Option<bool>,
 }
 
 impl Closure {
     pub fn new(elected: Time) -> Self {
-        Self { elected, awaits_repair: false, is_reopening: false }
+        Self { elected, awaits_repair: false, is_reopening: false, told: None }
     }
 }
 
 impl Turn<'_, '_> {
     pub fn is_closed(&self) -> bool {
         self.leader.closure.awaits_repair || self.has_unsettled_leap()
+    }
+
+    /// Managers that have gone back learn from this which shards they had closed.
+    pub fn tell_of_closure(&mut self) {
+        let is_closed = self.is_closed();
+        if self.leader.closure.told.replace(is_closed) != Some(is_closed) {
+            self.cx.outputs.push(Output::Closed(is_closed));
+        }
     }
 
     /// Takes in what the managers have answered to a heartbeat that was `asked` then.

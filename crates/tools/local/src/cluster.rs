@@ -11,6 +11,7 @@ use nix::sys::signal::Signal;
 use serde::Deserialize;
 use shoal_config::NodeConfig;
 use shoal_proto::ReplicaCount;
+use shoal_proto::manager::Status;
 use shoal_proto::pool::PoolName;
 use shoal_proto::timeouts::FAILOVER_LIMIT;
 
@@ -56,6 +57,7 @@ impl Health {
         let needs_backup = self.problems.iter().any(|problem| problem.contains(rewrites[0]));
         self.problems.iter().all(|problem| {
             problem.starts_with("names and inodes may disagree")
+                || problem.ends_with(Status::CLOSED)
                 || self.collection_is_off && signs.iter().any(|it| problem.contains(it))
                 || needs_backup && rewrites.iter().any(|it| problem.contains(it))
         }) && !self.problems.is_empty()
@@ -148,7 +150,8 @@ impl Cluster {
         self.daemon(node).filter(Daemon::is_alive).map(|daemon| daemon.pid)
     }
 
-    /// Starts every node that is down, and returns once all is healthy and the mounts serve.
+    /// Starts every node that is down, and returns once all is healthy and the mounts serve. If shards
+    /// are closed, it returns once the mounts are there, and their calls wait for the repair.
     pub fn up(&self) -> Result<(), Error> {
         let (mounts, servers): (Vec<_>, _) =
             self.nodes.iter().partition(|node| node.role == Role::Mount);
@@ -157,6 +160,9 @@ impl Cluster {
         self.wait_for(&servers, || self.ailment(Instant::now() >= audited))?;
         self.launch_missing(&mounts)?;
         self.wait_until_mounted(&mounts)?;
+        if !mounts.is_empty() && self.ailment(false).is_some_and(|it| it.contains(Status::CLOSED)) {
+            return Ok(());
+        }
         mounts.iter().map(|node| node.place.path()).try_for_each(|root| {
             fs::metadata(root).at(root)?;
             Ok(())

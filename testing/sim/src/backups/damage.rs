@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::stories::{back_up, delete_and_wait, walk, write};
 use super::*;
-use crate::user::tell_of;
+use crate::user::{User, tell_of};
 
 /// A call in a directory whose stripes disagree may wait for the repair.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -91,7 +91,7 @@ fn repair_aloud(cluster: &mut Cluster) -> BTreeSet<PathBuf> {
 
 #[test]
 fn a_damaged_tree_that_has_been_used_is_repaired_and_no_path_goes_untold() {
-    tell_of(0..20, |cluster| {
+    tell_at_level_5(0..20, |cluster| {
         let dir = tempfile::tempdir().unwrap();
         cluster.world.run_for(15_000);
         let backups = ["a", "b", "c"].map(|name| {
@@ -118,7 +118,7 @@ fn a_damaged_tree_that_has_been_used_is_repaired_and_no_path_goes_untold() {
 const PLACES: usize = 8;
 
 /// Moves a file from each of some directories into the next, and then takes half of the shards back.
-fn undo_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
+fn restore_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
     let dir = tempfile::tempdir().unwrap();
     cluster.world.run_for(15_000);
     let backups = ["staged", "final"].map(|stage| {
@@ -146,6 +146,10 @@ fn undo_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
         back_up(cluster, &dir.path().join(stage), LIMIT)
     });
     restore(cluster, |group| &backups[group.0 as usize % 2]);
+}
+
+fn undo_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
+    restore_half_of_some_renames(cluster, is_immutable);
     cluster.world.run_for(15_000);
 }
 
@@ -165,7 +169,7 @@ async fn twice_named(client: &Client) -> Vec<[String; 2]> {
 
 #[test]
 fn an_unlink_before_the_repair_destroys_no_file_under_its_other_name() {
-    tell_of(0..2, |cluster| {
+    tell_at_level_5(0..2, |cluster| {
         undo_half_of_some_renames(cluster, false);
         let clear_staging = async |client: &Client, _: &Operator| {
             let twice_named = twice_named(client).await;
@@ -266,26 +270,32 @@ fn a_vouch_calls_for_no_repair_because_a_newcomer_is_empty() {
     });
 }
 
-/// A vouch closes the shards that it takes back. A restore of different backups closes none.
 #[test]
 fn a_write_before_the_repair_spares_a_file_under_its_other_name() {
-    let cluster = &mut Cluster::boot(0);
-    undo_half_of_some_renames(cluster, false);
-    let stage_again = async |client: &Client, _: &Operator| {
-        let root = Caller::root();
-        let paths = client.paths(&root);
-        for [staged, done] in twice_named(client).await {
-            let Ok(file) = paths.open(staged, OpenFlags::WRITE).await else { continue };
-            file.write(0, b"next").await.unwrap();
-            file.close().await.unwrap();
-            if paths.stat(&done).await.unwrap().size > 0 {
-                return Err(format!("{done} was overwritten"));
+    tell_of(0..4, |cluster| {
+        // The job is there before the shards are.
+        restore_half_of_some_renames(cluster, false);
+        let job = User::on(cluster, 1);
+        let mut staging = job.begin(async |client| {
+            let stage = async |place| {
+                let path = format!("/{place}/staged");
+                let file = client.paths(&Caller::root()).open(path, OpenFlags::WRITE).await?;
+                file.write(0, b"next").await.and(file.close().await)
+            };
+            futures_util::future::join_all((0..PLACES).map(stage)).await
+        });
+        cluster.world.run_for(25_000);
+        assert!(staging.try_recv().is_err(), "the job has not waited");
+        assert!(crate::outages::status(cluster).closed_shards_problem().is_some());
+        repair(cluster).unwrap();
+        cluster.world.run_for(5000);
+        assert!(staging.try_recv().unwrap().contains(&Err(Errno::NotPermitted)));
+        let check = async |client: &Client, _: &Operator| {
+            for [_, done] in twice_named(client).await {
+                assert_eq!(client.paths(&Caller::root()).stat(done).await.unwrap().size, 0);
             }
-        }
-        Ok(())
-    };
-    shoal_testkit::known_bug::always("half-undone-rename-leaves-two-names", || {
-        operate(cluster, stage_again).unwrap()
+        };
+        operate(cluster, check).unwrap();
     });
 }
 

@@ -355,7 +355,7 @@ fn make_directories(cluster: &mut Cluster, paths: Vec<String>) {
 
 #[test]
 fn a_repair_lets_only_root_into_lost_and_found() {
-    tell_of(pack_seeds(), |cluster| {
+    tell_at_level_5(pack_seeds(), |cluster| {
         restore_root_apart(cluster, false);
         make_directories(cluster, vec!["/lost+found".into()]);
         assert!(matches!(repair(cluster), Err(Failure::Damage(it)) if it.contains("Exposed")));
@@ -380,7 +380,7 @@ fn a_repair_lets_only_root_into_lost_and_found() {
 
 #[test]
 fn a_repair_that_is_killed_has_told_of_every_path_that_it_has_removed() {
-    tell_of(pack_seeds(), |cluster| {
+    tell_at_level_5(pack_seeds(), |cluster| {
         restore_root_apart(cluster, true);
         let repair_a_little = async |client: &Client, operator: &Operator| {
             let names = async || {

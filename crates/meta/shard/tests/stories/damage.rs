@@ -91,6 +91,41 @@ fn a_leap_closes_a_shard_until_the_managers_have_said_since_that_it_awaits_no_re
     assert!(is_open_after(&mut world, None));
 }
 
+/// The coordinator of a rename has the old name, so that name is closed however the others decide.
+#[test]
+fn a_rename_that_only_one_participant_commits_leaves_no_file_two_open_names() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (ticks, deaf) in (0..12).flat_map(|ticks| [1, 2].map(|it| (ticks, ShardId(it)))) {
+        let mut world = World::new(3, 1);
+        let [to, home] = [1, 2].map(|shard| {
+            let mut dirs = (0..).map(|it| world.mkdir(ROOT, &format!("{shard}-{it}")));
+            dirs.find(|dir| dir.shard().0 == shard).unwrap()
+        });
+        let [moved, replaced] = [(ROOT, "staged"), (to, "final")].map(|(dir, text)| {
+            let file = world.make(home, text, Kind::File).attr.file;
+            world.change(rename(home, text, dir, text)).unwrap();
+            file
+        });
+        world.pass(SETTLING);
+        world.shards().for_each(|shard| world.input(shard, Input::TrustLinks(false)));
+        let old = world.copy_disk(ROOT.shard());
+        world.begin(rename(ROOT, "staged", to, "final"));
+        (0..ticks).for_each(|_| world.tick());
+        world.deaf = Some(deaf);
+        world.pass(SETTLING);
+        world.go_back_closed(ROOT.shard(), old);
+        world.deaf = None;
+        world.pass(10 * SETTLING);
+
+        assert_eq!(world.query(ROOT.shard(), Query::Xattrs(ROOT)).err(), Some(Refusal::Overloaded));
+        assert_eq!([to, home].map(|dir| world.list(dir).len()), [1, 0]);
+        let links = [moved, replaced].map(|it| world.view(home.shard()).attr(it).unwrap().links);
+        outcomes.insert((world.lookup(to, "final") == Some(moved), links));
+    }
+    let all = [(false, [1, 0]), (false, [1, 1]), (true, [1, 0]), (true, [1, 1])];
+    assert_eq!(outcomes, all.into());
+}
+
 /// A file of one link, named `final` in the root and `staged` in the returned directory.
 fn undo_half_a_rename(world: &mut World) -> (FileId, FileId) {
     let dir = far_dir(world);

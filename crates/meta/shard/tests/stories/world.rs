@@ -410,6 +410,7 @@ impl World {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }
                 },
+                Output::Closed(_) => {}
                 Output::Damaged(_) => self.damage_reports += 1,
                 Output::Leading(_)
                 | Output::CheckRelays

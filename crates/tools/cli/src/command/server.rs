@@ -1,6 +1,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request};
 use shoal_proto::map::Node;
 use shoal_proto::pool::PoolName;
@@ -93,6 +94,12 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
             Request::OperateFor { server, verb: order, reason: reason.clone() }
         }
         Verb::Vouch { without_pool, .. } if !without_pool.is_empty() => {
+            let status = reach::block_on(async { reach::status(&reach.load()?).await })?;
+            // Managers that have gone back to before the switch can read it, and offer the level.
+            anyhow::ensure!(
+                status.level.active >= Level::SIX || status.next_level.is_some(),
+                "--without-pool needs managers of release 0.6; these wait for no pool, so vouch without it"
+            );
             Request::VouchWithout { server, pools: without_pool.clone() }
         }
         _ => Request::Operate { server, verb: order },

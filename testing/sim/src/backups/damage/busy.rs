@@ -67,7 +67,7 @@ async fn repair_beside_changes_of(
 
 #[test]
 fn a_repair_removes_the_second_name_of_a_busy_directory() {
-    tell_of(0..2, |cluster| {
+    tell_at_level_5(0..2, |cluster| {
         let dirs = undo_half_of_some_moves(cluster);
         let work = async move |client: &Client, operator: &Operator| {
             let busy = with_names(client, &dirs, 2).await;
@@ -82,7 +82,7 @@ fn a_repair_removes_the_second_name_of_a_busy_directory() {
 
 #[test]
 fn a_repair_fails_while_a_directory_without_a_name_is_too_busy_to_be_adopted() {
-    tell_of(0..2, |cluster| {
+    tell_at_level_5(0..2, |cluster| {
         let dirs = undo_half_of_some_moves(cluster);
         let work = async move |client: &Client, operator: &Operator| {
             let busy = with_names(client, &dirs, 0).await;
@@ -97,7 +97,7 @@ fn a_repair_fails_while_a_directory_without_a_name_is_too_busy_to_be_adopted() {
 
 #[test]
 fn no_repair_succeeds_while_renames_hide_a_second_name() {
-    tell_of(0..2, |cluster| {
+    tell_at_level_5(0..2, |cluster| {
         let dirs = undo_half_of_some_moves(cluster);
         let work = async move |client: &Client, operator: &Operator| {
             let (root, busy) = (Caller::root(), with_names(client, &dirs, 2).await[0]);

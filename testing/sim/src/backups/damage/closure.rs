@@ -10,7 +10,6 @@ use crate::absence::kill_managers;
 use crate::outages::status;
 use crate::perform::DIRECT_READ;
 use crate::slips::{copy, restart, swap};
-use crate::user::User;
 
 /// Each place has a staged file for every other.
 fn moves() -> impl Iterator<Item = [String; 2]> {
@@ -30,6 +29,14 @@ async fn contents(client: &Client, path: &str) -> Result<Vec<u8>, Errno> {
 
 /// Takes shard 1 back to before the [`moves`]. The others each have a member that keeps its disk.
 fn undo_half_of_the_moves(seed: u64, stage: impl AsyncFn(&Client) + 'static) -> Cluster {
+    undo_half_after(seed, stage, |_| {})
+}
+
+fn undo_half_after(
+    seed: u64,
+    stage: impl AsyncFn(&Client) + 'static,
+    before_the_moves: impl FnOnce(&mut Cluster),
+) -> Cluster {
     crate::log_if_asked();
     let mut cluster = Cluster::boot_with(seed, &[], Some(4));
     // With marks, two old disks would stop a shard too.
@@ -47,6 +54,7 @@ fn undo_half_of_the_moves(seed: u64, stage: impl AsyncFn(&Client) + 'static) -> 
     operate(&mut cluster, stage).unwrap();
     let members =
         Vec::from_iter(status(&mut cluster).shards[1].members.iter().map(|id| Host(id.0 as usize)));
+    before_the_moves(&mut cluster);
     let old = copy(&mut cluster, &members);
     let rename = async |client: &Client, _: &Operator| {
         for [staged, done] in moves() {
@@ -109,6 +117,32 @@ fn no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair() {
         let after = reader.run(cluster, readable);
         assert!(before.iter().all(|it| after.contains(it)) && after.len() > before.len());
     }
+}
+
+/// Managers that had heard of the moves would stop the shard again, until another vouch.
+#[test]
+fn managers_that_go_back_to_before_a_vouch_keep_its_shard_closed() {
+    let mut old = Vec::new();
+    let copy_managers = |it: &mut Cluster| old = copy(it, &it.hosts_of(Some(Role::Manager)));
+    let cluster = &mut undo_half_after(0, async |_| {}, copy_managers);
+    let managers = cluster.hosts_of(Some(Role::Manager));
+    swap(cluster, &managers, old);
+    cluster.world.run_for(15_000);
+    cluster.operate(managers[0], Verb::Vouch);
+    cluster.world.run_for(20_000);
+    let job = User::on(cluster, 1);
+    let mut staging = job.begin(async |client| {
+        let stage = async |[staged, _]: [String; 2]| {
+            store(client, &staged, OpenFlags::WRITE, b"again").await
+        };
+        join_all(moves().map(stage)).await
+    });
+    cluster.world.run_for(10_000);
+    assert!(staging.try_recv().is_err(), "the job has not waited");
+    assert!(status(cluster).closed_shards_problem().is_some());
+    repair(cluster).unwrap();
+    cluster.world.run_for(5000);
+    assert!(staging.try_recv().unwrap().contains(&Err(Errno::NotPermitted)));
 }
 
 #[test]

@@ -123,7 +123,7 @@ fn repair_after(cluster: &mut Cluster, lost: SetAttr, set: SetAttr) -> (u16, boo
 #[test]
 fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory() {
     for (modified, gid) in [(Some(SetTime::Now), None), (None, Some(5))] {
-        tell_of(0..1, |cluster| {
+        tell_at_level_5(0..1, |cluster| {
             let set = SetAttr { modified, gid, ..SetAttr::default() };
             assert_eq!(repair_after(cluster, chmod(0o700), set), (0o700, true));
         });
@@ -134,7 +134,7 @@ fn a_change_of_something_else_before_the_repair_does_not_open_a_closed_directory
 #[test]
 fn a_chmod_of_one_bit_before_the_repair_does_not_open_a_closed_directory() {
     for (lost, left) in [(0o700, 0o2700), (0o1777, 0o3777)] {
-        tell_of(0..1, |cluster| {
+        tell_at_level_5(0..1, |cluster| {
             assert_eq!(repair_after(cluster, chmod(lost), chmod(0o2777)), (left, true));
         });
     }
@@ -144,7 +144,7 @@ fn a_chmod_of_one_bit_before_the_repair_does_not_open_a_closed_directory() {
 #[test]
 fn a_new_entry_of_a_list_before_the_repair_does_not_open_a_closed_directory() {
     for lost in [chmod(0o700), shut_out(&[1000])] {
-        tell_of(0..1, |cluster| {
+        tell_at_level_5(0..1, |cluster| {
             assert_eq!(repair_after(cluster, lost.clone(), shut_out(&[2000])), (0o700, true));
         });
     }

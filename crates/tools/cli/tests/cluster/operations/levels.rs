@@ -78,6 +78,16 @@ fn a_disk_of_a_level_that_is_not_served_catches_up_in_a_cluster_that_has_gone_on
 }
 
 #[test]
+fn a_vouch_without_a_pool_is_refused_with_advice_under_the_release_before() {
+    let cluster = TestCluster::start(&crate::previous_release(), Shape::SMALLEST);
+    let mut vouch = Command::new(env!("CARGO_BIN_EXE_shoal"));
+    vouch.args(["server", "vouch", "manager0", "--without-pool", "flash", "--config"]);
+    let output = vouch.arg(cluster.config()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("needs managers of release 0.6"), "{said}");
+}
+
+#[test]
 fn an_old_disk_that_takes_entries_of_level_6_without_the_managers_bars_the_release_before() {
     let cluster =
         TestCluster::start(&crate::previous_release(), Shape { meta: 3, ..Shape::SMALLEST });

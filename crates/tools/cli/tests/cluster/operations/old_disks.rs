@@ -79,6 +79,9 @@ fn after_a_vouch_for_two_empty_disks_programs_wait_for_the_repair_and_find_every
         cluster.shoal("server vouch meta0").output().unwrap();
         !says("status", "has no leader")
     });
+    // The root is closed too, and `up` waits for no repair.
+    cluster.kill(cluster.names(Role::Mount)[0]);
+    cluster.up();
     thread::scope(|scope| {
         let reader = scope.spawn(|| check_saved(&cluster.mount(1), FILES));
         assert_eq!(cluster.json("fsck")["files"], FILES);
