@@ -74,7 +74,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
 | [unseen-append](unseen-append.md) | 1 | list | open for a case that its page names; the rest is fixed | none |
-| [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | 2 | new | open for a clock that drifts; the rest is fixed | none |
+| [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | 2 | new | open for a clock that drifts; the rest is fixed | yes |
 | [ring-noappend-appends](ring-noappend-appends.md) | 2 | new | given up at an outdated size; refused elsewhere in 0.6 | yes |
 | [append-offset](append-offset.md) | 2 | list | given up | yes |
 | [large-write-in-part](large-write-in-part.md) | 2 | list | given up | yes |
@@ -85,7 +85,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [unseen-write-eagain](unseen-write-eagain.md) | 4 | list | given up | none |
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | 4 | new | open; a part is fixed | yes |
 | [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | 4 | list | open | yes |
-| [closed-writer-fails-a-sync](closed-writer-fails-a-sync.md) | 4 | new | open | none |
+| [closed-writer-fails-a-sync](closed-writer-fails-a-sync.md) | 4 | new | open | yes |
 | [immutable-fails-a-reopen](immutable-fails-a-reopen.md) | 4 | new | open | yes |
 
 ## Mappings, `sendfile` and running programs
@@ -122,7 +122,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [deadlocks-go-unnoticed](deadlocks-go-unnoticed.md) | 3 | list | open | yes |
 | [lease-is-never-broken](lease-is-never-broken.md) | 4 | script | open | yes |
 | [delegation-overflows](delegation-overflows.md) | 4 | list | open | none |
-| [preload-keeps-the-fence-up](preload-keeps-the-fence-up.md) | 3 | new | open | none |
 | [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | 4 | new | given up | yes |
 
 ## The daemon and the preload library
