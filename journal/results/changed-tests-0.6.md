@@ -61,7 +61,7 @@ Only the first of these failed in its strict form.
 
 ## Later changes
 
-A second reading covered the changes from 5e354c92 to be30ec1e.
+A second reading covered the changes from 5e354c92 to 225748f0.
 
 **Five expected failures became plain tests, and no code changed with them.** Each keeps its staging and asks for less than before, so none is as strict as its former wish, and none counts as a cure. Release 0.5 listed all five behaviours as open bugs.
 The question is thus whether a promise allows the behaviour, and whether the test holds it to that bound.
@@ -80,6 +80,8 @@ The question is thus whether a promise allows the behaviour, and whether the tes
 | The crossing writes are staged anew (be30ec1e) | It is stricter as an expected failure: the first round that is fully staged must show the stall, where any of eight could, and a slow machine can no longer pass for the bug. It goes by a warning's text, so after a cure it needs a bound on the writes too. |
 | The test of a squashed store's set-id bits is an expected failure again | It is stricter: it no longer requires the bug. |
 | The test of a shard that was rolled back expects two problems | It is as strict: it names both, and allows no third. |
+| Ten stories that restore different backups run at level 5 (931cee92) | They stand, with their seeds and assertions. Each uses the tree before the repair ends, which level 6 now forbids. So no story kills a repair of such closed shards. |
+| `a_write_before_the_repair_spares_a_file_under_its_other_name` is a plain test | It is stricter, and has a cure: four seeds, and a job that starts before the shards do. |
 
 ## The seven tests that release 0.5 had weakened
 
