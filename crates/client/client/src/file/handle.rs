@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use shoal_file_data::Caching;
 use shoal_proto::meta::Intent;
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId, Time};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::driver::OpenInode;
 use super::loss::{Loss, LossCount};
@@ -20,7 +21,6 @@ use super::table::Binding;
 use crate::Client;
 use crate::budget::Budget;
 use crate::connection::unpack;
-use crate::uses::OpenHold;
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +86,8 @@ pub struct File {
     pub(super) locked_at: Mutex<Time>,
     pub(super) lock_budget: Option<Budget>,
     pub(super) pattern: Mutex<Pattern>,
-    pub(crate) open_hold: Option<OpenHold>,
+    /// While this task lives, a start of the file asks this client.
+    pub(crate) open_hold: Option<AbortOnDropHandle<()>>,
     state: Mutex<HandleState>,
 }
 

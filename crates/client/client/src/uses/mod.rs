@@ -11,7 +11,6 @@ mod table;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use mapping::{Acknowledger, MappingHold};
-pub use openers::OpenHold;
 pub use program::RunHold;
 use shoal_proto::meta::{Query, Refusal};
 use shoal_proto::{Caller, Errno, FileId};

@@ -13,11 +13,6 @@ use crate::{Client, File, OpenFlags};
 
 const EXECUTE_BITS: u16 = 0o111;
 
-/// While this lives, a start of the file asks this client.
-pub struct OpenHold {
-    _keeper: AbortOnDropHandle<()>,
-}
-
 impl File {
     /// For a handle that can be mapped for writing, before its open returns. `ETXTBSY` if the file runs by now.
     /// A start asks a file's creator anyway.
@@ -30,7 +25,7 @@ impl File {
         let hold = Hold::new(&client, key, 0, Use::default);
         client.log_use(key).await?;
         let keeper = client.0.runtime.spawn(hold.keep_logged());
-        self.open_hold = Some(OpenHold { _keeper: AbortOnDropHandle::new(keeper) });
+        self.open_hold = Some(AbortOnDropHandle::new(keeper));
         // A start may have come between the open and the hold.
         match client.open(&self.caller(), self.id(), OpenFlags::WRITE).await {
             Err(Errno::TextBusy) => Err(Errno::TextBusy),
