@@ -202,6 +202,8 @@ impl Verdict {
         }
         if CUT_SHORT.contains(&result) && history.is_excused(record, own) {
             self.count("calls failed or cut short on a struck client", 1);
+        } else if result == "EIO" && history.follows_an_excused_loss(record) {
+            self.count("calls on a descriptor that had lost its writes", 1);
         } else if result == "EIO" && history.may_have_awaited_an_evicted_writer(record) {
             self.count("syncs that told of another writer's eviction", 1);
         } else if result == "ENOSPC" && history.is_excused(record, Excuse::NoSpace) {
@@ -213,6 +215,19 @@ impl Verdict {
 }
 
 impl History {
+    /// A descriptor that has lost writes with its own client's session gives `EIO` until it is closed, however late.
+    fn follows_an_excused_loss(&self, record: &Record) -> bool {
+        let descriptor = |it: &Record| Some((it.client, it.action.descriptor()?));
+        let Some(own) = descriptor(record) else { return false };
+        self.records.iter().any(|it| {
+            descriptor(it) == Some(own)
+                && it.action.path() == record.action.path()
+                && it.outcome.result == "EIO"
+                && it.end <= record.start
+                && self.is_excused(it, Excuse::Client(it.client))
+        })
+    }
+
     /// Each failed sync of a descriptor takes a fault of its own, of a client that had made or written the file.
     /// A session outlasts a fault's start by its lease, and a killed client's by up to two evictions' time.
     fn may_have_awaited_an_evicted_writer(&self, record: &Record) -> bool {
