@@ -219,12 +219,17 @@ impl History {
     fn follows_an_excused_loss(&self, record: &Record) -> bool {
         let descriptor = |it: &Record| Some((it.client, it.action.descriptor()?));
         let Some(own) = descriptor(record) else { return false };
-        self.records.iter().any(|it| {
-            descriptor(it) == Some(own)
-                && it.action.path() == record.action.path()
-                && it.outcome.result == "EIO"
-                && it.end <= record.start
+        let is_earlier = |it: &&Record| descriptor(it) == Some(own) && it.end <= record.start;
+        let earlier = || self.records.iter().filter(is_earlier);
+        let syncs = earlier().filter(|it| it.action.syncs() && it.is_ok());
+        let synced = syncs.map(|it| it.start).max();
+        let has_unsynced = |by: Nanos| {
+            earlier().any(|it| it.action.writes() && Some(it.start) > synced && it.start <= by)
+        };
+        earlier().any(|it| {
+            it.outcome.result == "EIO"
                 && self.is_excused(it, Excuse::Client(it.client))
+                && has_unsynced(it.start)
         })
     }
 
