@@ -96,23 +96,49 @@ fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
 }
 
 fn evict_between(cluster: &TestCluster, pause: impl FnOnce(), resume: impl FnOnce()) {
-    // No process may exit with the locked file open, since that would save the mount's stores.
-    fs::write(cluster.mount(1).join("witness"), "").unwrap();
-    let mut witness = Command::new("flock");
-    witness.args(["--no-fork", "witness", "sh"]).uid(WITNESS).current_dir(cluster.mount(0));
-    let witness = Program::start(&mut witness, "echo");
-    let mut waiter = Command::new("flock");
-    let mut waiter = waiter.arg(cluster.mount(1).join("witness")).arg("true").spawn().unwrap();
-    let mut session = None;
-    eventually("the holder is named", Duration::from_secs(60), || {
-        session = cluster.json("status")["blockers"][0]["session"].as_u64();
-        session.is_some()
-    });
-    pause();
-    run(&mut cluster.shoal(&format!("evict {}", session.unwrap())));
-    assert!(waiter.wait().unwrap().success());
-    resume();
-    witness.finish();
+    Witness::start(cluster, 0, None).evict(cluster, pause, resume);
+}
+
+/// A lock on one of two mounts for which the other waits, so that `shoal status` names the holder's session.
+struct Witness {
+    holder: Program,
+    waiter: Child,
+    session: u64,
+}
+
+impl Witness {
+    /// If the other mount's locks hold anybody up too, its session must be given as `other`.
+    fn start(cluster: &TestCluster, mount: usize, other: Option<u64>) -> Self {
+        // No process may exit with the locked file open, since that would save the mount's stores.
+        let awaited = cluster.mount(1 - mount).join("witness");
+        fs::write(&awaited, "").unwrap();
+        let mut holder = Command::new("flock");
+        holder.args(["--no-fork", "witness", "sh"]).uid(WITNESS).current_dir(cluster.mount(mount));
+        let holder = Program::start(&mut holder, "echo");
+        let waiter = Command::new("flock").arg(awaited).arg("true").spawn().unwrap();
+        let mut session = None;
+        eventually("the holder is named", Duration::from_secs(60), || {
+            let status = cluster.json("status");
+            let blockers = status["blockers"].as_array().into_iter().flatten();
+            session = blockers.map(|it| it["session"].as_u64()).find(|it| *it != other).flatten();
+            session.is_some()
+        });
+        Self { holder, waiter, session: session.unwrap() }
+    }
+
+    fn evict(mut self, cluster: &TestCluster, pause: impl FnOnce(), resume: impl FnOnce()) {
+        pause();
+        run(&mut cluster.shoal(&format!("evict {}", self.session)));
+        assert!(self.waiter.wait().unwrap().success());
+        resume();
+        self.holder.finish();
+    }
+
+    fn into_session(mut self) -> u64 {
+        self.holder.finish();
+        assert!(self.waiter.wait().unwrap().success());
+        self.session
+    }
 }
 
 /// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use shoal_testkit::{cluster, run};
 
-use super::{Program, evict};
+use super::{Program, Witness, evict};
 use crate::posix::on_both;
 
 const SCHEMA: &str = "create table rows (writer, serial, padding);
@@ -93,11 +93,16 @@ fn sqlite_loses_no_committed_row_to_evictions_at_no_special_moment() {
         python.args(["-Ic", COMMITTER, &format!("mount{mount}"), pause]).args(&names);
         Program::start(python.current_dir(cluster.mount(mount)), "")
     };
+    let spared = Witness::start(&cluster, 1, None).into_session();
     // It goes first, since SQLite's locks are not fair.
     let mut other = start(1, "1");
     let mut evicted = start(0, "0.02");
     for _ in 0..4 {
-        evict(&cluster, || _ = other.ask(""));
+        let wake = || {
+            other.ask("");
+            cluster.resume("mount0");
+        };
+        Witness::start(&cluster, 0, Some(spared)).evict(&cluster, || cluster.pause("mount0"), wake);
         evicted.ask("");
     }
     assert_eq!([evicted, other].map(Program::finish), ["checked\n"; 2]);
