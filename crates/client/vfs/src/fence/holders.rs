@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use shoal_proto::lock::LockFamily;
 use shoal_proto::{FileId, SessionId};
 
 use crate::open::OpenFile;
@@ -29,6 +30,8 @@ pub(super) type Epoch = (SessionId, bool);
 #[derive(Default)]
 pub(super) struct Holders {
     holds: BTreeMap<Key, Hold>,
+    /// Those that have had an `fcntl` lock. A call looks at no other but its own, as a file may have 72,000 `flock`s.
+    ranged: BTreeSet<Key>,
     all: ByUser,
     lost: ByUser,
     /// When `lost` was last made anew.
@@ -69,11 +72,18 @@ impl Holders {
     }
 
     /// False if the next daemon would not know of the lock.
-    pub fn grant(&mut self, open: &Arc<OpenFile>, locker: Thread, records: &dyn Processes) -> bool {
+    pub fn grant(
+        &mut self,
+        open: &Arc<OpenFile>,
+        locker: Thread,
+        family: LockFamily,
+        records: &dyn Processes,
+    ) -> bool {
         let (key, users) = (key_of(open), BTreeSet::new());
         let new = || Hold { open: open.clone(), users, locker: 0, is_logged: false };
         let hold = self.holds.entry(key).or_insert_with(new);
         hold.locker = locker.id;
+        self.ranged.extend((family != LockFamily::Flock).then_some(key));
         for user in [open.user(), locker.uid] {
             if !self.all.0.contains_key(&user) && !records.record_locks(user, true) {
                 return false;
@@ -92,7 +102,9 @@ impl Holders {
         let (file, handle) = key_of(open);
         self.now.0 += 1;
         let mut ended = Vec::new();
-        for (&key, hold) in self.holds.range((file, Handle(0))..=(file, Handle(u64::MAX))) {
+        let ranged = self.ranged.range((file, Handle(0))..=(file, Handle(u64::MAX))).copied();
+        for key in ranged.filter(|key| key.1 != handle).chain([(file, handle)]) {
+            let Some(hold) = self.holds.get(&key) else { continue };
             let has_ended = !hold.open.file().holds_lock();
             if has_ended || key.1 == handle {
                 let seen = (self.now, hold.open.file().session());
@@ -141,6 +153,7 @@ impl Holders {
     }
 
     fn remove(&mut self, key: Key, records: &dyn Processes) {
+        self.ranged.remove(&key);
         for user in self.holds.remove(&key).into_iter().flat_map(|it| it.users) {
             self.lost.remove(user, key);
             if self.all.remove(user, key) {
