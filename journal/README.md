@@ -23,7 +23,7 @@ Each bug has a page too. [The open bugs](bugs/open.md) are listed by component, 
 | Space | [Quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
 | An old, large file system | [Listings](listings.md) | [What grew with age](age.md), [scans](scan.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md), [where a checkpoint's time goes](where-the-time-goes.md) | | |
-| Testing | [The simulator](simulator.md), [the simulator's checkpoint](main-job.md), [old leases in the simulator](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | | |
+| Testing | [The simulator](simulator.md), [running the suite side by side](quicker-tests.md), [the simulator's checkpoint](main-job.md), [old leases in the simulator](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | | |
 
 ## Reviews
 
@@ -36,7 +36,7 @@ Each page names its commit. [docs/results](../docs/results/README.md) has the la
 
 | | speed | reliability |
 |---|---|---|
-| Release 0.6 | | [The changed tests and scripts](results/changed-tests-0.6.md), [the promise checks](results/promise-checks-0.6.md) |
+| Release 0.6 | | [The changed tests and scripts](results/changed-tests-0.6.md), [the promise checks](results/promise-checks-0.6.md), [the last checks of the cures](results/last-checks-of-the-cures.md) |
 | Release 0.4 | [Full scale](results/full-scale-0.4.md), [one machine](results/one-machine-0.4.md), [everyday programs](results/programs-0.4.md) | [The independent checks](results/reliability-0.4.md), [long runs at a1be90ae](results/long-runs-at-a1be90ae.md), [the last runs](results/last-runs-0.4.md) |
 | Release 0.3 | [Full scale](results/full-scale-0.3.md), [what its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |
 | Release 0.2 | [The checkpoint at full scale](results/checkpoint.md), [hard cases](results/hard-cases.md), [one machine](results/one-machine.md), [a short IO500](results/io500.md) | [At 6a5fffc](reliability-at-6a5fffc.md) |

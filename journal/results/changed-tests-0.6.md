@@ -83,7 +83,7 @@ The question is thus whether a promise allows the behaviour, and whether the tes
 | Ten stories that restore different backups run at level 5 (931cee92) | They stand, with their seeds and assertions. Each uses the tree before the repair ends, which level 6 now forbids. So no story kills a repair of such closed shards. |
 | `a_write_before_the_repair_spares_a_file_under_its_other_name` is a plain test | It is stricter, and has a cure: four seeds, and a job that starts before the shards do. |
 | `after_a_vouch_for_two_empty_disks_…` also kills a mount, and runs `shoal local up` | It only adds a step. |
-| The harness excuses `EIO` on a descriptor that has had an excused one (78e7d216) | The old rule was wrong, as P35 requires that error until the `close`, however late. **The new rule is wider than P35.** It does not check that the file had unflushed writes or a lock. So a descriptor that failed in a fault and never recovered, against P44, now passes too. It still needs the same descriptor, and a fault of its own client. The next commit to it narrowed the rule to descriptors with unsynced writes, as this verdict asks. Nobody else has read that. |
+| The harness excuses `EIO` on a descriptor that has had an excused one (78e7d216) | The old rule was wrong, as P35 requires that error until the `close`, however late. **The new rule is wider than P35.** It does not check that the file had unflushed writes or a lock. So a descriptor that failed in a fault and never recovered, against P44, now passes too. It still needs the same descriptor, and a fault of its own client. The next commit to it narrowed the rule to descriptors with unsynced writes, as this verdict asks. [It is still a little wider](last-checks-of-the-cures.md#the-suite). |
 
 ## The seven tests that release 0.5 had weakened
 
