@@ -12,8 +12,8 @@ Of the 211 scripts of bugs that were cured earlier, 193 held.
 |---|---|---|
 | Ten about evictions | No verdict | Their root witness keeps a lost lock, which now fences root. [Other tests stand for them](changed-tests-0.6.md). |
 | `hung-disk-hangs-closes --pair`, `vouch-wipes-the-current-disk`, `unlink-before-repair-loses-a-file` | Two fail, and one has no verdict | They require a write with one copy, or service before the repair. Other tests stand for them. |
-| `many-flocks` | Failed twice | [A new bug](../bugs/each-lock-looks-at-every-holder.md), since fixed. |
-| `undelete-never-ends-a-large-tree` | No verdict, twice | A user's `shoal rm -r` of 1,080,000 files took over 200 s, as it now goes through the kernel. It held on 0.5. No other test stands for that size. |
+| `many-flocks` | Failed twice | [A new bug](../bugs/each-lock-looks-at-every-holder.md), since fixed. It then held. |
+| `undelete-never-ends-a-large-tree` | No verdict, three times | A user's `shoal rm -r` of 1,080,000 files took over 200 s, as it now goes through the kernel. It held on 0.5. No other test stands for that size. |
 | `scan-misses-a-replaced-file` | No verdict, twice | It did too little, and on 0.5 too. |
 | `slow-read-discards-log` | No verdict | Its log was too short. It held on c191788c. |
 
