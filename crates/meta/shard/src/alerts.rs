@@ -18,7 +18,8 @@ use shoal_proto::timeouts::{RENEWAL_NOTICE, STUCK_CLIENT_LIMIT, WATCHER_DETOUR, 
 use shoal_proto::{FileId, SessionId, ShardId, Time};
 
 use crate::Output;
-use crate::leader::{Asker, Blocked, Op, Turn};
+use crate::leader::{Asker, Blocked, Turn};
+use crate::operations::Op;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
@@ -74,15 +75,6 @@ impl Turn<'_, '_> {
         Alert(scopes.map(|scope| (scope, locks.recall(self.cx.now, scope, spared))).collect())
     }
 
-    /// Before these directories are moved. A watcher comes to a new leader only once it has seen its lease
-    /// end, which is about when that leader is elected.
-    pub fn await_returning_watchers(&mut self, id: OpId, moved: &[FileId]) -> Result<(), Blocked> {
-        if !moved.is_empty() && self.cx.now < self.leader.watchers_from {
-            return Err(self.block_until(id, self.leader.watchers_from));
-        }
-        Ok(())
-    }
-
     pub fn advance_asked_alert(
         &mut self,
         id: OpId,
@@ -115,9 +107,7 @@ impl Turn<'_, '_> {
     }
 
     fn await_watchers(&mut self, id: OpId, Alert(recalls): &Alert) -> Result<(), Blocked> {
-        if self.cx.now < self.leader.watchers_from {
-            return Err(self.block_until(id, self.leader.watchers_from));
-        }
+        self.await_returning_watchers(id)?;
         let locks = &self.leader.cache_locks;
         match recalls.iter().find(|(scope, round)| !locks.is_clear(*scope, *round)) {
             Some((scope, _)) => Err(self.block_on(id, Event::Cleared(*scope))),
@@ -139,7 +129,7 @@ impl Turn<'_, '_> {
         }
         let (id, alert) = (self.new_op(), self.alert(moved, mover));
         // Or a repeat of the commit would be acknowledged at once.
-        self.leader.txns.insert(txn, id);
+        self.leader.ops.begin_txn(txn, id);
         self.run(id, Box::new(Op::Alert(AlertOp { alert, waiter: Waiter::Coordinator(txn) })));
     }
 
@@ -149,8 +139,8 @@ impl Turn<'_, '_> {
     }
 
     pub fn on_alerting(&mut self, txn: TxnId) {
-        for op in self.leader.ops.values_mut() {
-            if let Op::Alert(AlertOp { waiter: Waiter::Mover { homes, until, .. }, .. }) = &mut **op
+        for op in self.leader.ops.iter_mut() {
+            if let Op::Alert(AlertOp { waiter: Waiter::Mover { homes, until, .. }, .. }) = op
                 && homes.iter().any(|(awaited, _)| *awaited == txn)
             {
                 *until = self.cx.now + STUCK_CLIENT_LIMIT;
@@ -171,7 +161,7 @@ impl Turn<'_, '_> {
                 self.reply(asker, Ok(Answer::Done), []);
             }
             Waiter::Coordinator(txn) => {
-                self.leader.txns.remove(&txn);
+                self.leader.ops.end_txn(txn);
                 self.send(txn.coordinator, Message::Resolved(txn));
             }
         }

@@ -64,7 +64,7 @@ impl Turn<'_, '_> {
 
     pub fn unclaim(&mut self, holdings: &mut Holdings) {
         let Some((age, claims)) = holdings.claimed.take() else { return };
-        self.leader.txns.remove(&age.txn);
+        self.leader.ops.end_txn(age.txn);
         for (subject, _) in claims {
             self.leader.claims.remove(age, subject);
             self.leader.waits.signal(Event::Unclaimed(subject));

@@ -13,8 +13,9 @@ use shoal_proto::{FileId, SessionId, ShardId, Time, Timestamp, mark};
 use crate::claims::Age;
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
-use crate::leader::{Blocked, Op, Turn};
+use crate::leader::{Blocked, Turn};
 use crate::log::Handling;
+use crate::operations::Op;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
@@ -116,7 +117,7 @@ impl Turn<'_, '_> {
         is_upkeep: bool,
     ) {
         let txn = age.txn;
-        match self.leader.txns.get(&txn).map(|id| &*self.leader.ops[id]) {
+        match self.leader.ops.of_txn(txn) {
             Some(Op::Part(part @ Part { stage: Stage::InDoubt { .. }, .. })) => {
                 self.send(txn.coordinator, self.vote_for(part));
             }
@@ -146,12 +147,12 @@ impl Turn<'_, '_> {
         self.leader.claims.restore(part.age, &part.footprint.claims);
         part.holdings.claimed = Some((part.age, part.footprint.claims.clone()));
         self.doubt(id, &mut part, ticket, self.cx.now);
-        self.leader.ops.insert(id, Box::new(Op::Part(part)));
+        self.leader.ops.put(id, Box::new(Op::Part(part)));
     }
 
     fn new_part(&mut self, age: Age, session: Option<SessionId>, steps: Vec<Step>) -> (OpId, Part) {
         let (id, footprint) = (self.new_op(), Footprint::of(&steps, self.config.name_key));
-        self.leader.txns.insert(age.txn, id);
+        self.leader.ops.begin_txn(age.txn, id);
         let (holdings, stage) = (Holdings::default(), Stage::Clearing);
         (
             id,
@@ -185,14 +186,14 @@ impl Turn<'_, '_> {
     }
 
     fn clear_way(&mut self, id: OpId, part: &mut Part) -> Result<(), Blocked> {
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from));
-        }
+        self.await_old_leases(id)?;
         // Were it to wait, its claims on other stripes would keep the widening waiting in turn.
-        if self.leader.widenings.pause_of(&part.steps).is_some() {
+        if self.leader.changes.are_paused(&part.steps) {
             return self.vote_against(part);
         }
-        self.await_returning_watchers(id, &self.moved_by(&part.steps))?;
+        if !self.moved_by(&part.steps).is_empty() {
+            self.await_returning_watchers(id)?;
+        }
         self.revoke(id, &mut part.holdings, &part.footprint.spoils, None)?;
         let (age, claims) = (part.age, &part.footprint.claims);
         if part.holdings.claimed.is_none() {
@@ -267,14 +268,14 @@ impl Turn<'_, '_> {
         assert!(part.holdings.claimed.is_some(), "a prepared transaction holds no claims");
         part.moved = self.moved_by(&part.steps);
         part.is_watched = self.is_watched(&part.moved);
-        self.leader.doubts.extend(part.doubted_keys().map(|key| (key, ticket)));
+        self.leader.doubts.add(part.doubted_keys(), ticket);
         (part.stage, part.ticket) = (Stage::InDoubt { inquire_at }, Some(ticket));
         self.block_until(id, inquire_at)
     }
 
     pub fn on_outcome(&mut self, txn: TxnId, committed: Option<Ticket>) {
-        if let Some(&id) = self.leader.txns.get(&txn) {
-            let mut op = self.leader.ops.remove(&id).expect("a transaction has an operation");
+        if let Some(id) = self.leader.ops.id_of(txn) {
+            let mut op = self.leader.ops.take(id).expect("a transaction has an operation");
             if matches!(*op, Op::Alert(_)) {
                 self.tell_of_alert(txn);
             } else if let Op::Part(part) = &mut *op
@@ -282,7 +283,7 @@ impl Turn<'_, '_> {
             {
                 return;
             }
-            self.leader.ops.insert(id, op);
+            self.leader.ops.put(id, op);
         } else if committed
             .is_some_and(|ticket| ticket <= self.namespace.last_ticket() || self.is_serving())
             && self.leader.cache_locks.watches_handed_over_until().is_none()
@@ -333,9 +334,9 @@ impl Turn<'_, '_> {
 
     fn end_part(&mut self, part: &mut Part) {
         self.let_go(&mut part.holdings);
-        self.leader.txns.remove(&part.age.txn);
+        self.leader.ops.end_txn(part.age.txn);
         for (key, ticket) in part.doubted_keys().zip(part.ticket.into_iter().cycle()) {
-            self.leader.doubts.remove(&(key, ticket));
+            self.leader.doubts.resolve(key, ticket);
             self.leader.waits.signal(Event::Resolved(key));
         }
     }

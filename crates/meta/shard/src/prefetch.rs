@@ -12,8 +12,9 @@ use shoal_proto::scan::ScanNames;
 use shoal_proto::{Caller, FileId, Name, Rights, ShardId, mark};
 use shoal_state_machine::Waiter;
 
-use crate::leader::{Asker, Op, Turn};
+use crate::leader::{Asker, Turn};
 use crate::listing::scan::{MOST_CURSORS, one_page_of};
+use crate::operations::Op;
 use crate::waits::OpId;
 
 /// A name leads to an inode, and the store may lose a round's rows. After these the request reads for itself.

@@ -2,7 +2,7 @@
 //!
 //! Other shards and clients may still have those as inodes, names or file handles.
 
-use shoal_namespace::Record;
+use shoal_namespace::{Namespace, Record};
 use shoal_proto::map::leap_millis;
 use shoal_proto::{FileId, Term};
 use shoal_state_machine::VOUCH_LEAP;
@@ -21,21 +21,38 @@ fn due(term: Term, epoch: u64) -> u64 {
     by_time.saturating_add(leaps.min(96) * SHARE).min(120 * SHARE) + (leaps << 30)
 }
 
+pub struct Serials {
+    last: u64,
+    /// How many the log says that the shard has skipped.
+    skipped: Option<u64>,
+}
+
+impl Serials {
+    pub fn new(namespace: &Namespace) -> Self {
+        Self { last: namespace.last_serial(), skipped: namespace.skipped_serials() }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+}
+
 impl Turn<'_, '_> {
     /// Skips from the last serial on, so it does not matter how many a shard had used before.
     pub fn log_skipped_serials(&mut self) {
-        let leader = &mut *self.leader;
-        let skipped = due(leader.term(), self.config.epoch);
-        if Some(skipped) > leader.skipped_serials {
-            let earlier = leader.skipped_serials.replace(skipped).unwrap_or(skipped);
-            leader.last_serial = skipped.max(leader.last_serial + (skipped - earlier));
-            leader.log.note(Record::SkipSerials { skipped, last_serial: leader.last_serial });
+        let skipped = due(self.leader.term(), self.config.epoch);
+        let serials = &mut self.leader.serials;
+        if Some(skipped) > serials.skipped {
+            let earlier = serials.skipped.replace(skipped).unwrap_or(skipped);
+            serials.last = skipped.max(serials.last + (skipped - earlier));
+            self.leader.log.note(Record::SkipSerials { skipped, last_serial: serials.last });
         }
     }
 
-    pub fn draw_serial(&mut self) {
+    pub fn draw_serial(&mut self) -> u64 {
         self.log_skipped_serials();
-        let leader = &mut *self.leader;
-        leader.last_serial = leader.last_serial.max(due(leader.term(), self.config.epoch)) + 1;
+        let skipped = due(self.leader.term(), self.config.epoch);
+        self.leader.serials.last = self.leader.serials.last.max(skipped) + 1;
+        self.leader.serials.last
     }
 }

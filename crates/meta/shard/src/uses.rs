@@ -42,10 +42,7 @@ impl Turn<'_, '_> {
             // The holder of an older write lock knows of no mapper, and so would announce no write.
             self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Read)?;
         } else if mode == UseMode::Run && self.leader.openers.may_be_cached(file) {
-            // The last leader's cache locks cannot be recalled.
-            if self.cx.now < self.leader.changes_from {
-                return Err(self.block_until(id, self.leader.changes_from).into());
-            }
+            self.await_old_leases(id)?;
             self.revoke(
                 id,
                 &mut reader.holdings,

@@ -111,10 +111,7 @@ impl Turn<'_, '_> {
         ahead: Ahead,
     ) -> Answering {
         let (file, session) = (inode.attr.file, reader.asker.session);
-        // The last leader's cache locks cannot be recalled.
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from).into());
-        }
+        self.await_old_leases(id)?;
         self.refuse_if_running(id, &mut reader.holdings, file)??;
         let (registered, token) = self.view().registration(inode, session).unzip();
         if registered < Some(generation) && reader.registered_at.is_none() {

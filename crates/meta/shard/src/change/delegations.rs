@@ -46,7 +46,7 @@ impl Turn<'_, '_> {
                 return true;
             };
             let is_withheld = delegation != Delegation::CREATOR
-                && (leader.delegations.contended.contains_key(&file)
+                && (leader.changes.delegations.contended.contains_key(&file)
                     || leader.unfenced.owes_locks(now));
             match (is_withheld, or_else) {
                 (false, _) => leader.unfenced.keep_delegations(now, session),
@@ -88,7 +88,7 @@ impl Turn<'_, '_> {
     }
 
     fn recall_delegation(&mut self, Delegate { file, session, delegation }: Delegate) {
-        let (recalls, now) = (&mut self.leader.delegations, self.cx.now);
+        let (recalls, now) = (&mut self.leader.changes.delegations, self.cx.now);
         let last = recalls.sent.get(&(file, session)).copied();
         if last.is_some_and(|it| now < it + RESEND_PERIOD) {
             return;
@@ -113,7 +113,7 @@ impl Turn<'_, '_> {
         session: SessionId,
         files: Vec<(FileId, Generation)>,
     ) {
-        let (recalls, mut is_urgent) = (&mut self.leader.delegations, false);
+        let (recalls, mut is_urgent) = (&mut self.leader.changes.delegations, false);
         for (file, generation) in files.into_iter().take(PAGE_ITEMS) {
             if self.namespace.delegations().get(file, session).is_some() {
                 recalls.returned.push(Registration { file, session, generation });
@@ -126,14 +126,14 @@ impl Turn<'_, '_> {
     }
 
     pub fn log_returns(&mut self) {
-        let returned = std::mem::take(&mut self.leader.delegations.returned);
+        let returned = std::mem::take(&mut self.leader.changes.delegations.returned);
         if !returned.is_empty() {
             self.leader.log.note(Record::Undelegate(returned));
         }
     }
 
     pub fn sweep_delegations(&mut self) {
-        let (recalls, now) = (&mut self.leader.delegations, self.cx.now);
+        let (recalls, now) = (&mut self.leader.changes.delegations, self.cx.now);
         if now < recalls.sweep_at {
             return;
         }

@@ -59,7 +59,7 @@ impl Turn<'_, '_> {
         let (dir, thresholds) = (home.file, self.config.thresholds);
         if home.size >= thresholds.stripe_names_to_widen()
             && is_small_enough_to_widen(home)
-            && !self.leader.widenings.rests.contains_key(&dir)
+            && !self.leader.changes.widenings.rests.contains_key(&dir)
         {
             self.start_split(dir, home.stripes.count().saturating_mul(thresholds.widening_factor));
         }
@@ -71,13 +71,13 @@ impl Turn<'_, '_> {
     /// The home of `dir` has asked for our names. If we have more than `count` stripes, that was long ago.
     pub fn pause_stripe(&mut self, dir: FileId, count: u16) {
         if self.view().attr(dir).is_some_and(|stripe| stripe.stripes.count() == count) {
-            self.leader.widenings.pauses.insert(dir, self.cx.now + PAUSE);
+            self.leader.changes.widenings.pauses.insert(dir, self.cx.now + PAUSE);
         }
     }
 
     /// Waits for the changes of a stripe that were under way when it paused, with the log at `log_end`.
     pub fn await_stillness(&mut self, id: OpId, dir: FileId, log_end: u64) -> Result<(), Blocked> {
-        let Some(&until) = self.leader.widenings.pauses.get(&dir) else { return Ok(()) };
+        let Some(&until) = self.leader.changes.widenings.pauses.get(&dir) else { return Ok(()) };
         let claimed =
             self.leader.claims.contested(&smallvec![(Subject::Node(dir), Mode::Counting)]);
         let awaited = match claimed {
@@ -90,7 +90,9 @@ impl Turn<'_, '_> {
     }
 
     pub(super) fn await_pause(&mut self, id: OpId, steps: &[Step]) -> Result<(), Blocked> {
-        let Some((dir, until)) = self.leader.widenings.pause_of(steps) else { return Ok(()) };
+        let Some((dir, until)) = self.leader.changes.widenings.pause_of(steps) else {
+            return Ok(());
+        };
         mark!("a change waited for its directory to widen");
         self.leader.waits.wake_at(id, until);
         Err(self.block_on(id, Event::Split(dir)))
@@ -101,7 +103,7 @@ impl Turn<'_, '_> {
         for step in steps {
             if let Step::Widen { dir, .. } = *step {
                 mark!("a directory widened");
-                self.leader.widenings.pauses.remove(&dir);
+                self.leader.changes.widenings.pauses.remove(&dir);
                 self.leader.waits.signal(Event::Split(dir));
             }
         }

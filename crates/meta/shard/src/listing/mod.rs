@@ -19,7 +19,8 @@ use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time, mark};
 use shoal_state_machine::Read;
 
 use crate::change::Task;
-use crate::leader::{Op, Turn};
+use crate::leader::Turn;
+use crate::operations::Op;
 use crate::query::{Answering, CutState, Reader, Unanswered};
 use crate::waits::OpId;
 
@@ -88,9 +89,7 @@ impl Turn<'_, '_> {
             CutState::Unasked => {
                 let home = self.stripe(id, reader, dir, Rights::READ)?;
                 let names = LockKey::Inode(dir);
-                let mut doubts =
-                    self.leader.doubts.range((names, Ticket(0))..=(names, Ticket(u64::MAX)));
-                if home.stripes.is_split() || doubts.next().is_some() {
+                if home.stripes.is_split() || self.leader.doubts.has(names, Ticket(u64::MAX)) {
                     reader.cut = CutState::Asked;
                     self.ask_cut(dir, id);
                     return Err(Unanswered::Blocked);
@@ -260,7 +259,7 @@ impl Turn<'_, '_> {
         }
         let cutting = self.leader.listings.cutting.remove(&dir).expect("a cut was asked for");
         for id in cutting.serving {
-            if let Some(Op::Query(lister)) = self.leader.ops.get_mut(&id).map(|op| &mut **op) {
+            if let Some(Op::Query(lister)) = self.leader.ops.get_mut(id) {
                 lister.take_cut(cut);
                 self.leader.waits.wake(id);
             }

@@ -229,7 +229,7 @@ impl Turn<'_, '_> {
         if self.cx.now < ask_at || wants.is_empty() && !must_join {
             return;
         }
-        let asked = Stamp { term: self.leader.term(), serial: self.leader.last_op.0 };
+        let asked = Stamp { term: self.leader.term(), serial: self.leader.ops.last_id().0 };
         let wants = wants.iter().map(|(&account, &need)| (account, Want { need, asked }));
         let message = if must_join { Message::Join } else { Message::Wants(wants.collect()) };
         self.leader.quotas.ask_at = self.cx.now + RESEND_PERIOD;

@@ -22,10 +22,7 @@ impl Turn<'_, '_> {
     ) -> Answering {
         let (file, session) = (capability.file, reader.asker.session);
         self.config.capability_key.check(session, capability, Rights(0))?;
-        // The last leader's cache locks cannot be recalled.
-        if self.cx.now < self.leader.changes_from {
-            return Err(self.block_until(id, self.leader.changes_from).into());
-        }
+        self.await_old_leases(id)?;
         self.revoke(id, &mut reader.holdings, &smallvec![Scope::One(LockKey::Inode(file))], None)?;
         let logged_at = *reader.registered_at.get_or_insert_with(|| {
             self.leader.log.note(match report {
