@@ -1,19 +1,14 @@
 //! A session's side of back-pressure: the file data that waits for its relay's credit.
 //!
 //! Data goes freely until there is a sign that credit is needed. From then on it waits for grants,
-//! until one of them says that there is enough for all. But a lone create earns a pass for one small
-//! file: a session that waits for each answer is already paced by the servers.
+//! until one of them says that there is enough for all.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shoal_proto::data::SMALL_COMMIT_BYTES;
 use shoal_proto::flow::{CREDIT_QUANTUM, Demand, JobId};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Time, mark};
 use tokio::sync::oneshot;
-
-/// A mount's ranks may close their files so many creates later.
-const MOST_PASSES: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransferId(u64);
@@ -39,7 +34,6 @@ pub struct Account {
     /// The relay counts a grant that we have not given back.
     is_in_debt: bool,
     exempt_until: Time,
-    passes: u8,
 }
 
 impl Account {
@@ -48,10 +42,6 @@ impl Account {
         if needs_credit || !self.is_needed {
             (self.job, self.is_needed) = (job, needs_credit);
         }
-    }
-
-    pub fn earn_pass(&mut self) {
-        self.passes = MOST_PASSES.min(self.passes + 1);
     }
 
     pub fn suspect_congestion(&mut self) {
@@ -66,10 +56,6 @@ impl Account {
 
     /// `None` if it needs no credit.
     pub fn begin(&mut self, now: Time, bytes: u64) -> Option<(TransferId, oneshot::Receiver<()>)> {
-        if bytes <= SMALL_COMMIT_BYTES && self.passes > 0 {
-            self.passes -= 1;
-            return None;
-        }
         if !self.is_needed || now < self.exempt_until {
             return None;
         }

@@ -327,12 +327,6 @@ impl Wires for Connections {
         is_sent
     }
 
-    fn send_soon(&mut self, server: NodeId, head: ToRelay, payload: &Bytes) -> bool {
-        let is_sent = self.outbox(server).is_some_and(|it| it.send_soon(&head, payload).is_ok());
-        self.unreported += u64::from(is_sent);
-        is_sent
-    }
-
     fn set_expecting(&mut self, server: NodeId, is_expecting: bool) {
         if let Some(outbox) = self.outbox(server) {
             outbox.set_expecting(is_expecting);

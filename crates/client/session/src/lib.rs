@@ -18,7 +18,6 @@ mod links;
 mod managers;
 mod opening;
 mod outcome;
-mod pairing;
 mod probe;
 mod proxy;
 mod reporter;

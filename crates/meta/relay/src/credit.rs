@@ -7,10 +7,9 @@
 //!    within [`TARGET_DELAY`], and otherwise shrinks, but never so far that disks would go idle.
 //! 2. **Jobs take turns**, and each job's sessions stand in line. Credit cannot be taken back, so a
 //!    job that has less than its **share** of a full window overdraws it. No job waits for another's.
-//! 3. A job's data waits while that job's creates have a [**head start**](crate::head_start).
-//! 4. A **silent** session counts for nothing: its credit is written off, and its line goes past it.
+//! 3. A **silent** session counts for nothing: its credit is written off, and its line goes past it.
 //!
-//! A session needs no credit, and asks for none, unless its job has a line or is just beginning to write.
+//! A session needs no credit, and asks for none, unless its job has a line or it is in a [crowd](crate::crowds).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::timeouts::CREDIT_SILENCE;
 use shoal_proto::{HashMap, SessionId, Time, mark};
 
-use crate::head_start::HeadStarts;
+use crate::crowds::Crowds;
 
 /// Credit that is out for longer than this has mostly stood in queues.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
@@ -53,7 +52,7 @@ pub struct Credit {
     /// None is empty. The job whose turn is next comes first.
     lines: LinkedHashMap<JobId, BTreeMap<Ticket, SessionId>>,
     last_ticket: Ticket,
-    pub head_starts: HeadStarts,
+    pub crowds: Crowds,
     /// How long those who have had a grant stood in line.
     pub waited: Delay,
 }
@@ -81,7 +80,7 @@ struct Waiter {
 
 impl Credit {
     pub fn new(least_window: u64) -> Self {
-        let (debts, owed, waiters, lines, head_starts, waited) = Default::default();
+        let (debts, owed, waiters, lines, crowds, waited) = Default::default();
         Self {
             least_window,
             scale: 1,
@@ -92,7 +91,7 @@ impl Credit {
             waiters,
             lines,
             last_ticket: Ticket::default(),
-            head_starts,
+            crowds,
             waited,
         }
     }
@@ -104,18 +103,13 @@ impl Credit {
 
     /// Whether this session must ask before it moves the job's data.
     pub fn is_needed(&self, now: Time, job: JobId, session: SessionId) -> bool {
-        self.lines.contains_key(&job) || self.head_starts.is_in_crowd(now, job, session)
+        self.lines.contains_key(&job) || self.crowds.contain(now, job, session)
     }
 
     pub fn level(&self) -> CreditLevel {
         let in_line = self.lines.values().flat_map(BTreeMap::values);
         let wanted = in_line.map(|session| self.waiters[session].bytes).sum();
         CreditLevel { window: self.window, granted: self.granted, wanted }
-    }
-
-    /// Whether somebody waits though there is room, and so waits out a head start.
-    pub fn is_holding_back(&self) -> bool {
-        self.jobs_with_room().next().is_some()
     }
 
     /// Says whether it was waiting, and had been passed over.
@@ -170,7 +164,7 @@ impl Credit {
     }
 
     pub fn expire(&mut self, now: Time, is_connected: impl Fn(SessionId) -> bool) {
-        self.head_starts.expire(now);
+        self.crowds.expire(now);
         let is_silent = |heard| now - heard > CREDIT_SILENCE;
         let is_lost = |(it, debt): &(&SessionId, &Debt)| {
             now - debt.last_grant >= GRANT_TIMEOUT || is_silent(debt.heard) || !is_connected(**it)
@@ -188,7 +182,7 @@ impl Credit {
         if self.is_scarce() {
             mark!("the window of credit was full");
         }
-        let job = self.jobs_with_room().find(|&job| !self.head_starts.holds_back(now, job))?;
+        let job = self.next_job()?;
         let session = *self.lines[&job].values().next().expect("no line is empty");
         self.lines.to_back(&job);
         let Waiter { bytes, since, heard, .. } = self.leave_line(session).expect("it is in line");
@@ -201,15 +195,18 @@ impl Credit {
         Some(Grant { session, bytes })
     }
 
-    /// Those that wait, in turn. However many jobs there are, they overdraw only by a second window.
-    fn jobs_with_room(&self) -> impl Iterator<Item = JobId> {
+    /// Whose turn it is, if there is room. However many jobs there are, they overdraw only by a second window.
+    fn next_job(&self) -> Option<JobId> {
         let share = self.window / self.owed.len().max(1) as u64;
-        let is_short = move |job: &JobId| self.owed.get(job).is_none_or(|&owed| owed < share);
+        let is_short = |job: &JobId| self.owed.get(job).is_none_or(|&owed| owed < share);
         // The window may have shrunk since a job took all of it.
         let counted = || self.owed.values().map(|&owed| owed.min(self.window)).sum::<u64>();
         let has_room = self.granted < 2 * self.window || counted() < 2 * self.window;
-        let jobs = self.lines.keys().copied().take_while(move |_| has_room);
-        jobs.filter(move |job| !self.is_scarce() || is_short(job))
+        self.lines
+            .keys()
+            .copied()
+            .find(|job| !self.is_scarce() || is_short(job))
+            .filter(|_| has_room)
     }
 
     fn enter(&mut self, session: SessionId, debt: Debt) {

@@ -5,7 +5,6 @@
 
 use bytes::Bytes;
 use metrics::{Histogram, histogram};
-use shoal_proto::data::SMALL_COMMIT_BYTES;
 use shoal_proto::flow::{Class, Flow};
 use shoal_proto::meta::Commit;
 use shoal_proto::relay::Envelope;
@@ -23,8 +22,6 @@ const ALL_ROOM: Tally = Tally { requests: 1 << 18, bytes: 256 << 20 };
 const SESSION_RESERVE: Tally = Tally { requests: 32, bytes: 128 << 10 };
 /// A session with so large a batch under way is not held up by waiting for any one reply.
 const DEEP: usize = 8;
-/// The longest commit that travels with a lone request: a small file's bytes, and what describes them.
-const PIGGYBACK_BYTES: usize = SMALL_COMMIT_BYTES as usize + 1024;
 
 pub type Key = (SessionId, RequestSeq);
 
@@ -32,9 +29,6 @@ pub struct Held {
     pub envelope: Envelope,
     pub request: Bytes,
     pub place: Place,
-    /// Commits travel apart, so that their data holds up no other request. But a small one that came
-    /// with a lone request goes on with the lone requests, and costs no packet.
-    pub lane: Lane,
     /// The requests that went along with this one.
     pub riders: Vec<Key>,
     /// Requests of one class that came in one read are a burst. Their replies go back together.
@@ -49,6 +43,11 @@ impl Held {
             Class::Bulk => Commit::after_wait(&self.request, now - self.since),
             _ => self.request.clone(),
         }
+    }
+
+    /// Commits travel apart, so that their data holds up no other request.
+    pub fn lane(&self) -> Lane {
+        if self.class() == Class::Bulk { Lane::Bulk } else { Lane::Forward }
     }
 
     fn class(&self) -> Class {
@@ -120,8 +119,7 @@ impl Front {
     ) -> (Vec<RequestSeq>, Vec<RequestSeq>) {
         // The sender of a burst's first requests could not know that the others would follow.
         let may_batch = |(it, _): &&(Envelope, _)| it.flow.class <= Class::Batch;
-        let others = arrivals.iter().filter(may_batch).count();
-        let (is_batch, is_pair) = (others > 1, others == 1 && arrivals.len() == 2);
+        let is_batch = arrivals.iter().filter(may_batch).count() > 1;
         let (mut taken, mut refused) = (Vec::with_capacity(arrivals.len()), Vec::new());
         self.last_burst += Class::ALL.len() as u64;
         for (mut envelope, request) in arrivals {
@@ -133,12 +131,8 @@ impl Front {
             self.remove((session, seq));
             if self.take_room(session, *class, &request) {
                 *self.bursts.entry(burst).or_default() += 1;
-                let is_apart =
-                    *class == Class::Bulk && !(is_pair && request.len() <= PIGGYBACK_BYTES);
-                let lane = if is_apart { Lane::Bulk } else { Lane::Forward };
                 let place = Place::AwaitingLeader;
-                let held =
-                    Held { envelope, request, place, lane, riders: Vec::new(), burst, since: now };
+                let held = Held { envelope, request, place, riders: Vec::new(), burst, since: now };
                 self.held.insert((session, seq), held);
                 taken.push(seq);
             } else {
@@ -163,9 +157,6 @@ impl Front {
         let batch = || self.sessions.get(&(key.0, Class::Batch)).map_or(0, |it| it.requests);
         let linger = match (self.bursts.contains_key(&held.burst), held.class()) {
             (false, Class::Interactive) => None,
-            (false, Class::Bulk) if self.sessions.contains_key(&(key.0, Class::Interactive)) => {
-                Some(Linger::Gather)
-            }
             (false, _) => (batch() >= DEEP).then_some(Linger::Company),
             (true, _) => Some(Linger::Gather),
         };

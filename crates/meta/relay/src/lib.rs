@@ -11,9 +11,9 @@
 
 mod back;
 mod credit;
+mod crowds;
 mod driver;
 mod front;
-mod head_start;
 mod hop;
 mod leaders;
 mod linger;

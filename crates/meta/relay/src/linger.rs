@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use shoal_proto::flow::Class;
-use shoal_rpc::Lane;
 
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
@@ -30,7 +29,7 @@ pub enum Linger {
     Batch,
     /// To a client that has plenty else to wait for.
     Company,
-    /// To a client that has more replies of the same burst to come, or a lone request's. The last of them takes it along.
+    /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
 }
 
@@ -38,11 +37,8 @@ impl Linger {
     pub const ALL: [Self; 4] = [Self::Brief, Self::Batch, Self::Company, Self::Gather];
 
     /// For a request on its way to a leader, and for its reply on the way back to the relay.
-    pub fn of(class: Class, lane: Lane, load: usize) -> Option<Self> {
-        match (class, lane) {
-            (Class::Interactive, _) | (Class::Bulk, Lane::Forward) => Self::Brief.under(load),
-            (Class::Batch | Class::Bulk, _) => Self::Batch.under(load),
-        }
+    pub fn of(class: Class, load: usize) -> Option<Self> {
+        if class == Class::Interactive { Self::Brief } else { Self::Batch }.under(load)
     }
 
     /// `None` if the server is so idle that the message goes at once.

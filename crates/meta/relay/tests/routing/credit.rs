@@ -79,63 +79,14 @@ fn write(sessions: &[Session]) {
     }
 }
 
-/// Has each mount make one file after another, and says for how long until data came.
-async fn create_until_data_comes(world: &mut World, mounts: &[Session]) -> Duration {
-    let began = Instant::now();
-    loop {
-        mounts.iter().for_each(|mount| drop(create(mount)));
-        let arrived = arrivals(world, 2 * MOMENT).await;
-        if arrived.iter().any(|it| it.shard == DATA_SHARD) {
-            return began.elapsed();
-        }
-        arrived.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-        sleep(2 * MOMENT).await;
-    }
-}
-
-/// Commits a file of 4 KiB, on credit if it needs that.
-fn close_small_file(session: &Session) -> tokio::task::JoinHandle<Outcome> {
-    let (session, source) = (session.clone(), Source::Inline(vec![0; 4096].into()));
-    tokio::spawn(async move {
-        let _credit = session.await_credit(4096).await;
-        commit(&session, DATA_SHARD, vec![Extent { offset: 0, source }]).await
-    })
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lone_create_lets_one_small_file_pass_the_head_start() {
-    let (mut world, sessions, _creates) = checkpoint().await;
-    let _closes = [&sessions[0]; 2].map(close_small_file);
-    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_busy_relay_answers_a_commit_along_with_the_next_create() {
-    let (mut world, sessions, creates) = checkpoint_of(1).await;
-    let close = close_small_file(&sessions[0]);
-    let commits = arrivals(&mut world, 4 * MOMENT).await;
-    world.reply(&commits[0], Ok(Answer::Done));
-    sleep(2 * MOMENT).await;
-    assert!(!close.is_finished());
-
-    let own = creates.iter().find(|it| it.request().0 == sessions[0].id()).unwrap();
-    world.reply(own, Ok(Answer::Done));
-    sleep(2 * MOMENT).await;
-    assert!(close.is_finished());
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_follows_its_jobs_creates_a_window_at_a_time() {
-    let (mut world, sessions, creates) = checkpoint().await;
-    write(&sessions[..20]);
-    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 0);
-
-    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    assert_eq!(arrivals(&mut world, 7 * MOMENT).await.len(), 0);
-    let window = arrivals(&mut world, 30 * MOMENT).await;
-    assert_eq!(window.len(), 16);
-    world.reply(&window[0], Ok(Answer::Done));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+/// The first session's data waits for credit.
+async fn behind_a_full_window() -> (World, Vec<Session>) {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[1..17]);
+    assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 16);
+    write(&sessions[..1]);
+    assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 0);
+    (world, sessions)
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,8 +105,9 @@ async fn a_session_whose_other_transfer_is_stuck_gives_back_the_credit_of_its_co
 #[tokio::test(start_paused = true)]
 async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
     let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[1..20]);
+    let window = arrivals(&mut world, 2 * MOMENT).await;
     let (mount, sent) = (&sessions[0], sessions[0].sent());
-    assert!(mount.await_credit(4096).await.is_none(), "its one create has earned a pass");
     let mut closes = Vec::new();
     for _ in 0..21 {
         let mount = mount.clone();
@@ -163,6 +115,7 @@ async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
         sleep(MOMENT / 10).await;
     }
     assert!(mount.sent() - sent <= 5, "{}", mount.sent() - sent);
+    window.iter().for_each(|commit| world.reply(commit, Ok(Answer::Done)));
     arrivals(&mut world, 10 * MOMENT).await;
     for close in closes {
         assert!(close.is_finished() && close.await.unwrap());
@@ -170,29 +123,16 @@ async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn mounts_that_create_one_file_after_another_have_the_whole_head_start_and_no_more() {
-    let (mut world, sessions, _unanswered) = checkpoint().await;
-    write(&sessions[..1]);
-    let held = create_until_data_comes(&mut world, &sessions[1..100]).await;
-    assert!((115 * MOMENT..120 * MOMENT).contains(&held), "{held:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_does_not_wait_for_a_few_stragglers() {
-    let (mut world, sessions, _unanswered) = checkpoint().await;
-    write(&sessions[..1]);
-    let held = create_until_data_comes(&mut world, &sessions[1..5]).await;
-    assert!(held < 12 * MOMENT, "{held:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_does_not_wait_for_bursts_of_creates_but_comes_a_window_at_a_time() {
+async fn a_crowds_data_waits_for_no_create_but_comes_a_window_at_a_time() {
     let (mut world, sessions, mut creates) = checkpoint_of(8).await;
     let early = creates.extract_if(.., |create| create.request().0 < sessions[100].id());
     early.for_each(|create| world.reply(&create, Ok(Answer::Done)));
     sleep(2 * MOMENT).await;
     write(&sessions[..20]);
-    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 16);
+    let window = arrivals(&mut world, 30 * MOMENT).await;
+    assert_eq!(window.len(), 16);
+    world.reply(&window[0], Ok(Answer::Done));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -213,14 +153,6 @@ async fn sessions_that_write_between_their_creates_wait_once_and_then_ask_for_no
             assert!(writer.await_credit(4096).await.is_none());
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_does_not_wait_for_the_creates_that_a_dead_server_holds_up() {
-    let (mut world, sessions, _unanswered) = checkpoint().await;
-    write(&sessions[..1]);
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 0);
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -261,30 +193,25 @@ async fn one_client_holds_back_no_data_of_its_own_job_however_it_tries() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_that_makes_files_all_the_time_has_one_head_start() {
+async fn a_job_that_makes_files_all_the_time_is_a_crowd_once() {
     let mut world = World::start().await;
     let sessions = neighbours(&world, 40).await;
     let mut waits = Vec::new();
-    for pause in [20, 20, 200, 20] {
+    for pause in [30, 30, 200, 30] {
         let creates = Vec::from_iter(sessions.iter().map(create));
         for _ in &sessions {
             world.answer_next().await;
         }
         futures_util::future::join_all(creates).await;
-        assert!(sessions[0].await_credit(4096).await.is_none(), "the create has earned a pass");
-        let began = Instant::now();
-        sessions[0].await_credit(4096).await;
-        waits.push(began.elapsed() > Duration::ZERO);
+        waits.push(sessions[0].await_credit(4096).await.is_some());
         sleep(pause * MOMENT).await;
     }
     assert_eq!(waits, [true, false, false, true]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn data_that_a_recall_waits_for_goes_at_once_however_the_creates_go_on() {
-    let (mut world, sessions, _unanswered) = checkpoint().await;
-    write(&sessions[..1]);
-    sleep(MOMENT).await;
+async fn data_that_a_recall_waits_for_goes_at_once_however_full_the_window() {
+    let (mut world, sessions) = behind_a_full_window().await;
     sessions[0].hurry();
     assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 1);
     tokio::join!(create(&sessions[0]), world.answer_next());
@@ -294,9 +221,7 @@ async fn data_that_a_recall_waits_for_goes_at_once_however_the_creates_go_on() {
 
 #[tokio::test(start_paused = true)]
 async fn data_that_waits_for_a_dead_relay_goes_by_another() {
-    let (mut world, sessions, _unanswered) = checkpoint().await;
-    write(&sessions[..1]);
-    sleep(MOMENT).await;
+    let (mut world, _sessions) = behind_a_full_window().await;
     world.net.cut(ip(0), None);
     let is_data = |delivery: &Delivery| delivery.shard == DATA_SHARD;
     assert!(arrivals(&mut world, Duration::from_millis(2500)).await.iter().any(is_data));
