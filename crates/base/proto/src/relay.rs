@@ -61,7 +61,7 @@ pub enum FromRelay {
     Heartbeat { is_safe: bool, sent: Duration },
     /// A request waits for a leader that this relay has not heard for long. Another relay may.
     Stranded,
-    /// This server works badly with others. Any other relay is better.
+    /// This server works badly with others, or is behind them in a burst. Any other relay is better.
     StoodDown,
     /// The session is over.
     Ended,

@@ -12,6 +12,7 @@ use shoal_proto::timeouts::RELAY_HOLD;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, Time};
 use shoal_rpc::Lane;
 
+use crate::backlogs::Backlogs;
 use crate::linger::Linger;
 
 /// The most that is held of each class, for one session and for all. More is refused as an overload.
@@ -91,14 +92,15 @@ pub struct Front {
     /// How many requests of each burst are unanswered.
     bursts: HashMap<u64, usize>,
     last_burst: u64,
+    backlogs: Backlogs,
     latency: Histogram,
 }
 
 impl Front {
     pub fn new() -> Self {
-        let (held, sessions, classes, bursts, last_burst) = Default::default();
+        let (held, sessions, classes, bursts, last_burst, backlogs) = Default::default();
         let latency = histogram!("shoal_request_seconds", "kind" => "metadata");
-        Self { held, sessions, classes, bursts, last_burst, latency }
+        Self { held, sessions, classes, bursts, last_burst, backlogs, latency }
     }
 
     pub fn len(&self) -> usize {
@@ -107,6 +109,10 @@ impl Front {
 
     pub fn count(&self, class: Class) -> usize {
         self.classes[class as usize].requests
+    }
+
+    pub fn backlogs(&self) -> &Backlogs {
+        &self.backlogs
     }
 
     /// Takes all the requests of one read. Returns those that it now holds, and those for which
@@ -131,6 +137,7 @@ impl Front {
             self.remove((session, seq));
             if self.take_room(session, *class, &request) {
                 *self.bursts.entry(burst).or_default() += 1;
+                self.backlogs.add(&envelope, now);
                 let place = Place::AwaitingLeader;
                 let held = Held { envelope, request, place, riders: Vec::new(), burst, since: now };
                 self.held.insert((session, seq), held);
@@ -193,6 +200,7 @@ impl Front {
 
     fn remove(&mut self, key @ (session, _): Key) -> Option<Held> {
         let held = self.held.remove(&key)?;
+        self.backlogs.remove(&held.envelope, held.since);
         let (class, request) = (held.class(), &held.request);
         self.classes[class as usize] = self.classes[class as usize].without(request);
         let own = self.sessions.get_mut(&(session, class)).expect("every held request is counted");

@@ -17,6 +17,10 @@ impl Leaders {
         self.0.get(&shard).map(|claim| claim.leader)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
+        self.0.iter().map(|(shard, claim)| (*shard, claim.leader))
+    }
+
     pub fn is_heard(&self, now: Time, shard: ShardId) -> bool {
         self.0.get(&shard).is_some_and(|claim| now - claim.heard < ANNOUNCEMENT_LIFETIME)
     }

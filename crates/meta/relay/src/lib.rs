@@ -10,6 +10,7 @@
 //! Only which requests share is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
 mod back;
+mod backlogs;
 mod credit;
 mod crowds;
 mod driver;
@@ -35,6 +36,7 @@ use shoal_proto::{NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::backlogs::Backlog;
 use crate::driver::Driver;
 use crate::router::Emitted;
 
@@ -137,6 +139,11 @@ impl Relay {
     /// Those of the shards for which no leader has lately announced itself.
     pub fn unled(&self, shards: impl Iterator<Item = ShardId>) -> Vec<ShardId> {
         self.driver.turn(|router, now| shards.filter(|&it| !router.hears_leader(now, it)).collect())
+    }
+
+    /// Each shard's leader, and how far it has come with this relay's creates and commits. In no order.
+    pub fn backlogs(&self) -> Vec<(ShardId, NodeId, Backlog)> {
+        self.driver.turn(|router, _| router.backlogs().collect())
     }
 
     /// How many sessions are connected.

@@ -342,3 +342,25 @@ async fn objects_that_a_recall_waits_for_go_at_once_however_full_the_window() {
     sessions[8].hurry();
     assert!(move_objects(&admitted, MOMENT).await.contains(&8));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowds_data_leaves_a_relay_only_if_that_servers_own_shard_is_behind() {
+    for (slow, is_left) in [(0, true), (1, false)] {
+        let mut world = World::start().await;
+        let sessions = neighbours(&world, 50).await;
+        for session in &sessions {
+            let create = |shard| drop(create_at(ShardId(shard), Caller::root(), session));
+            (0..SERVERS.into()).for_each(create);
+        }
+        let creates = arrivals(&mut world, 2 * MOMENT).await;
+        let answered = creates.iter().filter(|create| create.server != slow);
+        answered.for_each(|create| world.reply(create, Ok(Answer::Done)));
+        sleep(5 * MOMENT).await;
+
+        write(&sessions[..5]);
+        let arrived = arrivals(&mut world, 5 * MOMENT).await;
+        assert_eq!(arrived.iter().filter(|it| it.shard == DATA_SHARD).count(), 5);
+        let has_left = |session: &&Session| session.relay() != Some(NodeId(0));
+        assert_eq!(sessions.iter().filter(has_left).count(), if is_left { 5 } else { 0 });
+    }
+}
