@@ -1,7 +1,7 @@
 //! One member of one Raft group: raft-rs, and the rules that we keep around it.
 //!
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
-//! `election`, `leases`, `leader`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
+//! `election`, `leases`, `leader`, `succession`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
 
 mod catch_up;
 mod consistency;
@@ -19,6 +19,7 @@ mod salvage;
 mod snapshot;
 mod space;
 mod standing;
+mod succession;
 mod tally;
 pub mod timing;
 mod witness;
