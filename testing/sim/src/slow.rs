@@ -153,6 +153,23 @@ fn a_server_with_a_tenth_of_its_cpu_is_stood_down_until_it_is_well() {
 }
 
 #[test]
+fn a_server_that_returns_is_not_stood_down_for_the_time_that_it_was_dead() {
+    let story = || {
+        let mut site = Site::open();
+        let (before, victim) = (site.status(), site.metas()[1]);
+        site.cluster.kill(victim);
+        site.cluster.world.run_for(10_000);
+        let while_dead = site.status().epoch;
+        site.cluster.start(victim);
+        site.cluster.world.run_for(12_000);
+        let after = site.status();
+        // One new map has it up. Standing it down would have made another.
+        assert_eq!((after.epoch, after.shards), (while_dead + 1, before.shards));
+    };
+    assert_eq!(panics::catch(story), Ok(()));
+}
+
+#[test]
 fn creates_wait_for_no_lease_when_a_server_gets_its_leads_back() {
     let story = || {
         let mut site = Site::open();

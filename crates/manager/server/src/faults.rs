@@ -1,5 +1,5 @@
 //! Which servers are slow, whom to blame for the links that are reported as bad, and whom to stand
-//! down. It all follows from the latest heartbeats, so a new leader has nothing to relearn.
+//! down. It follows from the latest heartbeats, so a new leader has nothing to relearn.
 //!
 //! Only leaders and relays need to reach all other metadata servers. So once one end of each bad
 //! link does neither, no request crosses one, and nothing has to be routed around it.
@@ -11,6 +11,8 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::{Heartbeat, Report, Resource, Wait, Waits};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_LINK_WAIT, SLOW_WAIT};
+
+use crate::watch::Watch;
 
 /// At most one metadata server in so many is stood down, or as many as a shard may lose. If it would
 /// take more, the trouble is everyone's, and moving work would only add to it.
@@ -32,7 +34,11 @@ pub struct BadLinks(BTreeSet<(NodeId, NodeId)>);
 pub type Culprit = (NodeId, BTreeSet<NodeId>);
 
 impl Faults {
-    pub fn reported<'a>(map: &ClusterMap, reports: impl Iterator<Item = &'a Heartbeat>) -> Self {
+    pub fn reported<'a>(
+        map: &ClusterMap,
+        watch: &Watch,
+        reports: impl Iterator<Item = &'a Heartbeat>,
+    ) -> Self {
         let reports = Vec::from_iter(reports.filter(|it| map.is_up(it.id)));
         let waits = reports.iter().filter_map(|it| match &it.report {
             Report::Meta(report) => Some((it.id, report.waits)),
@@ -41,7 +47,10 @@ impl Faults {
         let slow = slow_servers(map, &Vec::from_iter(waits));
         let is_sound = |id| map.is_up(id) && !slow.contains_key(&id);
         let pairs = reports.iter().flat_map(|it| it.suspects.iter().map(|&peer| (it.id, peer)));
-        let bad_links = pairs.filter(|&(a, b)| a != b && is_sound(a) && is_sound(b)).collect();
+        // A restart mends no link, so it frees nobody who is stood down.
+        let is_excused = |id| watch.has_just_restarted(id) && !map.stood_down.contains(&id);
+        let is_bad = |&(a, b): &_| a != b && is_sound(a) && is_sound(b) && !is_excused(b);
+        let bad_links = pairs.filter(is_bad).collect();
         Self { slow, bad_links: BadLinks(bad_links) }
     }
 

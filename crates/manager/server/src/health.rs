@@ -22,7 +22,7 @@ use crate::{domains, upgrade};
 /// missing, however lately they were heard.
 pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &State) -> Status {
     let (map, holdings) = (&cluster.map, cluster.holdings());
-    let faults = Faults::reported(map, fresh.servers.values().copied());
+    let faults = Faults::reported(map, watch, fresh.servers.values().copied());
     let servers: Vec<_> = (map.nodes.iter())
         .map(|(&id, node)| ServerStatus {
             id,

@@ -47,7 +47,7 @@ pub fn stand_down(cluster: &mut Cluster, watch: &Watch) {
     // A new leader must hear them all first, or it would restore a server for want of reports.
     let reports: Option<Vec<_>> = metas.map(|(&id, _)| watch.last_heartbeat(id)).collect();
     let Some(reports) = reports else { return };
-    let stood_down = Faults::reported(map, reports.iter().copied()).stood_down(map);
+    let stood_down = Faults::reported(map, watch, reports.iter().copied()).stood_down(map);
     for Heartbeat { id, suspects, report, .. } in &reports {
         if let Report::Meta(MetaReport { waits, .. }) = report
             && stood_down.contains(id)

@@ -29,6 +29,8 @@ const ABSENCE: Duration = Duration::from_secs(1);
 /// While its own last heartbeat is of this age, the leader is behind with everyone's: they come the
 /// same way. Beyond it, that way must be barred to the leader alone.
 const DEAFNESS: Range<Duration> = Duration::from_millis(1500)..EVICTION_TIMEOUT;
+/// For so long after a server's restart, its peers may still suspect it for the time that it was dead.
+const OLD_SUSPICIONS: Duration = Duration::from_secs(8);
 
 pub struct Watch {
     me: NodeId,
@@ -44,6 +46,8 @@ pub struct Watch {
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
     /// Since when each server has been heard without a break.
     steady_since: BTreeMap<NodeId, Time>,
+    /// When each server was last heard to have started again.
+    restarted: BTreeMap<NodeId, Time>,
     sessions: HashMap<SessionId, Heard>,
     /// The servers whose last heartbeat showed that the managers' disks are not the ones they knew.
     pub objections: BTreeMap<NodeId, Objection>,
@@ -114,6 +118,7 @@ impl Watch {
             counted_until: now,
             servers: BTreeMap::new(),
             steady_since: BTreeMap::new(),
+            restarted: BTreeMap::new(),
             sessions: sessions.map(inherit).collect(),
             objections: BTreeMap::new(),
             disks: Disks::new(disks),
@@ -132,6 +137,7 @@ impl Watch {
         self.last_look = now;
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
         self.steady_since.retain(|id, _| self.servers.contains_key(id));
+        self.restarted.retain(|_, at| now - *at < OLD_SUSPICIONS);
         self.left_over.retain(|_, (at, _)| now - *at < DOWN_AFTER);
         self.barred_newcomers.retain(|id, _| !map.nodes.contains_key(id));
         self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
@@ -182,6 +188,12 @@ impl Watch {
         let last_sign = self.servers.get(&heartbeat.id).map(|(at, _)| *at).unwrap_or_default();
         let at = if heartbeat.disk_fault().is_some() { last_sign } else { now };
         self.steady_since.insert(heartbeat.id, self.steady_since(now, heartbeat.id));
+        let has_had_orders = |it: &Heartbeat| it.seen.round != Default::default();
+        if !has_had_orders(&heartbeat)
+            && self.last_heartbeat(heartbeat.id).is_some_and(has_had_orders)
+        {
+            self.restarted.insert(heartbeat.id, now);
+        }
         self.objections.remove(&heartbeat.id);
         self.left_over.remove(&heartbeat.id);
         self.servers.insert(heartbeat.id, (at, heartbeat));
@@ -302,6 +314,11 @@ impl Watch {
     pub fn is_session_heard(&self, now: Time, session: SessionId) -> bool {
         let relayed = self.sessions.get(&session).and_then(|heard| heard.relayed_promptly);
         relayed.is_some_and(|at| now - at < EVICTION_DEADLINE)
+    }
+
+    /// Whether its peers' suspicions may be of its last process.
+    pub fn has_just_restarted(&self, server: NodeId) -> bool {
+        self.restarted.contains_key(&server)
     }
 
     /// A server's last heartbeat, however old.
