@@ -21,7 +21,8 @@ use description::Description;
 pub use description::Server;
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClusterId, Error, Member, NodeConfig, Roster, ServerKeys, file};
-use shoal_proto::NodeId;
+use shoal_proto::map::Role;
+use shoal_proto::{NodeId, ReplicaCount};
 
 /// A cluster file to start from.
 pub const EXAMPLE: &str = include_str!("../../../../packaging/cluster.toml");
@@ -50,9 +51,19 @@ struct Site {
     keys: ServerKeys,
 }
 
-/// Writes the configuration for the cluster file at `path` into `out`, and returns the servers.
+/// With so many metadata servers, a power cut is likely enough to leave one of them dead.
+const MANY_METAS: usize = 16;
+
+/// What [`init`] has configured.
+pub struct Configured {
+    pub servers: Vec<Server>,
+    /// Something that the site had better do otherwise.
+    pub advice: Option<String>,
+}
+
+/// Writes the configuration for the cluster file at `path` into `out`.
 /// If `out` is from an earlier run, the cluster keeps its identity and its keys.
-pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
+pub fn init(path: &Path, out: &Path) -> Result<Configured, Error> {
     let description: Description = file::read(path)?;
     let invalid = |reason| Error::Invalid { path: path.into(), reason };
     let servers = description.servers().map_err(invalid)?;
@@ -69,7 +80,19 @@ pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
     site.write_client(&out.join("client"))?;
     site.write_hosts(&out.join("hosts"))?;
     written(&out.join("prometheus-targets.json"), |path| fs::write(path, site.targets()))?;
-    Ok(site.servers)
+    Ok(Configured { advice: advice(&site.servers, site.roster.replicas), servers: site.servers })
+}
+
+fn advice(servers: &[Server], replicas: ReplicaCount) -> Option<String> {
+    let metas = servers.iter().filter(|server| server.role == Role::Meta).count();
+    (replicas == ReplicaCount::Three && metas >= MANY_METAS).then(|| {
+        format!(
+            "With {metas} metadata servers, consider `replicas = 5` and five managers. After a power \
+             cut that leaves a server dead, shards of five replicas come back by themselves, and \
+             shards of three wait for an operator. Five take 1.67 times the metadata disk, and \
+             slow a checkpoint by a quarter or more."
+        )
+    })
 }
 
 /// Gives a new cluster its identity and its keys.

@@ -108,3 +108,16 @@ fn a_layout_whose_metadata_would_stop_with_one_of_three_domains_is_refused() {
     assert!(refusal(with_three_in("mds[1-2]")).contains("5 replicas would not survive"));
     init_with(&TempDir::new().unwrap(), &with_three_in("mds[1-3]")).unwrap();
 }
+
+#[test]
+fn five_replicas_are_advised_from_sixteen_metadata_servers_on() {
+    let is_advised = |(metas, replicas)| {
+        let dir = TempDir::new().unwrap();
+        let text = (EXAMPLE.replace("replicas = 3", &format!("replicas = {replicas}")))
+            .replace("mds[1-3]", &format!("mds[1-{replicas}]"))
+            .replace("mds[1-4]", &format!("mds[1-{metas}]"));
+        fs::write(dir.path().join("cluster.toml"), text).unwrap();
+        init(&dir.path().join("cluster.toml"), &dir.path().join("out")).unwrap().advice.is_some()
+    };
+    assert_eq!([(15, 3), (16, 3), (16, 5)].map(is_advised), [false, true, false]);
+}

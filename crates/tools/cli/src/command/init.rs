@@ -34,13 +34,14 @@ pub fn run(Args { file, out, output, .. }: Args) -> anyhow::Result<()> {
     let Some(file) = file else {
         return printed(stdout().write_all(shoal_site::EXAMPLE.as_bytes()));
     };
-    let servers = shoal_site::init(&file, &out)?;
+    let shoal_site::Configured { servers, advice } = shoal_site::init(&file, &out)?;
+    let advice = advice.map(|advice| format!("\n{advice}")).unwrap_or_default();
     let hosts: BTreeSet<_> = servers.iter().map(|server| &server.host).collect();
     let (servers, hosts, out) = (servers.len(), hosts.len(), out.display());
     output.confirm(format_args!(
         "Configured {servers} servers on {hosts} hosts. Next:
   copy {out}/hosts/HOST/ to /etc/shoal/ on each of them,
   run `systemctl enable --now $(cat /etc/shoal/units)` there,
-  and copy {out}/client/ to /etc/shoal/ on each client."
+  and copy {out}/client/ to /etc/shoal/ on each client.{advice}"
     ))
 }
