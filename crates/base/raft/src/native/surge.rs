@@ -1,4 +1,7 @@
 //! Tells when a server is taking a surge, so that work which nobody waits for can follow it.
+//!
+//! A surge lasts while the server says that a burst's requests wait, however slowly they come through. A server
+//! that only follows sees no request, so a high rate of log counts too.
 
 use std::time::{Duration, Instant};
 
@@ -24,6 +27,7 @@ struct Meter {
     window_ends: Option<Instant>,
     window_bytes: usize,
     surge_ends: Option<Instant>,
+    is_in_burst: bool,
 }
 
 /// A moment, as the bytes that had been logged by then. Work that is put off falls due by this
@@ -44,7 +48,7 @@ impl Surge {
 
     /// Notes a write to the log.
     pub fn note(&self, now: Instant, bytes: usize) {
-        let Meter { logged, window_ends, window_bytes, surge_ends } = &mut *self.meter.lock();
+        let Meter { logged, window_ends, window_bytes, surge_ends, .. } = &mut *self.meter.lock();
         logged.0 += bytes as u64;
         if *window_ends < Some(now) {
             (*window_ends, *window_bytes) = (Some(now + WINDOW), 0);
@@ -55,12 +59,19 @@ impl Surge {
         }
     }
 
+    /// See [`Disk::set_in_burst`](crate::disk::Disk).
+    #[allow(dead_code)]
+    pub fn set_in_burst(&self, is_so: bool) {
+        self.meter.lock().is_in_burst = is_so;
+    }
+
     pub fn logged(&self) -> Logged {
         self.meter.lock().logged
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        Some(now) < self.meter.lock().surge_ends
+        let meter = self.meter.lock();
+        meter.is_in_burst || Some(now) < meter.surge_ends
     }
 
     /// Whether a chore that has waited `since` then should go on waiting.
@@ -84,6 +95,17 @@ mod tests {
         surge.note(now, WINDOW_BYTES);
         assert!(surge.is_on(now + LULL / 2));
         assert!(!surge.is_on(now + LULL));
+    }
+
+    #[test]
+    fn a_burst_that_is_slowed_to_a_trickle_still_puts_chores_off() {
+        let (surge, now) = (Surge::new(u64::MAX), Instant::now());
+        let puts_off = |is_in_burst| {
+            surge.set_in_burst(is_in_burst);
+            surge.note(now, 100);
+            surge.puts_off(now, Logged::default())
+        };
+        assert_eq!([true, false].map(puts_off), [true, false]);
     }
 
     #[test]
