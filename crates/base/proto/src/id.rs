@@ -90,10 +90,17 @@ impl FileId {
 
     /// False also if two shards have named them, since their serials then tell nothing.
     pub fn is_minted_after(self, other: Self) -> bool {
-        let minter = |id: Self| {
-            (id.0.wrapping_sub(Self::ROOT.0) >> Self::SHARD_BITS) as u16 % ShardId::LIMIT
-        };
-        minter(self) == minter(other) && self.serial() > other.serial()
+        self.minter() == other.minter() && self.serial() > other.serial()
+    }
+
+    /// The shard that has drawn its serial.
+    pub fn minter(self) -> ShardId {
+        ShardId((self.0.wrapping_sub(Self::ROOT.0) >> Self::SHARD_BITS) as u16 % ShardId::LIMIT)
+    }
+
+    /// A serial that its own shard had reached when it was made. Another shard's serial tells nothing of that.
+    pub fn serial_at_home(self) -> u64 {
+        if self.minter() == self.shard() { self.serial() } else { 0 }
     }
 
     pub fn serial(self) -> u64 {

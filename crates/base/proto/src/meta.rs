@@ -201,6 +201,7 @@ impl Body {
             Self::Change(_, change) => match change {
                 Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",
                 Change::Create { .. } | Change::CreateUnnamed { .. } => "create",
+                Change::LendIds => "ids",
                 Change::Link { .. } => "link",
                 Change::Unlink { .. } | Change::UnlinkAll { .. } => "unlink",
                 Change::RemoveDir { .. } => "rmdir",

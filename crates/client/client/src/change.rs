@@ -24,9 +24,10 @@ impl Client {
         name: &Name,
         node: NewNode,
     ) -> Result<Attr, Errno> {
-        Ok(self.create(caller, dir, name, node, None).await?.attr)
+        Ok(self.create(caller, dir, name, node, None).await?.1.attr)
     }
 
+    /// Also returns whether a lent id has put the file on another shard than its name.
     pub(crate) async fn create(
         &self,
         caller: &Caller,
@@ -34,12 +35,16 @@ impl Client {
         name: &Name,
         node: NewNode,
         open: Option<Rights>,
-    ) -> Result<Node, Errno> {
+    ) -> Result<(bool, Node), Errno> {
+        let is_lent = node.id.is_some();
         match self
             .change_name(caller, &Change::Create { dir, name: name.clone(), node, open })
             .await?
         {
-            Answer::Found(Found { node: Some(node), .. }) => Ok(node),
+            Answer::Found(Found { node: Some(node), dir: view, .. }) => {
+                let stripe = || view.stripes.locate(dir, self.map().name_key.hash(name));
+                Ok((is_lent && stripe() != node.attr.file.shard(), node))
+            }
             Answer::Exists(_) => Err(Errno::Exists),
             _ => Err(Errno::Io),
         }

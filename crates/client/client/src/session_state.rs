@@ -10,6 +10,7 @@ use tokio::sync::broadcast;
 
 use crate::connection::Connection;
 use crate::file::{Losses, OpenFiles};
+use crate::ids::Ids;
 use crate::watchers::Watchers;
 
 /// A mapper that is so many calls behind takes one of them for its own.
@@ -22,6 +23,7 @@ pub struct SessionState {
     /// The files whose mappers are called.
     pub announced: broadcast::Sender<FileId>,
     pub watchers: Watchers,
+    pub ids: Ids,
     /// How many changes each shard has been sent whose callers have not seen them through.
     pub unsettled: Mutex<BTreeMap<ShardId, usize>>,
 }
@@ -41,6 +43,7 @@ impl SessionState {
             connection,
             announced: broadcast::Sender::new(CALLS),
             watchers: Watchers::default(),
+            ids: Ids::default(),
             unsettled: Mutex::default(),
         })
     }

@@ -65,7 +65,9 @@ impl Backups {
 
     pub fn hold_up_rewrite(&self, file: FileId) -> bool {
         let mut both = self.last.into_iter().chain(self.under_way.map(|(_, backup)| backup));
-        both.any(|it| file.serial() <= it.last_serial && self.retention_of(it).holds_up_rewrites())
+        both.any(|it| {
+            file.serial_at_home() <= it.last_serial && self.retention_of(it).holds_up_rewrites()
+        })
     }
 
     /// Whether there is work for a [`Record::ReleaseRetained`](crate::Record::ReleaseRetained).
@@ -114,7 +116,7 @@ impl Backups {
         is_rewrite: bool,
     ) -> bool {
         let (bytes, mut has_room) = (self.retained_bytes + Retention::cost_of(object), None);
-        for backup in self.both().filter(|it| object.id.file.serial() <= it.last_serial) {
+        for backup in self.both().filter(|it| object.id.file.serial_at_home() <= it.last_serial) {
             let fits = bytes <= backup.limit || is_rewrite && backup.limit > 0;
             backup.is_whole &= fits;
             has_room = has_room.max(Some(fits));

@@ -24,6 +24,14 @@ impl Footprint {
     pub fn of(steps: &[Step], name_key: NameKey) -> Self {
         let mut footprint = Self::default();
         steps.iter().for_each(|step| footprint.add(step, name_key));
+        // A file that is made from another shard has its name first.
+        if !steps.iter().any(|step| matches!(step, Step::Bind { .. })) {
+            for step in steps {
+                if let Step::Make(inode) = step {
+                    footprint.take_whole(inode.attr.file);
+                }
+            }
+        }
         footprint.spoils.sort_unstable();
         footprint.spoils.dedup();
         footprint.claims.sort_unstable();

@@ -4,7 +4,7 @@
 
 use shoal_namespace::{Namespace, Record};
 use shoal_proto::map::leap_millis;
-use shoal_proto::{FileId, Term};
+use shoal_proto::{FileId, IdLoan, Term};
 use shoal_state_machine::VOUCH_LEAP;
 
 use crate::leader::Turn;
@@ -47,6 +47,12 @@ impl Turn<'_, '_> {
             serials.last = skipped.max(serials.last + (skipped - earlier));
             self.leader.log.note(Record::SkipSerials { skipped, last_serial: serials.last });
         }
+    }
+
+    /// Returns the last serial of a block that a session is to be lent.
+    pub fn draw_block(&mut self) -> u64 {
+        self.leader.serials.last = IdLoan::end_after(self.draw_serial() - 1);
+        self.leader.serials.last
     }
 
     pub fn draw_serial(&mut self) -> u64 {

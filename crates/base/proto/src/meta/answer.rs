@@ -121,6 +121,7 @@ pub enum Answer {
     Files(Vec<FileId>),
     /// How many come first. With none, it is the asker's turn.
     Ahead(u32),
+    Ids(crate::IdLoan),
 }
 
 impl Answer {

@@ -11,7 +11,7 @@ use crate::lock::{Delegation, FencingToken, FileLock, Generation};
 use crate::quota::SetLimit;
 use crate::recovery::Order;
 use crate::undelete::DeletionId;
-use crate::{Acl, AclKind, Capability, FileId, Kind, Name, Rights, Stripes, Timestamp};
+use crate::{Acl, AclKind, Capability, FileId, Kind, LentId, Name, Rights, Stripes, Timestamp};
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
 /// inode's shard.
@@ -74,6 +74,8 @@ pub enum Change {
     /// From level 4 on, to the home of `dir`. Makes and opens a regular file without a name, as `O_TMPFILE` does.
     /// Answer: `Node`.
     CreateUnnamed { dir: FileId, node: NewNode, open: Rights },
+    /// From level 6 on, to any shard. Answer: `Ids`.
+    LendIds,
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -107,9 +109,13 @@ pub struct NewNode {
     /// From level 5 on. No link may name the file of a [`Change::CreateUnnamed`].
     #[serde(skip)]
     pub stays_unnamed: bool,
+    /// From level 6 on. The id of a regular file, or `ESTALE` if it is not this session's to give. If the id's
+    /// shard is not the name's, the file is opened only once that shard has answered a [`Query::Reopen`].
+    #[serde(skip)]
+    pub id: Option<LentId>,
 }
 
-crate::optional_fields!(NewNode { is_delegated, stays_unnamed });
+crate::optional_fields!(NewNode { is_delegated, stays_unnamed, id });
 
 impl NewNode {
     pub fn new(kind: Kind, mode: u16) -> Self {
@@ -121,6 +127,7 @@ impl NewNode {
             target: Bytes::new(),
             is_delegated: false,
             stays_unnamed: false,
+            id: None,
         }
     }
 }

@@ -46,6 +46,7 @@ impl Cache {
             | Change::Undelegate { .. }
             | Change::Undelete { .. }
             | Change::CreateUnnamed { .. }
+            | Change::LendIds
             | Change::Swept(_)
             | Change::Order(..)
             | Change::BarCompactions { .. }

@@ -1,5 +1,6 @@
 //! A session's standing with one shard.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
@@ -14,6 +15,8 @@ use super::fact::Fact;
 const IN_USE: Duration = Duration::from_secs(5);
 /// How many locks may be kept out of their turn.
 const MOST_SPARED: usize = 64;
+/// So many releases bear only on grants of their own locks.
+const MOST_RECENT: usize = 32;
 
 /// A lock, and what it vouches for.
 pub struct Held {
@@ -30,6 +33,8 @@ pub struct Lease {
     /// The latest stamp that we have released at. A grant up to it may be of a lock that the shard
     /// now takes to be free.
     released_through: Option<Stamp>,
+    /// Not counted in that yet. Or one rank's commit would void the grants that other ranks' creates have just brought.
+    recent: VecDeque<Release>,
     /// Dropped, and waiting for a request to ride on.
     untold: Vec<Release>,
     in_use_until: Time,
@@ -83,7 +88,10 @@ impl Lease {
 
     /// Whether the locks of a grant that has renewed the lease count.
     pub fn accepts(&self, grant: &Grant) -> bool {
-        grant.epoch == self.epoch && Some(grant.stamp) > self.released_through
+        let is_released = |it: &Release| grant.stamp <= it.stamp && grant.locks.contains(&it.key);
+        grant.epoch == self.epoch
+            && Some(grant.stamp) > self.released_through
+            && !self.recent.iter().any(is_released)
     }
 
     pub fn ignore_grants_through(&mut self, stamp: Stamp) {
@@ -92,7 +100,12 @@ impl Lease {
 
     pub fn release(&mut self, release: Release) {
         if self.covers(release.stamp) {
-            self.ignore_grants_through(release.stamp);
+            if self.recent.len() == MOST_RECENT
+                && let Some(oldest) = self.recent.pop_front()
+            {
+                self.ignore_grants_through(oldest.stamp);
+            }
+            self.recent.push_back(release);
             self.untold.push(release);
         }
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{COMMIT_PERIOD, LEASE};
-use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, HashSet, ShardId};
 use tokio::time::{sleep, timeout};
 
 use super::closed::Closed;
@@ -40,15 +40,32 @@ struct Table {
     is_ticking: bool,
     last_handle: HandleId,
     closed: Closed,
-    /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
+    /// For each shard, the serial of the newest file that we have opened or been asked for, other than by creating it.
     /// Up to that one, we may have given away a create's write lock before its reply came.
-    met: HashMap<ShardId, FileId>,
+    met: HashMap<ShardId, u64>,
+    /// The files that are being made under lent ids, whose serials tell no age, and that have not been met.
+    unmet: HashSet<FileId>,
 }
 
 impl Table {
     fn meet(&mut self, file: FileId) {
-        let newest = self.met.entry(file.shard()).or_insert(file);
-        *newest = file.max(*newest);
+        let newest = self.met.entry(file.shard()).or_default();
+        *newest = file.serial_at_home().max(*newest);
+        self.unmet.remove(&file);
+    }
+
+    /// For a file that we have just made.
+    fn may_have_met(&self, file: FileId) -> bool {
+        !self.unmet.contains(&file) && self.met.get(&file.shard()) >= Some(&file.serial_at_home())
+    }
+}
+
+/// From [`OpenFiles::expect`].
+pub struct Expected<'a>(&'a OpenFiles, FileId);
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        self.0.table.lock().unmet.remove(&self.1);
     }
 }
 
@@ -173,6 +190,12 @@ impl OpenFiles {
         }
     }
 
+    /// Before the create of a file under a lent id is sent.
+    pub fn expect(&self, file: FileId) -> Expected<'_> {
+        self.table.lock().unmet.insert(file);
+        Expected(self, file)
+    }
+
     pub fn answer_delegation_recall(&self, file: FileId, generation: Generation, is_wanted: bool) {
         let mut table = self.table.lock();
         if !table.rows.get(&file).is_some_and(|it| it.inode.locks.on_recall(generation, is_wanted))
@@ -283,7 +306,7 @@ impl Binding {
         let mut table = files.table.lock();
         let mut latest = attr.clone();
         common.latest.lock().catch_up(&mut latest);
-        let is_locked = is_new && permit.may_write() && table.met.get(&file.shard()) < Some(&file);
+        let is_locked = is_new && permit.may_write() && !table.may_have_met(file);
         if !is_locked {
             table.meet(file);
         }
