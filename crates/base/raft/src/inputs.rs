@@ -27,9 +27,34 @@ pub enum Queue {
     /// Adds nothing to the log, so need not wait for it.
     Read(Flow),
     Write(Flow),
+    /// As `Control`, but quick.
+    Renewal,
+    /// As `Read`, but quick.
+    Lookup(Flow),
 }
 
 impl Queue {
+    /// Whether its inputs are likely to be [handled between turns](shoal_state_machine::Machine::handle_aside).
+    pub(crate) fn is_quick(self) -> bool {
+        matches!(self, Self::Renewal | Self::Lookup(_))
+    }
+
+    /// Where an input goes that needs a turn after all.
+    pub(crate) fn slow(self) -> Self {
+        match self {
+            Self::Renewal => Self::Control,
+            Self::Lookup(flow) => Self::Read(flow),
+            slow => slow,
+        }
+    }
+
+    pub(crate) fn flow(self) -> Option<Flow> {
+        match self {
+            Self::Control | Self::Renewal => None,
+            Self::Read(flow) | Self::Write(flow) | Self::Lookup(flow) => Some(flow),
+        }
+    }
+
     /// Whose changes it holds. Commits have a window of their own, in bytes, and any other change
     /// may be waiting for them.
     fn changer(self) -> Option<JobId> {
@@ -57,7 +82,7 @@ impl<Input> Inputs<Input> {
 
     /// Says whether it is the first in its queue, or gives it back if that is full.
     pub fn push(&mut self, queue: Queue, input: Input) -> Result<bool, Input> {
-        let rivals = if queue == Queue::Control { 1 } else { self.rota.len().max(1) };
+        let rivals = if queue.flow().is_none() { 1 } else { self.rota.len().max(1) };
         let inputs = self.open(queue);
         if inputs.len() > MOST_QUEUED / rivals {
             return Err(input);
@@ -82,12 +107,36 @@ impl<Input> Inputs<Input> {
     }
 
     pub fn pop(&mut self, log_has_room: bool) -> Option<(Queue, Input)> {
-        let (queue, start) = self.rota.remove(self.next(log_has_room)?)?;
+        let place = self.next(log_has_room)?;
+        self.shares.serve(self.rota[place].1);
+        self.take(place)
+    }
+
+    /// The next quick input, if it is due or not far ahead of its share. Those that it passes lose nothing by that.
+    pub fn pop_quick(&mut self, log_has_room: bool) -> Option<(Queue, Input)> {
+        let has_room = |slow| self.queues.get(&slow).is_none_or(|it| it.len() < BATCH);
+        let place = self.rota.iter().position(|(it, _)| it.is_quick() && has_room(it.slow()))?;
+        if self.next(log_has_room) == Some(place) {
+            return self.pop(log_has_room);
+        }
+        self.shares.may_pass(self.rota[place].0).then(|| self.take(place))?
+    }
+
+    pub fn has_quick(&self) -> bool {
+        self.rota.iter().any(|(queue, _)| queue.is_quick())
+    }
+
+    /// Queues the input that [`Self::pop_quick`] has just given, as one that needs a turn.
+    pub fn put_back(&mut self, queue: Queue, input: Input) {
+        self.open(queue.slow()).push_back(input);
+    }
+
+    fn take(&mut self, place: usize) -> Option<(Queue, Input)> {
+        let (queue, _) = self.rota.remove(place)?;
         let inputs = self.queues.get_mut(&queue)?;
         let input = inputs.pop_front()?;
         let waiting = inputs.len();
         queue.changer().into_iter().for_each(|job| self.window.admit(job, waiting));
-        self.shares.serve(start);
         self.charge(queue, OVERHEAD);
         if waiting == 0 {
             self.queues.remove(&queue);
@@ -282,6 +331,21 @@ mod tests {
         (0..100).for_each(|_| _ = inputs.push(READ, READ));
         let last_read = drain(&mut inputs, true).iter().rposition(|queue| *queue == READ);
         assert!(last_read < Some(400), "{last_read:?}");
+    }
+
+    #[test]
+    fn lookups_pass_a_surge_for_a_while_and_a_flood_of_them_leaves_it_its_share() {
+        let lookup = Queue::Lookup(Flow { class: Class::Interactive, job: JobId(3) });
+        let mut inputs = queued(&[[OTHER_JOB; 20_000], [lookup; 20_000]].concat());
+        let pass = |inputs: &mut Inputs<_>| std::iter::from_fn(|| inputs.pop_quick(true)).count();
+        assert!((1000..=2001).contains(&pass(&mut inputs)));
+        let (mut changes, mut lookups) = (0, 0);
+        for _ in 0..100 {
+            let turn = Vec::from_iter((0..100).filter_map(|_| inputs.pop(true)));
+            changes += turn.iter().filter(|(queue, _)| *queue == OTHER_JOB).count();
+            lookups += pass(&mut inputs);
+        }
+        assert!(changes > 9900 && (9000..=10_000).contains(&lookups), "{changes}, {lookups}");
     }
 
     #[test]

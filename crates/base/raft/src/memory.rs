@@ -384,7 +384,7 @@ impl Store for MemoryTable {
     fn prefetch(&self, _key: &[u8], waiter: Option<Waiter>) -> bool {
         self.prefetches.update(|count| count.wrapping_add(1));
         let is_cold = self.prefetches.get().is_multiple_of(COLD_PERIOD);
-        self.waiters.borrow_mut().extend(waiter.filter(|_| is_cold));
+        self.waiters.borrow_mut().extend(waiter.filter(|it| is_cold && *it != Waiter::IMPATIENT));
         !is_cold
     }
 

@@ -19,6 +19,9 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 const PRICE_STEP: Duration = Duration::from_millis(200);
 /// Scans begin at this price, and so get a fifth of the time beside a job that never pauses.
 const BACKGROUND_PRICE: u32 = 48;
+/// How far lookups may run ahead of their share, in virtual time. That is some 500 of a light job's, which outlasts
+/// a long wait for a core, and some 50 of a flood's.
+const LEAD: Duration = Duration::from_millis(20);
 
 /// A job's reads are counted apart from its writes. The queues of one account take turns.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,8 +49,8 @@ pub struct Shares {
 impl Queue {
     fn account(self) -> Option<Account> {
         match self {
-            Self::Control => None,
-            Self::Read(flow) => Some(Account::Reads(flow.job)),
+            Self::Control | Self::Renewal => None,
+            Self::Read(flow) | Self::Lookup(flow) => Some(Account::Reads(flow.job)),
             Self::Write(flow) => Some(Account::Writes(flow.job)),
         }
     }
@@ -58,6 +61,11 @@ impl Shares {
     pub fn start(&self, queue: Queue) -> Option<Duration> {
         let usage = self.accounts.get(&queue.account()?);
         Some(usage.map_or(self.clock, |usage| usage.paid_until.max(self.clock)))
+    }
+
+    /// Whether the queue's next input may go before its turn.
+    pub fn may_pass(&self, queue: Queue) -> bool {
+        self.start(queue) <= Some(self.clock + LEAD)
     }
 
     /// Notes that the input which was due at `start` is being served.

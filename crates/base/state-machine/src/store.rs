@@ -53,6 +53,11 @@ pub trait Store: Read {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Waiter(pub u64);
 
+impl Waiter {
+    /// It only asks whether a row is in memory. Nothing is read from the disk for it, and it is never served.
+    pub const IMPATIENT: Self = Self(u64::MAX);
+}
+
 /// What a machine reads before its first entry.
 pub struct Empty;
 

@@ -10,6 +10,7 @@ use std::vec::Drain;
 use parking_lot::Mutex;
 use shoal_config::NodeConfig;
 use shoal_node::Peers;
+use shoal_proto::flow::Flow;
 use shoal_proto::load::Delays;
 use shoal_proto::manager::Commits;
 use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, ToShard};
@@ -63,19 +64,15 @@ impl Shards for Intake {
         // renewals, or a long queue would let leases lapse, and so grow.
         let (queue, input) = match inbound {
             Inbound::Request(session, request, flow) => {
-                let queue = match request.body {
-                    Body::Query(_) => Queue::Read(flow),
-                    Body::Change(..) => Queue::Write(flow),
-                };
-                (queue, Input::Client(session, ToShard::Request(request)))
+                (queue_for(&request.body, flow), Input::Client(session, ToShard::Request(request)))
             }
             Inbound::Shared(session, request, flow, riders) => {
-                (Queue::Read(flow), Input::Shared(session, request, riders))
+                (queue_for(&request.body, flow), Input::Shared(session, request, riders))
             }
             Inbound::Release(session, locks) => {
                 (Queue::Control, Input::Client(session, ToShard::Release(locks)))
             }
-            Inbound::Renew(relay, renewals) => (Queue::Control, Input::Renew(relay, renewals)),
+            Inbound::Renew(relay, renewals) => (Queue::Renewal, Input::Renew(relay, renewals)),
             Inbound::OutOfReach(session) => (Queue::Control, Input::OutOfReach(session)),
             Inbound::RelayMissing => (Queue::Control, Input::RelayMissing),
             Inbound::Peer(from, bytes) => {
@@ -83,7 +80,7 @@ impl Shards for Intake {
                 (Queue::Control, Input::Peer(from, message))
             }
         };
-        let input = self.room.admit(input)?;
+        let Some(input) = self.room.admit(input)? else { return Ok(()) };
         let replicas = self.replicas.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
         replicas.submit(group_of(shard), queue, input).map_err(|rejected| match rejected {
             Rejected::Absent(_) => Refusal::NotLeader,
@@ -109,6 +106,14 @@ impl Shards for Intake {
             .and_then(Weak::upgrade)
             .iter()
             .for_each(|replicas| replicas.stand_down());
+    }
+}
+
+fn queue_for(body: &Body, flow: Flow) -> Queue {
+    match body {
+        Body::Query(query) if query.is_lookup() => Queue::Lookup(flow),
+        Body::Query(_) => Queue::Read(flow),
+        Body::Change(..) => Queue::Write(flow),
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal_proto::lock::Releases;
 use shoal_proto::meta::{Body, Change, Query, Refusal, Request, ToShard};
-use shoal_proto::{HashMap, SessionId, codec};
+use shoal_proto::{HashMap, HashSet, RequestSeq, SessionId, codec, mark};
 
 use crate::Input;
 
@@ -36,6 +36,7 @@ struct Taken {
     all: [usize; 3],
     /// None is zero.
     sessions: HashMap<(SessionId, Use), usize>,
+    lookups: HashSet<(SessionId, RequestSeq)>,
 }
 
 /// A part of the [`Room`], given back on drop.
@@ -43,21 +44,26 @@ pub struct Charge {
     room: Room,
     holder: (SessionId, Use),
     bytes: usize,
+    lookup: Option<(SessionId, RequestSeq)>,
 }
 
 impl Room {
-    /// Has `input` carry its charge, if it is a session's.
-    pub fn admit(&self, input: Input) -> Result<Input, Refusal> {
+    /// Has `input` carry its charge, if it is a session's. `None` for the repeat of a lookup that is still here,
+    /// whose answer is coming. Or a queue that is long enough for repeats would fill with them.
+    pub fn admit(&self, input: Input) -> Result<Option<Input>, Refusal> {
+        let mut lookup = None;
         let (holder @ (_, used), bytes) = match &input {
             Input::Client(session, ToShard::Request(request))
             | Input::Shared(session, request, _) => {
+                let is_lookup = matches!(&request.body, Body::Query(query) if query.is_lookup());
+                lookup = is_lookup.then_some((*session, request.seq));
                 let used = if is_for_commit(&request.body) { Use::Commit } else { Use::Request };
                 ((*session, used), OPERATION_BYTES + request_bytes(request))
             }
             Input::Client(session, ToShard::Release(releases)) => {
                 ((*session, Use::Release), size_of::<Input>() + releases_bytes(releases))
             }
-            _ => return Ok(input),
+            _ => return Ok(Some(input)),
         };
         let mut taken = self.taken();
         let own = taken.sessions.get(&holder).unwrap_or(&0) + bytes;
@@ -65,9 +71,14 @@ impl Room {
         if own > if all <= ALL_BYTES { SESSION_BYTES } else { RESERVE_BYTES } {
             return Err(Refusal::Overloaded);
         }
+        if lookup.is_some_and(|it| !taken.lookups.insert(it)) {
+            mark!("a lookup was repeated before its answer");
+            return Ok(None);
+        }
         taken.sessions.insert(holder, own);
         taken.all[used as usize] = all;
-        Ok(Input::Charged(Box::new(input), Charge { room: Self(self.0.clone()), holder, bytes }))
+        let charge = Charge { room: Self(self.0.clone()), holder, bytes, lookup };
+        Ok(Some(Input::Charged(Box::new(input), charge)))
     }
 
     fn taken(&self) -> MutexGuard<'_, Taken> {
@@ -78,6 +89,7 @@ impl Room {
 impl Drop for Charge {
     fn drop(&mut self) {
         let mut taken = self.room.taken();
+        self.lookup.iter().for_each(|it| _ = taken.lookups.remove(it));
         taken.all[self.holder.1 as usize] -= self.bytes;
         let own = taken.sessions.get_mut(&self.holder).expect("every charge is counted");
         *own -= self.bytes;

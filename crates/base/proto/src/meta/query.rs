@@ -211,6 +211,11 @@ pub enum LossReport {
 }
 
 impl Query {
+    /// Whether it asks for a few rows by their keys, as a `stat` or an `open` does.
+    pub fn is_lookup(&self) -> bool {
+        matches!(self, Self::Lookup { .. } | Self::Inode { .. } | Self::Absent { .. })
+    }
+
     /// Whether it is part of a long read that should give way to every job.
     pub fn is_background(&self) -> bool {
         matches!(self, Self::Snapshot { step: SnapshotStep::Rows(_) | SnapshotStep::Drift(_), .. })

@@ -1,8 +1,7 @@
-//! Reads a group's rows ahead on other threads, so that the group's own thread does not wait for the disk.
+//! Keeps the rows that a group has lately read, and reads others ahead on other threads, so that no turn waits for the disk.
 //!
-//! Invariant: a row that is kept here is what RocksDB holds, unless the overlay has a newer one. RocksDB's rows
-//! change only by writes that the overlay still has, or by a snapshot. So all is [forgotten](Prefetcher::forget)
-//! whenever the overlay forgets anything, along with the reads that are under way.
+//! Invariant: a row that is kept here is current. Each write [outdates](Prefetcher::outdate) its row, and any
+//! read of it that is under way. A snapshot has all [forgotten](Prefetcher::forget).
 
 use std::sync::{Arc, LazyLock};
 use std::task::Waker;
@@ -20,7 +19,7 @@ use super::layer::Key;
 /// As many reads as fill the queue of a flash disk. The threads end when they are idle.
 const READER_THREADS: usize = 48;
 /// A group keeps between this much and twice as much of the rows that it asked for last.
-const GENERATION_BYTES: usize = 8 << 20;
+const GENERATION_BYTES: usize = 16 << 20;
 /// What it costs to have another thread read. The kernel's page cache answers sooner, and a disk later.
 const HANDOFF_TIME: Duration = Duration::from_micros(30);
 const ROW_OVERHEAD: usize = size_of::<(Key, Value)>();
@@ -39,9 +38,7 @@ pub struct Prefetcher {
     /// The newer generation first.
     rows: [HashMap<Key, Value>; 2],
     newer_bytes: usize,
-    /// How often all has been forgotten.
-    epoch: u64,
-    reading: HashMap<Key, SmallVec<[Waiter; 2]>>,
+    reading: HashMap<Key, Reading>,
     /// How many rows each waiter lacks.
     lacking: HashMap<Waiter, usize>,
     served: Vec<Waiter>,
@@ -51,9 +48,15 @@ pub struct Prefetcher {
 }
 
 #[derive(Default)]
+struct Reading {
+    waiters: SmallVec<[Waiter; 2]>,
+    is_outdated: bool,
+}
+
+#[derive(Default)]
 struct Inbox {
-    /// Each with the epoch in which its read began, and how long that took.
-    arrivals: Vec<(u64, Key, Value, Duration)>,
+    /// Each with how long its read took.
+    arrivals: Vec<(Key, Value, Duration)>,
     waker: Option<Waker>,
 }
 
@@ -66,7 +69,10 @@ impl Prefetcher {
         if self.reading.contains_key(key) {
             self.collect();
         }
-        self.rows.iter().find_map(|rows| rows.get(key))
+        if let Some((key, value)) = self.rows[1].remove_entry(key) {
+            self.keep(key, value);
+        }
+        self.rows[0].get(key)
     }
 
     pub fn keep(&mut self, key: Key, value: Value) {
@@ -75,8 +81,15 @@ impl Prefetcher {
             self.rows[0].clear();
             self.newer_bytes = 0;
         }
-        self.newer_bytes += ROW_OVERHEAD + value.as_ref().map_or(0, Bytes::len);
+        self.newer_bytes += weight(&value);
         self.rows[0].insert(key, value);
+    }
+
+    /// The row is being written.
+    pub fn outdate(&mut self, key: &[u8]) {
+        self.newer_bytes -= self.rows[0].remove(key).as_ref().map_or(0, weight);
+        self.rows[1].remove(key);
+        self.reading.get_mut(key).into_iter().for_each(|it| it.is_outdated = true);
     }
 
     /// Has another thread call `read`, unless the row is being read already. While reads are quick it calls `read`
@@ -87,6 +100,9 @@ impl Prefetcher {
         waiter: Option<Waiter>,
         read: impl FnOnce() -> Value + Send + 'static,
     ) -> bool {
+        if waiter == Some(Waiter::IMPATIENT) {
+            return false;
+        }
         if self.read_time.is_some_and(|it| it < HANDOFF_TIME) {
             let (value, took) = timed(read);
             self.note_read(took);
@@ -95,18 +111,18 @@ impl Prefetcher {
         }
         waiter.into_iter().for_each(|waiter| *self.lacking.entry(waiter).or_default() += 1);
         let start = || {
-            let (epoch, key, inbox) = (self.epoch, Key::from_slice(key), self.inbox.clone());
+            let (key, inbox) = (Key::from_slice(key), self.inbox.clone());
             READERS.spawn_blocking(move || {
                 let (value, took) = timed(read);
                 let mut inbox = inbox.lock();
-                inbox.arrivals.push((epoch, key, value, took));
+                inbox.arrivals.push((key, value, took));
                 let waker = inbox.waker.clone().filter(|_| inbox.arrivals.len() == 1);
                 drop(inbox);
                 waker.into_iter().for_each(Waker::wake);
             });
-            SmallVec::new()
+            Reading::default()
         };
-        self.reading.entry(Key::from_slice(key)).or_insert_with(start).extend(waiter);
+        self.reading.entry(Key::from_slice(key)).or_insert_with(start).waiters.extend(waiter);
         false
     }
 
@@ -120,7 +136,7 @@ impl Prefetcher {
 
     pub fn forget(&mut self) {
         (self.rows, self.newer_bytes) = Default::default();
-        self.epoch += 1;
+        self.reading.values_mut().for_each(|it| it.is_outdated = true);
     }
 
     /// A thread that has lost its core counts no more than a slow disk.
@@ -131,9 +147,10 @@ impl Prefetcher {
 
     fn collect(&mut self) {
         let arrivals = std::mem::take(&mut self.inbox.lock().arrivals);
-        for (epoch, key, value, took) in arrivals {
+        for (key, value, took) in arrivals {
             self.note_read(took);
-            for waiter in self.reading.remove(&key).into_iter().flatten() {
+            let reading = self.reading.remove(&key).expect("only its arrival ends a read");
+            for waiter in reading.waiters {
                 let lacking = self.lacking.get_mut(&waiter).expect("each waiter is counted");
                 *lacking -= 1;
                 if *lacking == 0 {
@@ -141,11 +158,15 @@ impl Prefetcher {
                     self.served.push(waiter);
                 }
             }
-            if epoch == self.epoch {
+            if !reading.is_outdated {
                 self.keep(key, value);
             }
         }
     }
+}
+
+fn weight(value: &Value) -> usize {
+    ROW_OVERHEAD + value.as_ref().map_or(0, Bytes::len)
 }
 
 fn timed(read: impl FnOnce() -> Value) -> (Value, Duration) {
@@ -195,13 +216,37 @@ mod tests {
     }
 
     #[test]
-    fn a_read_that_began_before_the_overlay_forgot_is_not_kept() {
-        let (mut prefetcher, (release, released)) = (Prefetcher::default(), mpsc::channel());
-        prefetcher.fetch(b"row", Some(Waiter(1)), move || released.recv().ok());
-        prefetcher.forget();
-        prefetcher.fetch(b"row", Some(Waiter(2)), || unreachable!("equal reads are shared"));
-        release.send(Bytes::from("old")).unwrap();
-        assert_eq!(served(&mut prefetcher), [Waiter(1), Waiter(2)]);
-        assert_eq!(prefetcher.get(b"row"), None);
+    fn a_read_that_began_before_a_write_or_a_snapshot_is_not_kept() {
+        for change in [|it: &mut Prefetcher| it.outdate(b"row"), Prefetcher::forget] {
+            let (mut prefetcher, (release, released)) = (Prefetcher::default(), mpsc::channel());
+            prefetcher.fetch(b"row", Some(Waiter(1)), move || released.recv().ok());
+            change(&mut prefetcher);
+            prefetcher.fetch(b"row", Some(Waiter(2)), || unreachable!("equal reads are shared"));
+            release.send(Bytes::from("old")).unwrap();
+            assert_eq!(served(&mut prefetcher), [Waiter(1), Waiter(2)]);
+            assert_eq!(prefetcher.get(b"row"), None);
+        }
+    }
+
+    #[test]
+    fn a_row_stays_while_it_is_used_and_until_it_is_written() {
+        let (mut prefetcher, large) = (Prefetcher::default(), Bytes::from(vec![0; 1 << 20]));
+        for key in 0..100 {
+            prefetcher.keep(Key::from_slice(&[key]), Some(large.clone()));
+            assert!(prefetcher.get(&[0]).is_some());
+        }
+        assert!(prefetcher.get(&[1]).is_none());
+        for key in [0, 80, 99] {
+            prefetcher.outdate(&[key]);
+            assert!(prefetcher.get(&[key]).is_none());
+        }
+        assert!(prefetcher.get(&[81]).is_some());
+    }
+
+    #[test]
+    fn nothing_is_read_for_the_impatient() {
+        let mut prefetcher =
+            Prefetcher { read_time: Some(Duration::ZERO), ..Prefetcher::default() };
+        assert!(!prefetcher.fetch(b"row", Some(Waiter::IMPATIENT), || unreachable!()));
     }
 }

@@ -464,10 +464,7 @@ impl GroupTable {
             let saved = thread.join().expect("saving does not panic");
             self.is_wedged = saved.is_none();
             match saved {
-                Some(saved) => {
-                    self.view.overlay.forget(&saved);
-                    self.prefetcher.get_mut().forget();
-                }
+                Some(saved) => self.view.overlay.forget(&saved),
                 None => _ = self.unsaved.get_or_insert_default(),
             }
         }
@@ -537,10 +534,12 @@ impl Read for GroupTable {
 
 impl Store for GroupTable {
     fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.prefetcher.get_mut().outdate(key);
         self.view.overlay.write(key, Some(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
+        self.prefetcher.get_mut().outdate(key);
         self.view.overlay.write(key, None);
     }
 
