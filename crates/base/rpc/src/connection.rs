@@ -70,6 +70,7 @@ pub(crate) struct Wire {
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
+    has_put_off_duties: bool,
     seat: Option<Seat>,
     _counted: Counted,
 }
@@ -171,6 +172,9 @@ impl Connection {
             // Reading comes first: what has already arrived must count before silence is judged.
             let frames = wire.poll_frames(cx)?;
             let is_blocked = wire.inbox.is_awaiting_memory();
+            if frames.is_ready() && wire.can_put_off_duties() {
+                return frames.map(Ok);
+            }
             let has_new_doubt = wire.poll_duties(cx, is_blocked)?;
             if has_new_doubt && frames.is_pending() {
                 return Poll::Ready(Ok(Frames::default()));
@@ -218,6 +222,7 @@ impl Wire {
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
+            has_put_off_duties: false,
             seat: None,
             _counted: counted,
         }
@@ -233,6 +238,16 @@ impl Wire {
         }
         self.writing = self.outbox.take();
         matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
+    }
+
+    /// An acceptor that answers at once then needs no timer, and its task is not woken for its own answer. It comes
+    /// back to its duties before it sleeps.
+    fn can_put_off_duties(&mut self) -> bool {
+        self.has_put_off_duties = self.seat.is_some()
+            && !self.has_put_off_duties
+            && self.writing.is_empty()
+            && self.outbox.look_away();
+        self.has_put_off_duties
     }
 
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
@@ -253,6 +268,7 @@ impl Wire {
     /// Returns whether a tick has found the peer in doubt.
     fn poll_duties(&mut self, cx: &mut Context<'_>, is_blocked: bool) -> Result<bool, Closed> {
         let mut has_new_doubt = false;
+        self.has_put_off_duties = false;
         loop {
             let orders = self.outbox.orders(cx.waker());
             if orders.is_closed {

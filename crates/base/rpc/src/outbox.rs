@@ -261,6 +261,14 @@ impl Outbox {
         Orders { is_due, is_corked, is_expecting, is_closed }
     }
 
+    /// Unless there are orders, the connection is not woken for any until it has asked again. Returns whether so.
+    pub(crate) fn look_away(&self) -> bool {
+        let mut queue = self.0.queue.lock();
+        let is_idle = queue.bytes == 0 && !queue.is_closed;
+        queue.connection.take_if(|_| is_idle);
+        is_idle
+    }
+
     pub(crate) fn take(&self) -> VecDeque<Bytes> {
         let mut queue = self.0.queue.lock();
         let was_full = queue.bytes >= queue.limit || queue.is_closed;

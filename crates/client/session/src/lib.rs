@@ -26,6 +26,7 @@ mod routes;
 mod suspicion;
 mod trash;
 mod uplink;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -23,6 +23,10 @@ const BURST_GAP: Duration = Duration::from_millis(1);
 /// With so many calls under way, and an answer this slow, the servers are saturated. The relay then
 /// gathers the replies, and so the next calls, into a few packets. A hop is nothing beside that.
 const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
+/// But it can gather only calls that follow answers or each other within [`BURST_GAP`]. Calls that come at their own
+/// pace would have twice the packets, just when the servers have none to spare. A count goes up for each call of the
+/// first kind and down for each of the second, up to this.
+const MOST_CLUSTERING: u32 = 16;
 
 pub struct Routes {
     policy: RoutePolicy,
@@ -30,7 +34,9 @@ pub struct Routes {
     leaders: HashMap<ShardId, NodeId>,
     streaks: HashMap<NodeId, Streak>,
     last_call: Time,
+    last_answer: Time,
     calls_in_a_row: u32,
+    clustering: u32,
     has_backlog: bool,
 }
 
@@ -43,8 +49,19 @@ struct Streak {
 
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
-        let (leaders, streaks, last_call) = Default::default();
-        Self { policy, leaders, streaks, last_call, calls_in_a_row: 0, has_backlog: false }
+        let (leaders, streaks, last_call, last_answer, calls_in_a_row, has_backlog) =
+            Default::default();
+        let clustering = MOST_CLUSTERING;
+        Self {
+            policy,
+            leaders,
+            streaks,
+            last_call,
+            last_answer,
+            calls_in_a_row,
+            clustering,
+            has_backlog,
+        }
     }
 
     pub fn is_always_direct(&self) -> bool {
@@ -55,6 +72,10 @@ impl Routes {
     pub fn called(&mut self, now: Time) -> bool {
         let follows_closely = now - std::mem::replace(&mut self.last_call, now) < BURST_GAP;
         self.calls_in_a_row = if follows_closely { self.calls_in_a_row + 1 } else { 1 };
+        self.clustering = match follows_closely || now - self.last_answer < BURST_GAP {
+            true => MOST_CLUSTERING.min(self.clustering + 1),
+            false => self.clustering.saturating_sub(1),
+        };
         (self.calls_in_a_row > LONE_CALLS || self.has_backlog) && !self.is_always_direct()
     }
 
@@ -68,8 +89,9 @@ impl Routes {
     /// its own.
     pub fn answered(&mut self, now: Time, call: &Call, leader: NodeId, open: usize) -> bool {
         let Call { shard, first_sent, .. } = *call;
-        self.calls_in_a_row = 0;
-        self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
+        (self.last_answer, self.calls_in_a_row) = (now, 0);
+        let is_saturated = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
+        self.has_backlog = is_saturated && self.clustering > MOST_CLUSTERING / 2;
         let streak = self.streaks.entry(leader).or_default();
         let is_steady = streak.extend(now, first_sent) && !self.has_backlog;
         self.leaders.insert(shard, leader);

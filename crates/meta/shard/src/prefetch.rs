@@ -9,7 +9,7 @@ use shoal_proto::meta::{
     Body, Change, Intent, MOST_MISSES, MOST_UNLINKS, PAGE_ITEMS, Query, Rider,
 };
 use shoal_proto::scan::ScanNames;
-use shoal_proto::{Caller, FileId, Name, Rights, ShardId, mark};
+use shoal_proto::{Caller, FileId, Kind, Name, Rights, ShardId, mark};
 use shoal_state_machine::Waiter;
 
 use crate::leader::{Asker, Turn};
@@ -44,6 +44,21 @@ impl Turn<'_, '_> {
             Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
         };
         self.run(id, Box::new(op));
+    }
+
+    /// Whether it is a lookup that would read nothing from the disk. A directory's siblings take a scan.
+    pub fn has_rows_of(&self, query: &Query) -> bool {
+        let prefetch = Prefetch::new(self.cx.store, Some(Waiter::IMPATIENT));
+        let mut rows = Rows { prefetch, view: self.view(), shard: self.config.id };
+        if let Query::Lookup { dir, name, with_siblings: true, .. } = query
+            && rows.prefetch.entry(*dir, name).is_some_and(|it| it.kind == Kind::Directory)
+        {
+            return false;
+        }
+        query.is_lookup() && {
+            rows.for_query(query);
+            rows.prefetch.has_all
+        }
     }
 
     pub fn admit_fetched(&mut self) {
@@ -152,7 +167,7 @@ impl Rows<'_> {
     fn file(&mut self, file: FileId, intent: Intent) {
         self.prefetch.inode(file);
         if matches!(intent, Intent::Open(rights) if rights != Rights::WRITE)
-            || intent == Intent::WalkToRead
+            || matches!(intent, Intent::WalkToRead | Intent::Preview { .. })
         {
             self.prefetch.segment(file, 0);
         }

@@ -1,0 +1,65 @@
+//! Lets lookups go as their [`Window`]s allow.
+
+use shoal_proto::timeouts::CALL_TIMEOUT;
+use shoal_proto::{Errno, Time, mark};
+
+use super::{Retrier, Wires};
+use crate::Outcome;
+use crate::calls::{NewCall, Waiter};
+use crate::window::{Key, Window};
+
+impl<W: Wires> Retrier<W> {
+    pub(super) fn begin_lookup(&mut self, now: Time, key: Key, lookup: (NewCall, Waiter)) {
+        let window = self.windows.entry(key).or_insert_with(|| Window::new(now));
+        let was_held = window.probe_due().is_some();
+        match window.offer(now, lookup) {
+            Some(lookup) => self.send_lookup(now, now, key, lookup),
+            None if was_held => {}
+            None => {
+                mark!("a lookup waited for room in its window");
+                self.wires.reschedule();
+            }
+        }
+    }
+
+    /// Sends those that there is room for. A lookup fails only once its shard has long answered none.
+    pub(super) fn open_window(&mut self, now: Time, key: Key) {
+        let mut room = self.windows.get_mut(&key).map_or(0, |window| window.room(now));
+        while room > 0
+            && let Some((since, (new_call, waiter))) =
+                self.windows.get_mut(&key).and_then(Window::pop)
+        {
+            if now - since < CALL_TIMEOUT {
+                self.send_lookup(now, since, key, (new_call, waiter));
+                room -= 1;
+            } else {
+                let result = Err(Errno::TimedOut.into());
+                let _lost_interest = waiter.send(Outcome { result, grant: None, sent: now });
+            }
+        }
+        if self.windows.get(&key).is_some_and(Window::is_empty) {
+            self.windows.remove(&key);
+        }
+    }
+
+    /// Returns when a window is next due.
+    pub(super) fn probe_windows(&mut self, now: Time) -> Option<Time> {
+        let is_due = |window: &Window<_>| window.probe_due().is_some_and(|due| due <= now);
+        let due = self.windows.iter().filter(|(_, window)| is_due(window)).map(|(key, _)| *key);
+        Vec::from_iter(due).into_iter().for_each(|key| self.open_window(now, key));
+        self.windows.values().filter_map(Window::probe_due).min()
+    }
+
+    fn send_lookup(
+        &mut self,
+        now: Time,
+        since: Time,
+        key: Key,
+        (new_call, waiter): (NewCall, Waiter),
+    ) {
+        let seq = self.calls.begin(now, new_call, waiter).expect("a lookup needs no slot");
+        self.calls.get_mut(seq).expect("it has just begun").unanswered_since = since;
+        self.windows.entry(key).or_insert_with(|| Window::new(now)).note_sent(now, seq);
+        self.send_first(now, seq);
+    }
+}
