@@ -23,7 +23,7 @@ const BURST_GAP: Duration = Duration::from_millis(1);
 /// With so many calls under way, and an answer this slow, the servers are saturated. The relay then
 /// gathers the replies, and so the next calls, into a few packets. A hop is nothing beside that.
 const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
-/// But it can gather only calls that follow answers or each other within [`BURST_GAP`]. Calls that come at their own
+/// But it can gather only calls that follow answers or each other within [`BURST_GAP`]. Lookups that come at their own
 /// pace would have twice the packets, just when the servers have none to spare. A count goes up for each call of the
 /// first kind and down for each of the second, up to this.
 const MOST_CLUSTERING: u32 = 16;
@@ -91,7 +91,8 @@ impl Routes {
         let Call { shard, first_sent, .. } = *call;
         (self.last_answer, self.calls_in_a_row) = (now, 0);
         let is_saturated = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
-        self.has_backlog = is_saturated && self.clustering > MOST_CLUSTERING / 2;
+        self.has_backlog =
+            is_saturated && (call.window.is_none() || self.clustering > MOST_CLUSTERING / 2);
         let streak = self.streaks.entry(leader).or_default();
         let is_steady = streak.extend(now, first_sent) && !self.has_backlog;
         self.leaders.insert(shard, leader);
