@@ -1,11 +1,15 @@
 //! What an inode says about itself, and who may do what to it.
 
+mod powers;
+
 use std::ops::BitOr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::powers::{Power, Powers};
 use crate::data::Layout;
 use crate::undelete::Orphan;
 use crate::{Acls, Errno, FileId, SessionId, Stripes, Timestamp};
@@ -273,7 +277,12 @@ impl Access {
 
     /// Whether `caller` has all of `wanted` on an inode of this `kind`.
     pub fn check(&self, kind: Kind, caller: &Caller, wanted: Rights) -> Result<(), Errno> {
-        let granted = if caller.is_root() {
+        let looking =
+            if kind == Kind::Directory { Rights::READ | Rights::EXECUTE } else { Rights::READ };
+        let granted = if caller.is_root()
+            || caller.has_power(Power::OverrideModes, self)
+            || caller.has_power(Power::ReadAndSearch, self) && looking.contains(wanted)
+        {
             // Even root runs only what somebody may run.
             if kind == Kind::Directory || self.mode & 0o111 != 0 { 0o7 } else { 0o6 }
         } else if caller.uid == self.uid {
@@ -318,6 +327,7 @@ impl BitOr for Rights {
 
 /// The user on whose behalf a client asks. The client's machine vouches for it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Caller {
     pub uid: u32,
     pub gid: u32,
@@ -326,14 +336,20 @@ pub struct Caller {
     pub job: bytes::Bytes,
     /// Its opens move no access time, as on a mount with `noatime`.
     pub leaves_atimes: bool,
+    /// From level 6 on.
+    #[serde(skip)]
+    pub powers: Option<Arc<Powers>>,
 }
+
+crate::optional_fields!(Caller { powers });
 
 impl Caller {
     /// The user and the group that own nothing.
     pub const NOBODY: u32 = 65_534;
 
     pub fn new(uid: u32, gid: u32) -> Self {
-        Self { uid, gid, groups: SmallVec::new(), job: bytes::Bytes::new(), leaves_atimes: false }
+        let (groups, job, leaves_atimes, powers) = Default::default();
+        Self { uid, gid, groups, job, leaves_atimes, powers }
     }
 
     pub fn root() -> Self {
@@ -356,6 +372,8 @@ impl Caller {
 
     /// Whether this caller may do what only the owner may.
     pub fn owns(&self, access: &Access) -> bool {
-        self.is_root() || self.uid == access.uid
+        self.is_root()
+            || self.uid == access.uid
+            || self.with_power(Power::ActAsOwner).is_some_and(|it| it.maps_user(access.uid))
     }
 }

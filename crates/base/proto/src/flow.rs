@@ -10,6 +10,9 @@ use crate::Caller;
 /// The most credit for file data that one grant gives.
 pub const CREDIT_QUANTUM: u64 = 2 << 20;
 
+/// Where Slurm, PBS, LSF and Flux name a process's job. Flux often runs within another's job, and the first that is set counts.
+pub const JOB_VARIABLES: [&str; 4] = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID"];
+
 /// Picks a request's lane between servers, how long it may linger, and its queue at the shard.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

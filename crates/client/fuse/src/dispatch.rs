@@ -1,12 +1,13 @@
 //! Chooses the thread that runs a request.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Waker};
 use std::time::Instant;
 
 use metrics::Histogram;
 use shoal_proto::Errno;
-use shoal_vfs::Vfs;
+use shoal_vfs::{Thread, Vfs};
 use tokio::runtime::Handle;
 
 use crate::affinity::Affinity;
@@ -67,6 +68,31 @@ impl Dispatcher {
             let outcome = work(vfs).await;
             times.record(began.elapsed());
             affinity.reply(|| reply.send(outcome));
+        });
+    }
+
+    /// The same for a request that `thread` waits for, which is answered early if that thread is killed.
+    pub fn serve_thread<R: Reply, F>(
+        &self,
+        thread: Thread,
+        reply: R,
+        work: impl FnOnce(Arc<Vfs>) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
+        R::Answer: Send,
+    {
+        let (began, vfs) = (Instant::now(), self.vfs().clone());
+        let (affinity, times) = (self.affinity.clone(), self.times.clone());
+        self.run(async move {
+            let mut reply = Some(reply);
+            let let_go =
+                || reply.take().into_iter().for_each(|it| it.send(Err(Errno::Interrupted)));
+            let outcome = vfs.attend(thread, pin!(work(vfs.clone())), let_go).await;
+            times.record(began.elapsed());
+            match reply {
+                Some(reply) => affinity.reply(|| reply.send(outcome)),
+                None => outcome.into_iter().for_each(|answer| R::discard(&vfs, answer)),
+            }
         });
     }
 }

@@ -1,4 +1,5 @@
-//! The requests that a signal ends: those that wait for a lock. Any other runs to its end, as on a local disk.
+//! The requests that a signal ends: those that wait for a lock. Any other ends early only if its thread is killed,
+//! which the `vfs` finds out by itself.
 
 use std::sync::Arc;
 

@@ -22,7 +22,7 @@ use shoal_process::Device;
 use shoal_process::mount_table::MountTable;
 use tokio::runtime::Handle;
 
-use super::loop_device::{self, LoopDevice};
+use super::loop_device::{self, Fsid, LoopDevice, Wanted};
 use super::tripwire::Tripwire;
 use crate::connection;
 use crate::dispatch::Slot;
@@ -45,6 +45,7 @@ impl BlockMount {
         source: &Path,
         mountpoint: &Path,
         config: &Config,
+        fsid: Fsid,
     ) -> io::Result<(Self, OwnedFd)> {
         let (channel, mut options) = connection::open()?;
         options.extend((config.acl != SessionACL::Owner).then(|| "allow_other".into()));
@@ -53,7 +54,8 @@ impl BlockMount {
         let options = CString::new(options.join(","))?;
         let tripwire = || Tripwire::new(vfs.clone(), runtime.clone(), source.into());
         let (tripwire, backing) = Tripwire::is_needed().then(tripwire).transpose()?.unzip();
-        let disk = with_own_directories(|| mount_as(source, backing, mountpoint, flags, &options))?;
+        let wanted = Wanted { fsid: fsid.unless_mounted()?, backing };
+        let disk = with_own_directories(|| mount_as(source, wanted, mountpoint, flags, &options))?;
         let device = disk.number();
         let mounted = Self { mountpoint: Some(mountpoint.into()), device, tripwire };
         mounted.tripwire.as_ref().map_or(Ok(()), |it| it.arm(disk.into_file()))?;
@@ -102,7 +104,7 @@ pub fn with_own_directories<T: Send>(
 /// this thread moves into an empty root, where the config's path leads to a loop device.
 fn mount_as(
     source: &Path,
-    backing: Option<OwnedFd>,
+    wanted: Wanted,
     mountpoint: &Path,
     flags: MountFlags,
     options: &CString,
@@ -112,7 +114,7 @@ fn mount_as(
     fchdir(shoal_mounts::private("tmpfs", [])?)?;
     chroot(".")?;
     source.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let device = loops.take(source, backing)?;
+    let device = loops.take(source, wanted)?;
     fchdir(target)?;
     mount(source, ".", "fuseblk", flags, options.as_c_str())?;
     Ok(device)

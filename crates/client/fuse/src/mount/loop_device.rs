@@ -4,9 +4,10 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use linux_raw_sys::loop_device::{
-    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config,
+    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_ADD, LOOP_CTL_GET_FREE, loop_config,
 };
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags, makedev, memfd_create, mknodat, openat};
 
@@ -15,11 +16,45 @@ const CONTROL: (u32, u32) = (10, 237);
 const MAJOR: u32 = 7;
 /// A try fails only if another program gets its device in that instant.
 const MOST_TRIES: usize = 10_000;
+/// The kernel frees the device of an earlier mount only some time after that mount's end.
+const RELEASE_TIME: Duration = Duration::from_secs(2);
 
 /// The kernel frees it when it is neither open nor mounted, so a killed daemon leaks none.
 pub struct LoopDevice {
     minor: u32,
     open: File,
+}
+
+/// The index of a mount's loop device, which fixes its device number. Incremental backups go by that number, and
+/// NFS-Ganesha puts it into its handles.
+#[derive(Clone, Copy, Debug)]
+pub enum Fsid {
+    Any,
+    /// That of the file system. If it is taken, any free device does.
+    Usual(u16),
+    Required(u16),
+}
+
+impl Fsid {
+    /// Lower indexes go to other programs. Higher ones have no minor number if a loop may have 255 partitions.
+    pub fn of_cluster(id: [u8; 16]) -> Self {
+        Self::Usual(2048 + u16::from_le_bytes([id[0], id[1]]) % 2048)
+    }
+
+    /// A node's second mount of a file system need not wait for the first one's device.
+    pub(super) fn unless_mounted(self) -> io::Result<Self> {
+        let Self::Usual(index) = self else { return Ok(self) };
+        let is_mounted =
+            shoal_mounts::mounts()?.into_iter().any(|it| it.device == (MAJOR, index.into()));
+        Ok(if is_mounted { Self::Any } else { self })
+    }
+}
+
+/// Which [`LoopDevice`] to take.
+pub struct Wanted {
+    pub fsid: Fsid,
+    /// Without this file the device is empty.
+    pub backing: Option<OwnedFd>,
 }
 
 /// What it takes to get a [`LoopDevice`] where neither `/dev` nor `/sys` is in sight.
@@ -48,36 +83,79 @@ impl Control {
         Ok(Self { control, devices: File::open("/sys/block").map_err(about("/sys/block"))?.into() })
     }
 
-    /// Takes a free device, and makes its node at `node`. A container's `/dev` gets no new nodes.
-    /// Without a `backing` file the device is empty.
-    pub fn take(&self, node: &Path, backing: Option<OwnedFd>) -> io::Result<LoopDevice> {
+    /// Takes a device, and makes its node at `node`. A container's `/dev` gets no new nodes.
+    pub fn take(&self, node: &Path, Wanted { fsid, backing }: Wanted) -> io::Result<LoopDevice> {
         let backing = backing.map_or_else(|| memfd_create(label(), MemfdFlags::CLOEXEC), Ok)?;
-        // SAFETY: it consists of integers.
-        let mut config: loop_config = unsafe { std::mem::zeroed() };
-        (config.fd, config.info.lo_flags) = (backing.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
+        if let Fsid::Usual(index) | Fsid::Required(index) = fsid {
+            match self.await_device(index, node, &backing) {
+                Err(error) if matches!(fsid, Fsid::Usual(_)) => {
+                    tracing::warn!(%error, "this mount has another device number than usual");
+                }
+                taken => return taken,
+            }
+        }
         for _ in 0..MOST_TRIES {
-            let minor = self.free_minor()?;
-            let mode = Mode::RUSR | Mode::WUSR;
-            mknodat(CWD, node, FileType::BlockDevice, mode, makedev(MAJOR, minor))?;
-            let taken = File::options().read(true).write(true).open(node).and_then(|device| {
-                // SAFETY: this request reads one `loop_config`.
-                checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) })?;
-                Ok(LoopDevice { minor, open: device })
-            });
-            match taken.as_ref().map_err(io::Error::raw_os_error) {
-                // Another program has just taken the device, or has just removed it.
-                Err(Some(libc::EBUSY | libc::ENXIO)) => std::fs::remove_file(node)?,
-                _ => return taken,
+            if let Some(device) = self.try_take(self.find_free()?, node, &backing)? {
+                return Ok(device);
             }
         }
         Err(io::Error::other("every loop device that the kernel calls free is busy"))
     }
 
-    /// The kernel adds a device if none is free. Its minor is not its index if loops can have partitions.
-    fn free_minor(&self) -> io::Result<u32> {
+    fn await_device(&self, index: u16, node: &Path, backing: &OwnedFd) -> io::Result<LoopDevice> {
+        let began = Instant::now();
+        while began.elapsed() < RELEASE_TIME {
+            if let Some(device) = self.try_take(self.add(index)?, node, backing)? {
+                return Ok(device);
+            }
+            std::thread::sleep(RELEASE_TIME / 100);
+        }
+        Err(io::Error::other(format!("fsid={index} needs the device loop{index}, which is in use")))
+    }
+
+    /// `None` if another program has the device, or has just removed it.
+    fn try_take(
+        &self,
+        index: u32,
+        node: &Path,
+        backing: &OwnedFd,
+    ) -> io::Result<Option<LoopDevice>> {
+        // SAFETY: it consists of integers.
+        let mut config: loop_config = unsafe { std::mem::zeroed() };
+        (config.fd, config.info.lo_flags) = (backing.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
+        let minor = self.minor_of(index)?;
+        mknodat(CWD, node, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, makedev(MAJOR, minor))?;
+        let taken = File::options().read(true).write(true).open(node).and_then(|device| {
+            // SAFETY: this request reads one `loop_config`.
+            checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) })?;
+            Ok(Some(LoopDevice { minor, open: device }))
+        });
+        taken.or_else(|error| {
+            std::fs::remove_file(node)?;
+            matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO))
+                .then_some(None)
+                .ok_or(error)
+        })
+    }
+
+    /// The index of a free device. The kernel adds one if there is none.
+    fn find_free(&self) -> io::Result<u32> {
         // SAFETY: this request has no argument.
-        let index =
-            checked(unsafe { libc::ioctl(self.control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })?;
+        checked(unsafe { libc::ioctl(self.control.as_raw_fd(), LOOP_CTL_GET_FREE as _) })
+    }
+
+    /// Adds the device with this index, unless it is there.
+    fn add(&self, index: u16) -> io::Result<u32> {
+        let (control, argument) = (self.control.as_raw_fd(), libc::c_ulong::from(index));
+        // SAFETY: this request takes a number.
+        match checked(unsafe { libc::ioctl(control, LOOP_CTL_ADD as _, argument) }) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(index.into()),
+            added => added,
+        }
+    }
+
+    /// A device's minor is not its index if loops can have partitions.
+    fn minor_of(&self, index: u32) -> io::Result<u32> {
         let file =
             openat(&self.devices, format!("loop{index}/dev"), OFlags::CLOEXEC, Mode::empty())?;
         let number = io::read_to_string(File::from(file))?;

@@ -93,9 +93,11 @@ impl Planner<'_> {
         let (caller, old) = (self.caller, &node.access);
         let (uid, gid) = (set.uid.unwrap_or(old.uid), set.gid.unwrap_or(old.gid));
         let is_chown = set.uid.is_some() || set.gid.is_some();
-        require(caller.owns(old) || !is_chown && set.mode.is_none(), Errno::NotPermitted)?;
-        require(caller.is_root() || uid == old.uid, Errno::NotPermitted)?;
-        require(gid == old.gid || self.may_lend(gid), Errno::NotPermitted)?;
+        let may_give = caller.may_give(old, uid, gid);
+        let is_for_owners = is_chown && !may_give || set.mode.is_some();
+        require(caller.owns(old) || !is_for_owners, Errno::NotPermitted)?;
+        require(caller.is_root() || may_give || uid == old.uid, Errno::NotPermitted)?;
+        require(gid == old.gid || may_give || self.may_lend(gid), Errno::NotPermitted)?;
 
         let mode = match set.mode {
             Some(_) if node.kind == Kind::Symlink => return Err(Errno::Unsupported.into()),
@@ -131,7 +133,7 @@ impl Planner<'_> {
 
     /// Whether the caller may give a file this group, or have it run with this group's rights.
     pub(super) fn may_lend(&self, gid: u32) -> bool {
-        self.caller.is_root() || self.caller.is_in(gid)
+        self.caller.is_root() || self.caller.is_in(gid) || self.caller.may_keep_setgid(gid)
     }
 
     fn author(&self, gid: u32) -> Author {

@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use nix::sys::signal::{SigHandler, Signal};
 use shoal_client::Client;
 use shoal_config::ClientConfig;
-use shoal_fuse::{BRIEFEST_CACHE, Mount, MountOption, Options, Runtimes, UNLISTED_XATTR};
+use shoal_fuse::{BRIEFEST_CACHE, Fsid, Mount, MountOption, Options, Runtimes, UNLISTED_XATTR};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -27,12 +27,13 @@ pub struct Args {
     /// An existing directory.
     mountpoint: PathBuf,
     /// Any of ro, suid, dev, noexec, noatime, sync, subdir=PATH, allow_other (implied for root), threads=N, bg,
-    /// single_user, listing_memory=MIB and kernel_cache=SECONDS. subdir, for root, shows only that
+    /// single_user, fsid=N, listing_memory=MIB and kernel_cache=SECONDS. subdir, for root, shows only that
     /// directory of the file system. With noatime a purge takes files that are read only here. With bg it mounts at once, and
     /// calls wait for as long as the managers are away. single_user lifts the limits on what a user
     /// may hold of the daemon, for a node that runs one user's job. listing_memory is
     /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups,
     /// stats and reads by itself, which is much faster, but may hide other clients' changes for that long. It implies ro.
+    /// fsid mounts on the device loopN or fails. Without it, the cluster's id picks a device, if that is free.
     /// In /etc/fstab and to mount(8), say allow_suid and allow_dev: it drops suid and dev.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,
@@ -57,6 +58,7 @@ enum Setting {
     Background,
     SingleUser,
     Subdirectory(PathBuf),
+    Fsid(u16),
     ListingMib(u32),
     Threads(usize),
     KernelCache(Duration),
@@ -81,6 +83,7 @@ impl FromStr for Setting {
             ("allow_other", "") => Self::AllowOther,
             ("bg", "") => Self::Background,
             ("single_user", "") => Self::SingleUser,
+            ("fsid", number) => Self::Fsid(number.parse()?),
             ("listing_memory", mib) => Self::ListingMib(mib.parse()?),
             ("threads", count) => Self::Threads(count.parse::<std::num::NonZero<usize>>()?.get()),
             ("kernel_cache", span) => {
@@ -105,6 +108,7 @@ impl Args {
                 Setting::AllowOther => options.allow_other = true,
                 Setting::Background | Setting::Subdirectory(_) => {}
                 Setting::SingleUser => options.vfs.single_user = true,
+                Setting::Fsid(number) => options.fsid = Fsid::Required(number),
                 Setting::ListingMib(mib) => options.vfs.listing_bytes = (mib as usize) << 20,
                 Setting::Threads(count) => options.threads = count,
                 Setting::KernelCache(span) => options.vfs.kernel_cache = span,
@@ -145,7 +149,11 @@ impl Args {
     }
 
     fn mount(&self, runtimes: &Runtimes, mountpoint: &Path) -> anyhow::Result<Mount> {
-        let mount = Mount::new(runtimes.clone(), mountpoint, self.mount_options());
+        let mut options = self.mount_options();
+        if matches!(options.fsid, Fsid::Any) {
+            options.fsid = Fsid::of_cluster(ClientConfig::load(&self.config)?.cluster.0);
+        }
+        let mount = Mount::new(runtimes.clone(), mountpoint, options);
         let mountpoint = mountpoint.display();
         let is_dead = mount.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotConnected);
         let hint = if is_dead { " (`umount -l` clears a dead mount)" } else { "" };

@@ -3,10 +3,12 @@
 mod acls;
 mod calls;
 mod coherence;
+mod containers;
 mod crossings;
 mod evicted_mappers;
 mod eviction;
 mod holes;
+mod killed;
 mod lock_ends;
 mod locks;
 mod long_reads;
