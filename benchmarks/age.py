@@ -30,7 +30,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from local_cluster import DIR, SHOAL, Json, cpu_s, metas, setting, shoal
+from local_cluster import DIR, SHOAL, Json, cpu_s, metas, peak_mib, setting, shoal
 
 MOUNT = DIR / "mnt" / "0"
 # A project is a million files, made by so many ranks.
@@ -74,16 +74,11 @@ def replay(lines: Iterable[Json], history: str = os.devnull) -> Json:
         return shoal("bench", "replay", workload.name, "--history", history, "--workers", 2)
 
 
-def peak_mib(role: str) -> int:
-    nodes = (node for node in shoal("local", "status")["nodes"] if node["role"] == role)
-    return max(int(Path(f"/proc/{it['pid']}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10 for it in nodes)
-
-
 def keep_tables_cold() -> None:
     tables = [Path(node["data_dir"], "table") for node in metas()]
     while True:
         for table in tables:
-            for path in table.glob("*.[sb]*"):
+            for path in table.glob("*.[sbv]*"):
                 with contextlib.suppress(FileNotFoundError), path.open() as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         time.sleep(0.1)

@@ -28,3 +28,8 @@ def metas() -> list[Json]:
 def cpu_s(nodes: list[Json]) -> float:
     fields = (Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split() for node in nodes)
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_mib(role: str) -> int:
+    nodes = (node for node in shoal("local", "status")["nodes"] if node["role"] == role)
+    return max(int(Path(f"/proc/{it['pid']}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10 for it in nodes)

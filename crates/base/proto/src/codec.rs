@@ -3,8 +3,11 @@
 //! It is not self-describing, so an encoded type never changes, but for variants added at its end
 //! and [optional fields](crate::optional): see [`level`](crate::level).
 
+use std::cell::RefCell;
+
+use bytes::Bytes;
 use postcard::ser_flavors::{Flavor, Size};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Bytes that are not an encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +64,31 @@ impl Flavor for Append<'_> {
 /// Ignores any bytes that follow the value.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+thread_local! {
+    /// What is being [shared](sharing). Serde has no way to pass it along.
+    static SHARED: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+/// What `act` decodes from `bytes` has slices of them in its [`shared`] fields, and so keeps them all in memory.
+pub fn sharing<T>(bytes: &Bytes, act: impl FnOnce() -> T) -> T {
+    let outer = SHARED.replace(Some(bytes.clone()));
+    let outcome = act();
+    SHARED.set(outer);
+    outcome
+}
+
+/// For `#[serde(deserialize_with)]`, on a field that holds a file's bytes.
+pub fn shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    if SHARED.with_borrow(Option::is_none) {
+        return Bytes::deserialize(from);
+    }
+    let part = <&[u8]>::deserialize(from)?;
+    Ok(SHARED.with_borrow(|whole| match whole {
+        Some(whole) if whole.as_ptr_range().contains(&part.as_ptr()) => whole.slice_ref(part),
+        _ => Bytes::copy_from_slice(part),
+    }))
 }
 
 /// Decodes a value from the start of `bytes`, and returns what follows it too.

@@ -47,6 +47,11 @@ impl Store for DigestingStore<'_> {
         self.store.put(key, value);
     }
 
+    fn put_quoting(&mut self, key: &[u8], value: &[u8], at: usize, quote: &[u8]) {
+        self.digest.add(self.index, key, Some(value));
+        self.store.put_quoting(key, value, at, quote);
+    }
+
     fn delete(&mut self, key: &[u8]) {
         self.digest.add(self.index, key, None);
         self.store.delete(key);

@@ -143,6 +143,9 @@ pub trait Table: Store + Send {
     /// `waker` is woken whenever a prefetched row has come.
     fn wake_with(&mut self, waker: Waker);
 
+    /// The next writes are those of this committed entry, and may [quote](Store::put_quoting) its data.
+    fn enter(&mut self, _entry: &Entry) {}
+
     /// The writes so far are the whole effect of the log through `applied`. A crash takes the table
     /// back to one of these moments.
     fn advance(&mut self, applied: &Applied);

@@ -29,6 +29,12 @@ pub trait Read {
 pub trait Store: Read {
     fn put(&mut self, key: &[u8], value: &[u8]);
 
+    /// As [`Store::put`], where `value` has the bytes of `quote` from `at` on. If `quote` is a slice of the entry that
+    /// is being applied, a large [`BULK`] row may refer to them in the log. It is only a hint.
+    fn put_quoting(&mut self, key: &[u8], value: &[u8], _at: usize, _quote: &[u8]) {
+        self.put(key, value);
+    }
+
     fn delete(&mut self, key: &[u8]);
 
     /// A view that later writes do not change. It is not for reading [`BULK`], which it would

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::data::{Extent, Segment};
+use shoal_proto::data::{Extent, Segment, Source};
 use shoal_proto::{FileId, codec};
 use shoal_state_machine::{Read, Store};
 
@@ -161,9 +161,18 @@ impl Draft {
         }
         let version = self.version.unwrap_or(version);
         let root = Root { index, version, totals, extents, pages };
-        SEGMENTS.put(store, &(file, index), &root);
+        match lone_bytes(&root.extents) {
+            // Only the count of the pages follows them.
+            Some(bytes) => SEGMENTS.put_quoting(store, &(file, index), &root, bytes, 1),
+            None => SEGMENTS.put(store, &(file, index), &root),
+        }
         Some(root)
     }
+}
+
+/// A file's bytes, if a row of these extents has little else. An extent of over [`PAGE_BYTES`] is always alone.
+fn lone_bytes(extents: &[Extent]) -> Option<&[u8]> {
+    if let [Extent { source: Source::Inline(bytes), .. }] = extents { Some(bytes) } else { None }
 }
 
 fn fits_a_page(totals: Totals) -> bool {
@@ -173,7 +182,11 @@ fn fits_a_page(totals: Totals) -> bool {
 /// Halving leaves room in both pages, whichever way the writes go on.
 fn write_pages(store: &mut dyn Store, file: FileId, run: &[Extent], pages: &mut BTreeSet<u64>) {
     if run.len() as u64 <= PAGE_BYTES && fits_a_page(Totals::of(run)) {
-        PAGES.put(store, &(file, run[0].offset), &run.to_vec());
+        let (key, page) = ((file, run[0].offset), run.to_vec());
+        match lone_bytes(run) {
+            Some(bytes) => PAGES.put_quoting(store, &key, &page, bytes, 0),
+            None => PAGES.put(store, &key, &page),
+        }
         pages.insert(run[0].offset);
     } else {
         let (left, right) = run.split_at(run.len() / 2);

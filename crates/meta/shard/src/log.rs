@@ -19,6 +19,8 @@ use crate::waits::OpId;
 const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
+/// The store keeps less file data than this among its rows.
+const BULKY_BYTES: u64 = 900;
 /// With so many records on their way through it, the log is busy.
 const BUSY_RECORDS: usize = 4;
 /// A busy log takes an entry this often. So a slow disk or link still has several under way.
@@ -40,6 +42,14 @@ pub struct Clocks {
     pub retention: Option<Timestamp>,
 }
 
+/// An entry's records, which spares the leader decoding most of what it has just encoded.
+struct Proposed {
+    batch: Batch,
+    /// The records with much file data, by their number, and where each begins in the entry. The store keeps those
+    /// bytes where the log has them only if it is shown them in the entry.
+    bulky: Vec<(usize, usize)>,
+}
+
 pub struct Log {
     thresholds: Thresholds,
     /// Each with its bulk.
@@ -47,8 +57,8 @@ pub struct Log {
     /// The earliest [`Handling::lingers_until`] among `unproposed`.
     due: Option<Time>,
     last_proposal: Time,
-    /// The entries that are not yet applied, which spares the leader decoding what it has just encoded.
-    proposed: VecDeque<Batch>,
+    /// The entries that are not yet applied.
+    proposed: VecDeque<Proposed>,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
     unapplied: VecDeque<(Option<OpId>, u64)>,
     applied: u64,
@@ -111,8 +121,8 @@ impl Log {
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
             let records = records.by_ref().take(self.thresholds.batch_records).collect();
-            encode(clocks, records, &mut |batch, entry| {
-                self.proposed.push_back(batch);
+            encode(clocks, records, &mut |proposed, entry| {
+                self.proposed.push_back(proposed);
                 proposals.push(entry);
             });
         }
@@ -120,7 +130,11 @@ impl Log {
 
     /// What `entry`, which is the next to be applied, was made of.
     pub fn take_proposed(&mut self, entry: &[u8]) -> Batch {
-        let batch = self.proposed.pop_front().expect("a leader applies its own");
+        let Proposed { mut batch, bulky } =
+            self.proposed.pop_front().expect("a leader applies its own");
+        for (nth, start) in bulky {
+            batch.records[nth] = codec::decode(&entry[start..]).expect("it was encoded there");
+        }
         debug_assert!(codec::encode(&batch) == entry, "entries are applied as they were proposed");
         batch
     }
@@ -166,7 +180,7 @@ impl Log {
 }
 
 /// Makes one entry of the records. Only if that turns out too long, which is rare, several.
-fn encode(clocks: Clocks, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Batch, Vec<u8>)) {
+fn encode(clocks: Clocks, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Proposed, Vec<u8>)) {
     let mut all = (Vec::from_iter(clocks.retention.map(Record::RetentionClock)), Vec::new());
     let readings = all.0.len();
     all.extend(records);
@@ -175,9 +189,16 @@ fn encode(clocks: Clocks, records: Vec<(Record, u64)>, take: &mut dyn FnMut(Batc
     let mut entry =
         Vec::with_capacity(RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize);
     let batch = Batch { wall: clocks.wall, records };
-    codec::encode_into(&batch, &mut entry);
+    let mut bulky = Vec::new();
+    codec::encode_into(&(batch.wall, batch.records.len()), &mut entry);
+    for (nth, record) in batch.records.iter().enumerate() {
+        if nth.checked_sub(readings).is_some_and(|nth| bulk[nth] >= BULKY_BYTES) {
+            bulky.push((nth, entry.len()));
+        }
+        codec::encode_into(record, &mut entry);
+    }
     if entry.len() <= BATCH_BYTES || bulk.len() == 1 {
-        return take(batch, entry);
+        return take(Proposed { batch, bulky }, entry);
     }
     let share = bulk.len().div_ceil(entry.len() / BATCH_BYTES + 1);
     drop(entry);

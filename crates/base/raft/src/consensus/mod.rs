@@ -470,6 +470,7 @@ impl Consensus {
             } else if let Ok(slice) = codec::decode(&entry.context) {
                 self.start_scan(slice);
             }
+            self.table.enter(entry);
             return (!entry.data.is_empty()).then_some(&entry.data);
         }
         if let Ok(change) = codec::decode(&entry.data) {

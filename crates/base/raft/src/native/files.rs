@@ -1,7 +1,7 @@
 //! The log's files, written so that a sync costs little more than moving its bytes.
 //!
-//! Only the newest few stay in the kernel's cache, so that a surge is written through the same
-//! pages again and again. And space is zeroed just before it is used: see [`Cursor::clear_way`].
+//! Up to level 5 only the newest few stay in the kernel's cache, so that a surge is written through the
+//! same pages again and again. From level 6 on files' bytes are read from them. Space is zeroed just before it is used: see [`Cursor::clear_way`].
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -42,6 +42,8 @@ thread_local! {
     /// The engine does not tell where an entry lies. This is where its last read on this thread went:
     /// the number of an appended file, or 0 for a file of moved entries, which are older than all.
     pub static LAST_READ: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Nor does it tell where it has written. This is where its last write on this thread ended.
+    pub static LAST_WRITE: Cell<Option<(Weak<LogFile>, u64)>> = const { Cell::new(None) };
 }
 
 /// A file's number, if it is of this queue.
@@ -77,8 +79,8 @@ pub struct LogFiles {
 }
 
 pub struct LogFile {
-    file: File,
-    path: PathBuf,
+    pub file: File,
+    pub path: PathBuf,
     permission: Permission,
     cut: Cut,
     folder: Arc<Folder>,
@@ -154,6 +156,7 @@ impl FileSystem for LogFiles {
         cached.push_back(Arc::downgrade(&file));
         if cached.len() > CACHED_FILES
             && let Some(old) = cached.pop_front().and_then(|old| old.upgrade())
+            && !self.folder.keeps_values()
         {
             // It is only advice, and never drops a page that the disk lacks.
             let _ = posix_fadvise(&old.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
@@ -163,6 +166,17 @@ impl FileSystem for LogFiles {
 }
 
 impl LogFile {
+    /// Zeros are cut off in place, where a header that has rotted to zeros would take the table's values along.
+    fn has_no_values_from(&self, offset: u64) -> bool {
+        self.file.metadata().is_ok_and(|found| {
+            let is_blank = || {
+                let mut rest = vec![0; found.len().saturating_sub(offset) as usize];
+                self.file.read_exact_at(&mut rest, offset).is_ok() && rest.iter().all(|it| *it == 0)
+            };
+            !self.folder.keeps_values() || is_blank()
+        })
+    }
+
     fn may_cut(&self, offset: u64) -> bool {
         // The engine's header of a batch: its length with a byte of flags, and where its entries end.
         let header_at = |offset| {
@@ -178,7 +192,7 @@ impl LogFile {
         let is_followed =
             || end_of_batch(offset.max(FILE_HEADER_BYTES)).and_then(end_of_batch).is_some();
         match self.cut {
-            Cut::Zeros => header_at(offset) == 0,
+            Cut::Zeros => header_at(offset) == 0 && self.has_no_values_from(offset),
             Cut::LastBatch => number(&self.path, APPENDED).is_none() || !is_followed(),
             Cut::Anything | Cut::Rehearsal(_) => true,
         }
@@ -287,6 +301,7 @@ impl Write for Cursor {
         self.clear_way(self.position + bytes.len() as u64)?;
         let count = self.write_piece(bytes)?;
         self.position += count as u64;
+        LAST_WRITE.set(Some((Arc::downgrade(&self.file), self.position)));
         Ok(count)
     }
 

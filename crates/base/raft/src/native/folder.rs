@@ -11,6 +11,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -18,6 +20,7 @@ use parking_lot::Mutex;
 use shoal_datadir::mark::MarkFile;
 use shoal_datadir::{Anchor, ClaimError, DataDir, Stamp};
 use shoal_proto::NodeId;
+use shoal_proto::level::Level;
 use shoal_proto::map::Role;
 
 use super::room::Room;
@@ -78,13 +81,16 @@ pub struct Folder {
     dir: DataDir,
     pub room: Room,
     needs: Mutex<BTreeMap<GroupId, Need>>,
+    keeps_values: AtomicBool,
 }
 
 impl Folder {
     pub fn open(path: &Path, cluster: &str, server: NodeId) -> Result<Self, OpenError> {
         let dir = DataDir::claim(path, &Stamp { cluster: cluster.into(), server, format: FORMAT })?;
         await_repair(dir.path());
-        let folder = Self { room: Room::new(dir.path()), dir, needs: Mutex::default() };
+        let (needs, keeps_values) = Default::default();
+        let folder = Self { room: Room::new(dir.path()), dir, needs, keeps_values };
+        folder.read_level();
         if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
             folder.set_aside(Part::Log, "it does not say whose it is")?;
         }
@@ -99,6 +105,19 @@ impl Folder {
             }
         }
         Ok(folder)
+    }
+
+    /// Whether large values go to [files of their own](super::values), which release 0.5 cannot read.
+    pub fn keeps_values(&self) -> bool {
+        self.keeps_values.load(Relaxed)
+    }
+
+    /// Says whether the folder has just come to keep values: its marker now bars the release before.
+    pub fn read_level(&self) -> bool {
+        !self.keeps_values()
+            && shoal_datadir::pledged(self.anchor()).is_ok_and(|it| it >= Some(Level::SIX))
+            && self.dir.sync().is_ok()
+            && !self.keeps_values.swap(true, Relaxed)
     }
 
     pub fn open_mark(&self, marks: &Path, role: Role) -> MarkFile {

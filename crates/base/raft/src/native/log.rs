@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -17,8 +17,9 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_datadir::mark::{Mark, MarkStore, Progress, Verdict};
 use shoal_proto::codec;
 
-use super::files::{APPENDED, Cut, Cuts, LAST_READ, LogFiles, MOVED, files_of};
+use super::files::{APPENDED, Cut, Cuts, LAST_READ, LAST_WRITE, LogFiles, MOVED, files_of};
 use super::folder::{Folder, OpenError, Part, files_in, is_unreadable, restart};
+use super::places::Places;
 use super::restore::Merged;
 use super::surge::Surge;
 
@@ -52,6 +53,7 @@ struct Files {
     /// Files before a gap, which the engine passes over. See [`check_for_holes`].
     strays: Mutex<Vec<PathBuf>>,
     mark: Mark,
+    places: OnceLock<Arc<Places>>,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
@@ -91,6 +93,7 @@ impl SharedLog {
             engine: RwLock::new(Some(engine)),
             strays: strays_in(&dir)?.into(),
             purging: Mutex::default(),
+            places: OnceLock::new(),
             is_cut: true.into(),
             surge,
             folder,
@@ -122,6 +125,11 @@ impl SharedLog {
         engine.write(&mut batch, true)?;
         mark.note(next);
         Ok(())
+    }
+
+    /// The table is opened after the log, and is told from now on where the entries lie.
+    pub fn tell(&self, places: Arc<Places>) {
+        self.files.places.get_or_init(|| places);
     }
 
     /// Nothing is written meanwhile.
@@ -201,6 +209,11 @@ fn log_bytes(folder: &Folder) -> u64 {
     (folder.room.total_bytes() / 8).clamp(1 << 20, MOST_LOG_BYTES)
 }
 
+/// The size at which a file takes no more.
+pub fn file_bytes(folder: &Folder) -> u64 {
+    log_bytes(folder) / 8
+}
+
 /// Also says whether the end failed its checksum, and so may have been cut off.
 fn open_engine(
     folder: &Arc<Folder>,
@@ -208,7 +221,7 @@ fn open_engine(
     dir: &Path,
     mark: Option<&dyn MarkStore>,
 ) -> Result<(Engine<LogFiles>, bool), OpenError> {
-    let file_bytes = ReadableSize(log_bytes(folder) / 8);
+    let file_bytes = ReadableSize(file_bytes(folder));
     let config = Config {
         dir: dir.to_string_lossy().into_owned(),
         target_file_size: file_bytes,
@@ -508,8 +521,17 @@ impl Files {
             batch.add_entries::<ByIndex>(writer.group, entries)?;
             batch.put(writer.group, HEAD_KEY.into(), codec::encode(&(head, progress)))?;
         }
-        let bytes = self.engine().write(batch, true)?;
+        LAST_WRITE.take();
+        let engine = self.engine();
+        let bytes = engine.write(batch, true)?;
         self.mark.note(progress);
+        if let Some(places) = self.places.get().filter(|_| self.folder.keeps_values()) {
+            let batch = LAST_WRITE
+                .take()
+                .and_then(|(file, end)| Some((file.upgrade()?, end.checked_sub(bytes as u64)?)));
+            places.note(batch, writes.iter().map(|(to, it)| (GroupId(to.group as u32), it)));
+        }
+        drop(engine);
         self.is_cut.fetch_or(writes.iter().any(|it| it.1.discard != Discard::Nothing), Relaxed);
         self.folder.room.spend(bytes as u64);
         self.surge.note(Instant::now(), bytes);

@@ -4,6 +4,7 @@
 //! reclaims its space.
 
 mod admission;
+mod blobs;
 mod discarded;
 mod files;
 mod folder;
@@ -11,15 +12,19 @@ mod headroom;
 mod layer;
 mod log;
 mod overlay;
+mod places;
 mod prefetch;
 mod reclaim;
+mod reference;
 mod restore;
 mod room;
 mod surge;
+mod sweep;
 mod table;
 mod tidy;
 mod tuning;
 mod uncut;
+mod values;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -147,6 +152,7 @@ impl NativeDisk {
             SharedTable::open(folder, surge.clone())
         })?;
         await_room(&folder.path(Part::Log), || log.take_lineage())?;
+        log.tell(table.places().clone());
         Ok(Self { log, table, surge, folder })
     }
 

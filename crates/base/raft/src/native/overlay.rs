@@ -89,7 +89,7 @@ impl Overlay {
     }
 }
 
-fn is_bulk(key: &[u8]) -> bool {
+pub fn is_bulk(key: &[u8]) -> bool {
     key.first() == Some(&BULK)
 }
 

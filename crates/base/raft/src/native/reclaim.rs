@@ -8,8 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::NativeDisk;
+use super::blobs::BlobCollector;
 use super::surge::Logged;
-use super::tuning::BlobCollector;
+use super::sweep::{Left, Sweeper};
 use crate::consensus::timing;
 use crate::disk::Need;
 
@@ -19,7 +20,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub fn run(disk: &Weak<NativeDisk>) {
     let (mut collector, mut due) = (BlobCollector::default(), Instant::now());
     let mut restore_due = due + timing::LENDER_SILENCE;
-    let mut merged = Logged::default();
+    let (mut sweeper, mut merged) = (Sweeper::default(), Logged::default());
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
@@ -30,18 +31,35 @@ pub fn run(disk: &Weak<NativeDisk>) {
             disk.folder.restore_if_readable();
             restore_due = began + timing::LENDER_SILENCE + 5 * began.elapsed();
         }
+        disk.table.values().delete_retired();
         if !disk.folder.room.is_wanted() {
             if began >= due && !disk.puts_off(merged) {
                 merged = disk.surge.logged();
-                if disk.table.merge(&mut collector) {
+                let left =
+                    sweeper.is_worthwhile(&disk).then(|| sweep(&disk, &mut sweeper)).flatten();
+                collector.is_converted |= left == Some(Left::Nothing);
+                if left == Some(Left::Values) {
+                    // The blobs that have been converted make room for the next.
+                    disk.table.reclaim(&mut collector);
+                }
+                if disk.table.merge(&mut collector) || left.is_some() {
                     due = began + 2 * began.elapsed();
                 }
             }
             disk.table.steer(&mut collector);
-        } else if began >= due && !disk.table.reclaim(&mut collector) {
+        } else if began >= due
+            && sweep(&disk, &mut sweeper) != Some(Left::Files)
+            && !disk.table.reclaim(&mut collector)
+        {
             disk.folder.room.note_reclaimed(began);
             // The disk is full of live rows. Finding that out again should not keep it busy.
             due = began + 5 * began.elapsed();
         }
     }
+}
+
+/// `None` below level 6, and if the disk has refused.
+fn sweep(disk: &NativeDisk, sweeper: &mut Sweeper) -> Option<Left> {
+    let outcome = disk.folder.keeps_values().then(|| sweeper.sweep(disk))?;
+    outcome.inspect_err(|error| tracing::debug!(%error, "a sweep has failed")).ok()
 }

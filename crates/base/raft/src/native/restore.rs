@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use super::folder::{Folder, OpenError, Part};
 use super::surge::Surge;
-use super::{log, table};
+use super::{log, table, values};
 use crate::disk::Position;
 
 /// What a merge has done with the contents of the part that it merged into.
@@ -91,12 +91,13 @@ fn draft(
     Ok(merged.max(merge(&folder.path(part))?))
 }
 
-/// RocksDB never changes a file of rows, so those are linked.
+/// No row or value changes once it is in a file, so those are linked.
 fn copy_table(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let file = entry?.path();
         let copy = to.join(file.file_name().unwrap_or_default());
-        if file.extension().is_some_and(|it| it == "sst" || it == "blob") {
+        if file.extension().is_some_and(|it| it == "sst" || it == "blob" || it == values::EXTENSION)
+        {
             fs::hard_link(file, copy)?;
         } else {
             fs::copy(file, &copy)?;

@@ -8,18 +8,21 @@
 //! | group, 0 or 1, a machine's key | its value, on the side that is live or the one being staged |
 //! | group, 2 | which side is live, and what has been applied to it |
 
+mod bulk;
+
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::Waker;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rocksdb::{
     DB, ErrorKind, FlushOptions, IteratorMode, ReadOptions, ReadTier, Snapshot, WriteBatch,
     WriteOptions,
@@ -29,18 +32,22 @@ use shoal_proto::codec;
 use shoal_state_machine::{Read, Store, Visitor, Waiter};
 
 use super::admission::{Admission, Verdict};
+use super::blobs::{self, BlobCollector};
 use super::files::LAST_READ;
 use super::folder::{
     Folder, OpenError, Part, bytes_in, files_in, is_out_of_space, is_unreadable, restart,
 };
 use super::layer::{Key, Layer};
-use super::overlay::Overlay;
+use super::overlay::{Overlay, is_bulk};
+use super::places::{Place, Places};
 use super::prefetch::Prefetcher;
+use super::reference::{Reference, Run};
 use super::restore::Merged;
 use super::surge::{Logged, Surge};
-use super::tuning::{BlobCollector, options, property};
+use super::tuning::{options, property};
+use super::values::{Claim, LARGE_BYTES, Reading, Values};
 use crate::GroupId;
-use crate::disk::{Applied, Position, Row, Staging, Table};
+use crate::disk::{Applied, Entry, Position, Row, Staging, Table};
 
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
@@ -54,9 +61,16 @@ const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// What a group may hold in memory when the table has no room for it.
 const STUCK_BYTES: u64 = 1 << 30;
 const RECORD: u8 = 2;
+/// What a key has before the machine's.
+const PREFIX_BYTES: usize = 5;
 
 pub struct SharedTable {
     db: DB,
+    values: Arc<Values>,
+    places: Arc<Places>,
+    /// Shared by the groups' writes.
+    writing: RwLock<()>,
+    bulk_changes: AtomicU64,
     /// Held from finding room for a batch until RocksDB counts it.
     admission: Mutex<Admission>,
     surge: Arc<Surge>,
@@ -81,8 +95,11 @@ impl SharedTable {
         if folder.room.is_full() {
             drop_notes(&folder.path(Part::Table));
         }
-        let db = open(&folder, &folder.path(Part::Table))?;
-        Ok(Self { db, admission: Mutex::default(), surge, folder })
+        let (db, values) = open(&folder, &folder.path(Part::Table))?;
+        let values = Arc::new(values);
+        let places = Arc::new(Places::new(values.clone()));
+        let (writing, bulk_changes, admission) = Default::default();
+        Ok(Self { db, values, places, writing, bulk_changes, admission, surge, folder })
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
@@ -109,6 +126,8 @@ impl SharedTable {
             applied: record.applied,
             overlay_bytes: (self.folder.room.total_bytes() / 128).clamp(1 << 18, OVERLAY_BYTES)
                 as usize,
+            entered: None,
+            claims: Vec::new(),
             owed_bytes: 0,
             unsaved: None,
             saving: None,
@@ -116,8 +135,14 @@ impl SharedTable {
         }
     }
 
-    pub fn copy_to(&self, dir: &Path) -> Result<(), rocksdb::Error> {
-        rocksdb::checkpoint::Checkpoint::new(&self.db)?.create_checkpoint(dir)
+    pub fn copy_to(&self, dir: &Path) -> Result<(), OpenError> {
+        let _reading = self.values.begin_reading();
+        rocksdb::checkpoint::Checkpoint::new(&self.db)?.create_checkpoint(dir)?;
+        Ok(self.values.link_into(dir)?)
+    }
+
+    pub fn stop_writing_blobs(&self) {
+        self.succeeded(blobs::stop_writing(&self.db));
     }
 
     pub fn start_flush(&self) {
@@ -152,11 +177,11 @@ impl SharedTable {
     /// Reads rows from `from` on, only so that their checksums are tested, until `is_enough`.
     /// Returns the key to go on from, or `None` at the end.
     pub fn scrub(&self, from: &[u8], is_enough: impl Fn() -> bool) -> Option<Vec<u8>> {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut rows = self.db.raw_iterator_opt(options);
+        let _reading = self.values.begin_reading();
+        let mut rows = self.db.raw_iterator_opt(bulk::uncached());
         rows.seek(from);
-        while rows.valid() {
+        while let Some((key, stored)) = rows.item() {
+            self.resolve(&key[PREFIX_BYTES..], stored.into());
             rows.next();
             if is_enough() {
                 break;
@@ -167,7 +192,10 @@ impl SharedTable {
     }
 
     fn get(&self, key: &[u8], options: &ReadOptions) -> Option<Vec<u8>> {
-        self.trust(self.db.get_opt(key, options))
+        let rest = &key[PREFIX_BYTES..];
+        let _reading = is_bulk(rest).then(|| self.values.begin_reading());
+        let stored = self.trust(self.db.get_opt(key, options))?;
+        Some(self.resolve(rest, stored.into()).into_owned())
     }
 
     fn record(&self, group: GroupId, tier: ReadTier) -> Record {
@@ -180,13 +208,14 @@ impl SharedTable {
 
     /// RocksDB consumes a batch even if it refuses it, so `fill` may be called again.
     fn write(&self, bytes: usize, fill: impl Fn(&mut WriteBatch)) {
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
+        let options = unlogged();
         let (room, mut had_no_room_at) = (&self.folder.room, Instant::now());
         loop {
             let mut batch = WriteBatch::with_capacity_bytes(bytes);
             fill(&mut batch);
+            let writing = self.writing.read();
             let result = self.db.write_opt(batch, &options);
+            drop(writing);
             self.count_unflushed();
             if let Some(error) = result.as_ref().err().filter(|error| is_lasting(error)) {
                 restart(error);
@@ -203,19 +232,14 @@ impl SharedTable {
         }
     }
 
-    /// Says whether there was room for the batch, whose entries were read from `file` of the log.
-    fn save(&self, bytes: usize, file: Option<u64>, fill: impl Fn(&mut WriteBatch)) -> bool {
-        let (room, mut size) = (&self.folder.room, None);
+    /// Says whether there was room to `write` a batch, whose entries were read from `file` of the log.
+    fn save(&self, bytes: usize, file: Option<u64>, write: impl FnOnce()) -> bool {
+        let room = &self.folder.room;
         while room.is_short() {
-            let size = *size.get_or_insert_with(|| {
-                let mut batch = WriteBatch::default();
-                fill(&mut batch);
-                batch.size_in_bytes()
-            });
             let mut admission = self.admission.lock();
-            match admission.judge(Instant::now(), room, size as u64, file) {
+            match admission.judge(Instant::now(), room, bytes as u64, file) {
                 Verdict::Take => {
-                    self.write(size, fill);
+                    write();
                     return true;
                 }
                 Verdict::Wait => drop(admission),
@@ -223,7 +247,7 @@ impl SharedTable {
             }
             std::thread::sleep(ADMISSION_PERIOD);
         }
-        self.write(bytes, fill);
+        write();
         true
     }
 
@@ -244,11 +268,18 @@ impl SharedTable {
     }
 }
 
-fn open(folder: &Folder, dir: &Path) -> Result<DB, OpenError> {
+fn open(folder: &Folder, dir: &Path) -> Result<(DB, Values), OpenError> {
     let mut options = options(folder.room.total_bytes());
+    blobs::configure(&mut options, folder.room.total_bytes(), !folder.keeps_values());
     // Without its file `CURRENT`, RocksDB would begin anew, and delete all the others.
     options.create_if_missing(files_in(dir).all(|it| it.extension() != Some("sst".as_ref())));
-    Ok(DB::open(&options, dir)?)
+    Ok((DB::open(&options, dir)?, Values::open(dir, super::log::file_bytes(folder))?))
+}
+
+fn unlogged() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    options
 }
 
 impl From<rocksdb::Error> for OpenError {
@@ -273,20 +304,28 @@ fn groups(db: &DB) -> impl Iterator<Item = GroupId> {
 
 /// Gives one table each group of which another knows more. See [`super::restore`].
 pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<Merged, OpenError> {
-    let (from, into) = (open(folder, from)?, open(folder, into)?);
+    let (dir, tables) = (into, [open(folder, from)?, open(folder, into)?]);
     // All is read first, so that nothing is given up for what turns out to be damaged.
-    for db in [&from, &into] {
-        db.iterator(IteratorMode::Start).try_for_each(|row| row.map(drop))?;
+    for (db, values) in &tables {
+        for row in db.iterator(IteratorMode::Start) {
+            let (key, stored) = row?;
+            match bulk::reference(&key[PREFIX_BYTES..], &stored).map(|it| values.read(&it)) {
+                Some(Err(error)) if bulk::is_damage(&error) => {
+                    return Err(OpenError::Damaged(error.to_string()));
+                }
+                read => drop(read.transpose()?),
+            }
+        }
     }
+    let [(from, values), (into, _)] = tables;
+    values.link_into(dir)?;
     let reach = |db: &DB, group| {
         let record = db.get(key(group, RECORD, &[]))?.map(|bytes| codec::decode::<Record>(&bytes));
         let record = record.transpose().map_err(|error| OpenError::Damaged(error.to_string()))?;
         let Applied { position, membership, .. } = record.unwrap_or_default().applied;
         Ok::<_, OpenError>(position.max(membership.since))
     };
-    let mut unlogged = WriteOptions::default();
-    unlogged.disable_wal(true);
-    let mut merged = Merged::KeptAll;
+    let (unlogged, mut merged) = (unlogged(), Merged::KeptAll);
     for group in groups(&from) {
         let (later, held) = (reach(&from, group)?, reach(&into, group)?);
         if later > held {
@@ -346,7 +385,7 @@ struct View {
     side: bool,
     overlay: Overlay,
     reads: ReadOptions,
-    pin: Option<Pin>,
+    pin: Option<(Pin, Reading)>,
     fills_cache: bool,
 }
 
@@ -357,14 +396,15 @@ impl View {
 
     fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Self {
         let (shared, overlay) = (self.shared.clone(), copy(&mut self.overlay));
-        let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
+        let reading = shared.values.begin_reading();
+        let pin = Some((Pin::new(shared.clone(), |shared| shared.db.snapshot()), reading));
         let reads = Self::read_options(pin.as_ref());
         Self { shared, overlay, reads, pin, ..*self }
     }
 
-    fn read_options(pin: Option<&Pin>) -> ReadOptions {
+    fn read_options(pin: Option<&(Pin, Reading)>) -> ReadOptions {
         let mut options = ReadOptions::default();
-        pin.into_iter().for_each(|pin| options.set_snapshot(pin.borrow_dependent()));
+        pin.into_iter().for_each(|(pin, _)| options.set_snapshot(pin.borrow_dependent()));
         options
     }
 
@@ -373,10 +413,9 @@ impl View {
         options.fill_cache(self.fills_cache);
         options.set_iterate_upper_bound(self.key(until).to_vec());
         let mut rows = self.shared.db.raw_iterator_opt(options);
-        let prefix = self.key(&[]).len();
         rows.seek(self.key(from));
         while let Some((key, value)) = rows.item() {
-            visit(&key[prefix..], value)?;
+            visit(&key[PREFIX_BYTES..], value)?;
             rows.next();
         }
         self.shared.trust(rows.status());
@@ -387,7 +426,7 @@ impl View {
 impl Read for View {
     fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         match self.overlay.get(key) {
-            Some(written) => written.map(Cow::Borrowed),
+            Some(written) => written.map(|stored| self.shared.resolve(key, stored.into())),
             None => self.shared.get(&self.key(key), &self.reads).map(Cow::Owned),
         }
     }
@@ -395,7 +434,10 @@ impl Read for View {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
         if from < until {
             let scan_stored = |visit: &mut Visitor<'_>| self.scan_stored(from, until, visit);
-            let _ = self.overlay.scan((from, until), &scan_stored, visit);
+            let _reading = self.shared.values.begin_reading();
+            let _ = self.overlay.scan((from, until), &scan_stored, &mut |key, stored| {
+                visit(key, &self.shared.resolve(key, stored.into()))
+            });
         }
     }
 
@@ -411,6 +453,10 @@ struct GroupTable {
     cached_reads: ReadOptions,
     applied: Applied,
     overlay_bytes: usize,
+    /// The data of the entry that is being applied, if the log has said where that lies.
+    entered: Option<(Bytes, Place)>,
+    /// For the files that the overlay has come to refer to since the last save began.
+    claims: Vec<Arc<Claim>>,
     /// What the disk has been told to keep room for.
     owed_bytes: u64,
     /// Since when something has been applied and not saved, if anything has.
@@ -425,6 +471,7 @@ struct GroupTable {
 struct Saving {
     thread: JoinHandle<Option<Vec<Arc<Layer>>>>,
     bytes: usize,
+    claims: Vec<Arc<Claim>>,
 }
 
 impl GroupTable {
@@ -435,37 +482,32 @@ impl GroupTable {
         let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
         let (bytes, layers) = (self.view.overlay.bytes(), self.view.overlay.seal());
         let (record_key, record) = self.record();
-        let file = LAST_READ.take();
+        let (file, claims) = (LAST_READ.take(), std::mem::take(&mut self.claims));
+        let claimed = claims.clone();
         let save = move || {
-            let is_short = shared.folder.room.is_short();
-            let is_saved = shared.save(bytes, file, |batch| {
-                batch.put(&record_key, &record);
-                for (at, layer) in layers.iter().enumerate() {
-                    let later = if is_short { &layers[at + 1..] } else { &[] };
-                    for (key, value) in layer.sorted_writes() {
-                        if later.iter().any(|layer| layer.get(key).is_some()) {
-                            continue;
-                        }
-                        let key = Key::from_iter(prefix.iter().chain(key).copied());
-                        match value {
-                            Some(value) => batch.put(key, value),
-                            None => batch.delete(key),
-                        }
-                    }
-                }
-            });
-            is_saved.then_some(layers)
+            let (is_short, mut rows) = (shared.folder.room.is_short(), Vec::new());
+            for (at, layer) in layers.iter().enumerate() {
+                let later = if is_short { &layers[at + 1..] } else { &[] };
+                let is_last = |key: &[u8]| later.iter().all(|layer| layer.get(key).is_none());
+                rows.extend(layer.sorted_writes().into_iter().filter(|(key, _)| is_last(key)));
+            }
+            shared.values.sync_names(&claimed);
+            let write = || shared.write_rows(&prefix, &rows, |it| it.put(&record_key, &record));
+            shared.save(bulk::batch_bytes(&rows) + record.len(), file, write).then_some(layers)
         };
-        self.saving = Some(Saving { thread: super::spawn("save".into(), save), bytes });
+        self.saving = Some(Saving { thread: super::spawn("save".into(), save), bytes, claims });
     }
 
     fn finish_saving(&mut self) {
-        if let Some(Saving { thread, .. }) = self.saving.take() {
+        if let Some(Saving { thread, claims, .. }) = self.saving.take() {
             let saved = thread.join().expect("saving does not panic");
             self.is_wedged = saved.is_none();
             match saved {
                 Some(saved) => self.view.overlay.forget(&saved),
-                None => _ = self.unsaved.get_or_insert_default(),
+                None => {
+                    self.unsaved.get_or_insert_default();
+                    self.claims.extend(claims);
+                }
             }
         }
     }
@@ -503,6 +545,19 @@ impl GroupTable {
         rows.key().is_some_and(|first| *first < *until).then_some((from, until))
     }
 
+    /// Where the log has `quote`, if that is a part of the entry that is being applied.
+    fn locate(&self, quote: &[u8]) -> Option<(Run, Arc<Claim>)> {
+        let (data, Place { claim, offset, .. }) = self.entered.as_ref()?;
+        let start = quote.as_ptr().addr().checked_sub(data.as_ptr().addr())?;
+        let run = Run { file: claim.file, offset: offset + start as u64, len: quote.len() };
+        (start + quote.len() <= data.len()).then(|| (run, claim.clone()))
+    }
+
+    fn store(&mut self, key: &[u8], stored: Option<&[u8]>) {
+        self.prefetcher.get_mut().outdate(key);
+        self.view.overlay.write(key, stored);
+    }
+
     fn owe(&mut self, bytes: u64) {
         self.view.shared.folder.room.owe(std::mem::replace(&mut self.owed_bytes, bytes), bytes);
     }
@@ -516,15 +571,24 @@ impl Drop for GroupTable {
     }
 }
 
+fn is_reference(key: &[u8], stored: Option<&[u8]>) -> bool {
+    stored.is_some_and(|stored| bulk::reference(key, stored).is_some())
+}
+
 impl Read for GroupTable {
     fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         let View { overlay, shared, reads, .. } = &self.view;
-        if let Some(written) = overlay.get(key) {
-            return written.map(Cow::Borrowed);
+        let written = overlay.get(key);
+        if let Some(value) = written.filter(|it| !is_reference(key, *it)) {
+            return value.map(Cow::Borrowed);
         }
         let fetched =
             self.prefetcher.borrow_mut().get(key).map(|row| row.as_deref().map(Vec::from));
-        fetched.unwrap_or_else(|| shared.get(&self.view.key(key), reads)).map(Cow::Owned)
+        match (fetched, written.flatten()) {
+            (Some(row), _) => row.map(Cow::Owned),
+            (None, Some(stored)) => Some(shared.resolve(key, stored.into())),
+            (None, None) => shared.get(&self.view.key(key), reads).map(Cow::Owned),
+        }
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
@@ -534,13 +598,24 @@ impl Read for GroupTable {
 
 impl Store for GroupTable {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.prefetcher.get_mut().outdate(key);
-        self.view.overlay.write(key, Some(value));
+        self.store(key, Some(&bulk::plain(key, value)));
+    }
+
+    fn put_quoting(&mut self, key: &[u8], value: &[u8], at: usize, quote: &[u8]) {
+        let is_fit = is_bulk(key)
+            && value.len() >= LARGE_BYTES
+            && value.get(at..).is_some_and(|rest| rest.starts_with(quote));
+        let Some((run, claim)) = self.locate(quote).filter(|_| is_fit) else {
+            return self.put(key, value);
+        };
+        if self.claims.last().is_none_or(|last| last.file != claim.file) {
+            self.claims.push(claim);
+        }
+        self.store(key, Some(&Reference::encode(value, at, run)));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.prefetcher.get_mut().outdate(key);
-        self.view.overlay.write(key, None);
+        self.store(key, None);
     }
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
@@ -553,19 +628,30 @@ impl Store for GroupTable {
 
     fn prefetch(&self, key: &[u8], waiter: Option<Waiter>) -> bool {
         let mut prefetcher = self.prefetcher.borrow_mut();
-        if self.view.overlay.get(key).is_some() || prefetcher.get(key).is_some() {
+        let written = self.view.overlay.get(key);
+        if written.is_some_and(|it| !is_reference(key, it)) || prefetcher.get(key).is_some() {
             return true;
         }
-        let (shared, stored_key) = (&self.view.shared, self.view.key(key));
-        // Any error but a miss in the cache comes again from the reader.
-        if let Ok(row) = shared.db.get_opt(&stored_key, &self.cached_reads) {
-            prefetcher.keep(Key::from_slice(key), row.map(Bytes::from));
-            return true;
+        let (shared, stored_key) = (self.view.shared.clone(), self.view.key(key));
+        let reading = is_bulk(key).then(|| shared.values.begin_reading());
+        let cached = || shared.db.get_opt(&stored_key, &self.cached_reads);
+        match written.map_or_else(cached, |it| Ok(it.map(Vec::from))) {
+            Ok(Some(stored)) if is_reference(key, Some(&stored)) => {
+                prefetcher.fetch(key, waiter, move || {
+                    let value = shared.resolve(&stored_key[PREFIX_BYTES..], stored.into());
+                    drop(reading);
+                    Some(value.into_owned().into())
+                })
+            }
+            Ok(row) => {
+                prefetcher.keep(Key::from_slice(key), row.map(Bytes::from));
+                true
+            }
+            // Any error but a miss in the cache comes again from the reader.
+            Err(_) => prefetcher.fetch(key, waiter, move || {
+                shared.get(&stored_key, &ReadOptions::default()).map(Bytes::from)
+            }),
         }
-        let shared = shared.clone();
-        prefetcher.fetch(key, waiter, move || {
-            shared.get(&stored_key, &ReadOptions::default()).map(Bytes::from)
-        })
     }
 
     fn take_served(&mut self) -> Vec<Waiter> {
@@ -582,7 +668,14 @@ impl Table for GroupTable {
         self.prefetcher.get_mut().wake_with(waker);
     }
 
+    fn enter(&mut self, entry: &Entry) {
+        let View { shared, group, .. } = &self.view;
+        let place = (entry.data.len() >= LARGE_BYTES).then(|| shared.places.take(*group, entry));
+        self.entered = place.flatten().map(|place| (entry.data.clone(), place));
+    }
+
     fn advance(&mut self, applied: &Applied) {
+        self.entered = None;
         (self.applied.position, self.applied.writes) = (applied.position, applied.writes);
         if self.applied.membership.since != applied.membership.since {
             self.applied.membership = applied.membership.clone();
@@ -636,14 +729,15 @@ impl Table for GroupTable {
     }
 
     fn stage(&mut self, rows: &[Row]) {
-        self.view.shared.write(0, |batch| {
-            rows.iter().for_each(|(key, value)| batch.put(self.staged_key(key), value));
-        });
+        let stored = Vec::from_iter(rows.iter().map(|(key, value)| (key, bulk::plain(key, value))));
+        let rows = Vec::from_iter(stored.iter().map(|(key, stored)| (&key[..], Some(&**stored))));
+        self.view.shared.write_rows(&self.staged_key(&[]), &rows, |_| {});
     }
 
     fn unstage(&mut self) {
         if let Some((from, until)) = self.staged() {
             self.view.shared.write(0, |batch| batch.delete_range(&from, &until));
+            self.view.shared.note_dropped_side();
         }
     }
 
@@ -651,6 +745,7 @@ impl Table for GroupTable {
         self.finish_saving();
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
         self.prefetcher.get_mut().forget();
+        self.claims.clear();
         (self.applied, self.unsaved, self.is_wedged) = (applied.clone(), None, false);
         let (shared, (record_key, record)) = (&self.view.shared, self.record());
         let replaced = self.staged();
@@ -658,6 +753,7 @@ impl Table for GroupTable {
             replaced.iter().for_each(|(from, until)| batch.delete_range(from, until));
             batch.put(&record_key, &record);
         });
+        shared.note_dropped_side();
         while !shared.succeeded(shared.db.flush()) {
             shared.folder.room.wait("the table cannot be flushed");
             // RocksDB recovers only when no flush is under way, and one that fails takes a second.

@@ -245,7 +245,7 @@ fn a_start_on_a_disk_with_nothing_free_waits_for_room() {
 }
 
 /// Hard to compress.
-fn noise(seed: u64, len: usize) -> Vec<u8> {
+pub fn noise(seed: u64, len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes

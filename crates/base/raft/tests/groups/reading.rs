@@ -58,7 +58,7 @@ extern "C" fn pread64(file: i32, bytes: *mut c_void, count: usize, offset: i64) 
 
 /// Prepares a small disk, and runs `story` on it at each start, which it is told the number of.
 /// `test` is the caller's name. Returns how many starts there were.
-fn tell(test: &str, prepare: impl FnOnce(&Path), story: impl FnOnce(&Path, u64)) -> u64 {
+pub fn tell(test: &str, prepare: impl FnOnce(&Path), story: impl FnOnce(&Path, u64)) -> u64 {
     let starts = |root: &Path| fs::metadata(root.join("starts")).map_or(0, |it| it.len());
     if let Some(root) = std::env::var_os(ROOT).map(PathBuf::from) {
         let start = starts(&root) + 1;
@@ -76,7 +76,7 @@ fn tell(test: &str, prepare: impl FnOnce(&Path), story: impl FnOnce(&Path, u64))
     starts(small.path())
 }
 
-fn disk(root: &Path) -> Arc<dyn Disk> {
+pub fn disk(root: &Path) -> Arc<dyn Disk> {
     open(&root.join("data"), "ours", 1).unwrap().disk()
 }
 
@@ -112,7 +112,7 @@ fn assert_whole(disk: &dyn Disk) {
     assert!(disk.table(GROUP).get(b"row").is_some());
 }
 
-fn files(root: &Path, part: &str, extension: &str) -> Vec<PathBuf> {
+pub fn files(root: &Path, part: &str, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(root.join("data").join(part)).unwrap().map(|it| it.unwrap().path());
     let mut paths = Vec::from_iter(paths.filter(|it| it.extension() == Some(extension.as_ref())));
     paths.sort();
@@ -354,7 +354,7 @@ fn damage_that_the_file_system_reports_ends_in_no_loop_of_restarts() {
     }
 }
 
-fn spare_the_second_reading(root: &Path) {
+pub fn spare_the_second_reading(root: &Path) {
     for part in ["data/log", "data/table"].map(|part| root.join(part)) {
         let _ = fs::rename(part.with_extension("suspected"), part.with_extension("condemned"));
     }
@@ -579,6 +579,7 @@ static TAKES_THE_SPARES: AtomicBool = AtomicBool::new(false);
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: i32) -> i32 {
+    crate::power_cuts::note_sync(file);
     let path = || fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
     if IS_GREEDY.load(Relaxed) && path().to_string_lossy().ends_with("2.raftlog") {
         if TAKES_THE_SPARES.load(Relaxed) {

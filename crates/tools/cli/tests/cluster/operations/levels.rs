@@ -185,7 +185,15 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
         let shown = tool(&["quota", "-q", "-u", "1000"]);
         assert!(shown.split_whitespace().skip(6).eq(["5", limit, "-"]), "{shown}");
     }
+    let tables_have = |extension: &str| {
+        let tables = cluster.names(Role::Meta).into_iter().map(|it| cluster.node(it).place.path());
+        let mut files = tables.flat_map(|disk| fs::read_dir(disk.join("table")).unwrap());
+        files.any(|it| it.unwrap().path().extension() == Some(extension.as_ref()))
+    };
+    shoal_testkit::eventually("a table is flushed", super::TIMEOUT, || tables_have("blob"));
+    assert!(!tables_have("values"));
     run(Command::new(program).args(["upgrade", "--level", "6", "--config"]).arg(cluster.config()));
+    shoal_testkit::eventually("the blobs are converted", super::TIMEOUT, || !tables_have("blob"));
     add_and_compare("by-an-old-mount", 0);
     run(Command::new(program).args(["fsck", "--config"]).arg(cluster.config()));
     upgraded.down().unwrap();

@@ -1,0 +1,221 @@
+//! The files beside RocksDB that hold the table's large values, from level 6 on.
+//!
+//! Most are files of the log under a second name, so a small file's bytes are written once, and outlast the log. The
+//! others are *spills*, for values that no entry has as they are, or that a [sweep](super::sweep) moves. A file has
+//! no index: each row has a [`Reference`], with a checksum.
+//!
+//! Invariants:
+//! - RocksDB is given a reference only after its bytes and its file's name are synced.
+//! - A file gains references only while it has a [`Claim`], and is never claimed again.
+//! - A file is deleted only after each [`Reading`] has ended that can have seen a reference to it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use shoal_proto::HashMap;
+
+use super::folder::restart;
+use super::reference::{Reference, Run, ValueFile};
+
+/// A smaller value stays in RocksDB, where compaction copies it, and where a read needs no system call.
+pub const LARGE_BYTES: usize = 1000;
+pub const EXTENSION: &str = "values";
+
+pub struct Values {
+    path: PathBuf,
+    dir: File,
+    /// A spill of this size takes no more.
+    file_bytes: u64,
+    claims: Mutex<Vec<Weak<Claim>>>,
+    spill: Mutex<Option<Spill>>,
+    /// Files that have been read, as far as descriptors allow.
+    opened: RwLock<HashMap<ValueFile, Arc<File>>>,
+    reading: RwLock<Reading>,
+    /// Files that no row refers to, each lot with the last reading that can have seen such a row.
+    retired: Mutex<VecDeque<(Weak<()>, BTreeSet<ValueFile>)>>,
+}
+
+/// While it is held, the file may be given references that RocksDB does not have yet.
+pub struct Claim {
+    pub file: ValueFile,
+    is_name_synced: AtomicBool,
+}
+
+/// While it is held, no file is deleted that a row has referred to since it began.
+#[derive(Clone, Default)]
+pub struct Reading(Arc<()>);
+
+struct Spill {
+    claim: Arc<Claim>,
+    file: File,
+    len: u64,
+}
+
+impl Values {
+    pub fn open(path: &Path, file_bytes: u64) -> io::Result<Self> {
+        let (claims, spill, opened, reading, retired) = Default::default();
+        let (path, dir) = (path.into(), File::open(path)?);
+        Ok(Self { path, dir, file_bytes, claims, spill, opened, reading, retired })
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    fn path_of(&self, file: ValueFile) -> PathBuf {
+        self.path.join(format!("{:016x}.{EXTENSION}", file.0))
+    }
+
+    /// It comes before the file is made, so a file that is there and has no claim will never have one.
+    fn claim(&self) -> Arc<Claim> {
+        let file = ValueFile(fastrand::u64(..));
+        let claim = Arc::new(Claim { file, is_name_synced: false.into() });
+        let mut claims = self.claims.lock();
+        claims.retain(|it| it.strong_count() > 0);
+        claims.push(Arc::downgrade(&claim));
+        claim
+    }
+
+    /// Makes a file of the log one of these too.
+    pub fn link(&self, log_file: &Path) -> io::Result<Arc<Claim>> {
+        let claim = self.claim();
+        fs::hard_link(log_file, self.path_of(claim.file)).map(|()| claim)
+    }
+
+    /// Gives another table's folder all of the files.
+    pub fn link_into(&self, dir: &Path) -> io::Result<()> {
+        for (file, _) in self.files()? {
+            let path = self.path_of(file);
+            match fs::hard_link(&path, dir.join(path.file_name().unwrap_or_default())) {
+                // One that has gone meanwhile was retired.
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
+                linked => linked?,
+            }
+        }
+        File::open(dir)?.sync_all()
+    }
+
+    /// Comes before RocksDB is given references to these files.
+    pub fn sync_names(&self, claims: &[Arc<Claim>]) {
+        if claims.iter().any(|it| !it.is_name_synced.load(Acquire)) {
+            self.dir.sync_all().unwrap_or_else(|error| restart(error));
+            claims.iter().for_each(|it| it.is_name_synced.store(true, Release));
+        }
+    }
+
+    /// Writes and syncs `values`. Returns what to store for each, and the claim to hold until RocksDB has that.
+    pub fn spill(&self, values: &[&[u8]]) -> io::Result<(Vec<Vec<u8>>, Arc<Claim>)> {
+        let (bytes, mut slot) = (values.concat(), self.spill.lock());
+        // One that fails a write takes no more.
+        let Spill { claim, file, len: mut offset } =
+            slot.take().map_or_else(|| self.begin_spill(), Ok)?;
+        file.write_all_at(&bytes, offset).inspect_err(|_| _ = file.set_len(offset))?;
+        // Under the lock, as Linux tells only one of two threads that a write has failed. It may have dropped the
+        // pages then, so a second try could succeed and save nothing.
+        file.sync_data().unwrap_or_else(|error| restart(error));
+        let len = offset + bytes.len() as u64;
+        *slot = (len < self.file_bytes).then(|| Spill { claim: claim.clone(), file, len });
+        drop(slot);
+        self.sync_names(std::slice::from_ref(&claim));
+        let refer = |value: &&[u8]| {
+            let run = Run { file: claim.file, offset, len: value.len() };
+            offset += run.len as u64;
+            Reference::encode(value, 0, run)
+        };
+        Ok((values.iter().map(refer).collect(), claim))
+    }
+
+    fn begin_spill(&self) -> io::Result<Spill> {
+        let claim = self.claim();
+        Ok(Spill { file: File::create_new(self.path_of(claim.file))?, claim, len: 0 })
+    }
+
+    /// Has the next values go to a new spill.
+    pub fn close_spill(&self) {
+        self.spill.lock().take();
+    }
+
+    /// Comes before the row with a reference is read, and is held until [`Self::read`] has returned.
+    pub fn begin_reading(&self) -> Reading {
+        self.reading.read().clone()
+    }
+
+    /// The error names the file. Its kind is [`ErrorKind::InvalidData`] if the file lacks the bytes, or is missing.
+    pub fn read(&self, reference: &Reference<'_>) -> io::Result<Vec<u8>> {
+        let Run { file, offset, .. } = reference.run;
+        let value = reference.assemble(|run| self.handle(file)?.read_exact_at(run, offset));
+        let mismatch = || io::Error::new(ErrorKind::InvalidData, "checksum mismatch");
+        value.and_then(|value| value.ok_or_else(mismatch)).map_err(|error| {
+            let kind = match error.kind() {
+                ErrorKind::NotFound | ErrorKind::UnexpectedEof => ErrorKind::InvalidData,
+                kind => kind,
+            };
+            io::Error::new(kind, format!("{} at {offset}: {error}", self.path_of(file).display()))
+        })
+    }
+
+    fn handle(&self, file: ValueFile) -> io::Result<Arc<File>> {
+        if let Some(handle) = self.opened.read().get(&file) {
+            return Ok(handle.clone());
+        }
+        static MOST: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| shoal_rpc::reserved_files() / 8);
+        let handle = Arc::new(File::open(self.path_of(file))?);
+        let mut opened = self.opened.write();
+        if opened.len() as u64 > *MOST {
+            opened.retain(|_, _| fastrand::u8(..8) > 0);
+        }
+        opened.insert(file, handle.clone());
+        Ok(handle)
+    }
+
+    fn files(&self) -> io::Result<Vec<(ValueFile, Metadata)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let stem = path.file_stem().filter(|_| path.extension() == Some(EXTENSION.as_ref()));
+            if let Some(number) = stem.and_then(|it| u64::from_str_radix(it.to_str()?, 16).ok()) {
+                match path.metadata() {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    metadata => files.push((ValueFile(number), metadata?)),
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    /// The files that are not retired, and to which RocksDB has all references that there will ever be.
+    pub fn unclaimed(&self) -> io::Result<Vec<(ValueFile, Metadata)>> {
+        let mut files = self.files()?;
+        let mut others = BTreeSet::from_iter(
+            self.claims.lock().iter().filter_map(|it| Some(it.upgrade()?.file)),
+        );
+        others.extend(self.retired.lock().iter().flat_map(|(_, files)| files));
+        files.retain(|(file, _)| !others.contains(file));
+        Ok(files)
+    }
+
+    /// No row refers to these files, and none will after a crash.
+    pub fn retire(&self, files: BTreeSet<ValueFile>) {
+        let Reading(last) = std::mem::take(&mut *self.reading.write());
+        self.retired.lock().push_back((Arc::downgrade(&last), files));
+    }
+
+    /// Deletes the retired files that nobody can be reading.
+    pub fn delete_retired(&self) {
+        let next = || self.retired.lock().pop_front_if(|(last, _)| last.strong_count() == 0);
+        for file in std::iter::from_fn(next).flat_map(|(_, files)| files) {
+            let _closed = self.opened.write().remove(&file);
+            // If this fails, the next sweep finds the file again.
+            let _ = fs::remove_file(self.path_of(file));
+        }
+    }
+}
