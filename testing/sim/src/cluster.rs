@@ -91,7 +91,7 @@ impl Cluster {
             founder.domain = domain.map_or(&founder.name, |it| it.1).clone();
         }
         let mut cluster = Self {
-            workload: Workload::new(rng, world.stopwatch()),
+            workload: Workload::new(rng, world.stopwatch(), crate::LENDING_SEEDS.contains(&seed)),
             clients: (0..3).map(|number| world.add_host(format!("client{number}"))).collect(),
             job: None,
             shared_files: None,

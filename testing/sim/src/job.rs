@@ -11,12 +11,13 @@ use std::rc::Rc;
 use fastrand::Rng;
 use futures_util::future::{OptionFuture, join_all};
 use shoal_client::{Client, OpenFlags};
-use shoal_proto::{Caller, Errno};
+use shoal_proto::{Caller, Errno, FileId, Name};
 use tokio::sync::watch;
 
 use self::ledger::{Ledger, Rank, Stage};
 use crate::Failure;
 use crate::perform::DIRECT_READ;
+use crate::perform::create_under_lent_id;
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
 
@@ -191,7 +192,15 @@ impl Job {
         let write = async {
             let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
             self.note(rank, Stage::Creating);
-            let file = client.paths(&root).open(path(rank), flags).await?;
+            let file = if self.workload.lends_ids {
+                let path = path(rank);
+                let mut names = path.rsplit('/').map(Name::new);
+                let (name, dir) = (names.next().unwrap()?, names.next().unwrap()?);
+                let dir = client.lookup(&root, FileId::ROOT, &dir).await?.file;
+                create_under_lent_id(client, dir, &name, flags).await?
+            } else {
+                client.paths(&root).open(path(rank), flags).await?
+            };
             self.note(rank, Stage::Created);
             file.write(0, &self.habit.contents(rank)).await?;
             file.close().await?;

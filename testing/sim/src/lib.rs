@@ -122,7 +122,9 @@ pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 /// In these of those, directories split and widen at a few names. The odd ones also run the main job.
 pub const WIDENING_SEEDS: Range<u64> = 2_800_000..3_000_000;
-/// In these of those, an operator takes backups and repairs all along. In the end the last backup is restored.
+/// In these of those, clients make their files under lent ids, as a mount does in a crowd.
+pub const LENDING_SEEDS: Range<u64> = 2_900_000..2_950_000;
+/// In these, an operator takes backups and repairs all along. In the end the last backup is restored.
 pub const BACKUP_SEEDS: Range<u64> = 2_950_000..3_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;

@@ -24,6 +24,7 @@ pub struct Performer<'a> {
     pub block_bytes: usize,
     /// How it opens a file that it has not in hand, to read it.
     pub reading: OpenFlags,
+    pub lends_ids: bool,
     pub stopwatch: &'a dyn Fn() -> Moment,
     /// What the last call fetched for the next.
     pub in_hand: Option<InHand>,
@@ -35,6 +36,22 @@ pub enum InHand {
     Attr(Attr),
     Reader(File),
     Writer(File),
+}
+
+/// As a mount does in a crowd, whose kernel tries again after `ESTALE`. It does not ask whether `dir` has split, so
+/// many of its files are made apart from their names.
+pub async fn create_under_lent_id(
+    client: &Client,
+    dir: FileId,
+    name: &Name,
+    flags: OpenFlags,
+) -> Result<File, Errno> {
+    let (root, create) = (&Caller::root(), flags.create.expect("it creates"));
+    let id = client.lend_id(root, (dir, name), false).await;
+    match client.create_as(root, (dir, name), id, create, flags).await {
+        Err(Errno::Stale) => client.open_at(root, dir, name, flags).await,
+        made => made.inspect(|file| assert!(id.is_none_or(|id| id.file == file.id()))),
+    }
 }
 
 impl Performer<'_> {
@@ -110,8 +127,11 @@ impl Performer<'_> {
     async fn create(&mut self, dir: FileId, name: &Name, what: Making) -> Outcome {
         let (client, root) = (self.client, &Caller::root());
         if what == Making::OpenFile {
-            let file =
-                client.open_at(root, dir, name, OpenFlags::WRITE.create_new(NEW_MODE)).await?;
+            let flags = OpenFlags::WRITE.create_new(NEW_MODE);
+            let file = match self.lends_ids {
+                true => create_under_lent_id(client, dir, name, flags).await?,
+                false => client.open_at(root, dir, name, flags).await?,
+            };
             return Ok(self.hold(file.attr().entry(), InHand::Writer(file)));
         }
         let kind = if what == Making::Directory { Kind::Directory } else { Kind::File };

@@ -37,6 +37,7 @@ pub struct Workload {
     stopwatch: Rc<dyn Fn() -> Moment>,
     /// Kinds of call, each as many times as it should be likely. Every run has its own mix.
     mix: Rc<[usize]>,
+    pub lends_ids: bool,
     names: u8,
     block_bytes: usize,
     longest_pause: Millis,
@@ -75,10 +76,11 @@ impl Known {
 }
 
 impl Workload {
-    pub fn new(rng: &mut Rng, stopwatch: impl Fn() -> Millis + 'static) -> Self {
+    pub fn new(rng: &mut Rng, stopwatch: impl Fn() -> Millis + 'static, lends_ids: bool) -> Self {
         let (mut mix, readings) = (vec![0, 1], Cell::new(0));
         (0..KINDS_OF_OP).for_each(|kind| mix.extend([kind].repeat([0, 1, 1, 4][rng.usize(..4)])));
         Self {
+            lends_ids,
             history: Rc::default(),
             long_outage: Rc::default(),
             full_until: Rc::default(),
@@ -176,6 +178,7 @@ impl Workload {
             block_bytes: self.block_bytes,
             reading: OpenFlags::READ,
             stopwatch: &*self.stopwatch,
+            lends_ids: self.lends_ids,
             in_hand: None,
             met: Vec::new(),
         }

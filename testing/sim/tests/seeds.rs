@@ -4,8 +4,8 @@ use parking_lot::Mutex;
 use shoal_sim::{
     BACKUP_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
     FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault, JOB_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS,
-    SHARED_FILE_SEEDS, SLIP_SEEDS, Summary, WIDENING_SEEDS,
+    FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault, JOB_SEEDS, LENDING_SEEDS, OLD_LEASE_SEEDS,
+    PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary, WIDENING_SEEDS,
 };
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
@@ -122,6 +122,14 @@ fn every_promise_is_kept_while_directories_widen() -> Summary {
     total
 }
 
+fn every_promise_is_kept_for_files_that_are_made_under_lent_ids() -> Summary {
+    let total = pass(LENDING_SEEDS.start..LENDING_SEEDS.start + 20);
+    let apart =
+        total.marks.iter().find(|(mark, _)| mark.0 == "a file was made apart from its name");
+    assert!(apart.is_some_and(|(_, runs)| *runs >= 10), "it did too little: {total:?}");
+    total
+}
+
 fn packs_survive_faults_while_they_are_written_and_emptied() -> Summary {
     let total = pass(PACK_SEEDS.start..PACK_SEEDS.start + 80);
     let runs_with =
@@ -151,6 +159,7 @@ fn the_main_families_keep_every_promise_and_reach_every_mark() {
         every_promise_is_kept_when_metadata_disks_are_nearly_full,
         checkpoints_survive_faults_while_directories_split_and_queues_fill,
         every_promise_is_kept_while_directories_widen,
+        every_promise_is_kept_for_files_that_are_made_under_lent_ids,
         packs_survive_faults_while_they_are_written_and_emptied,
         clients_share_open_files_as_on_one_machine,
     ];

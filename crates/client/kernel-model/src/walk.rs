@@ -48,6 +48,7 @@ pub struct Call<'a> {
     /// Where its paths start.
     pub start: &'a Arc<Inode>,
     pub shortcuts: Option<&'a Shortcuts>,
+    pub is_first_try: bool,
 }
 
 impl Call<'_> {
@@ -65,6 +66,16 @@ impl Call<'_> {
             Err(Errno::NotFound) => dir.check_alive().and(Ok(None)),
             found => found.map(Some),
         }
+    }
+
+    /// Takes the lock of a directory that the call has walked into. No shortcut leaves that walk's last check out, by
+    /// which the daemon sees the queue. Threads that were woken together all get that far, as they do on their cores.
+    pub async fn queue_for<'d>(&self, dir: &'d Inode) -> Result<RwLockWriteGuard<'d, ()>, Errno> {
+        if self.shortcuts.is_some() {
+            self.kernel.getattr(dir, Purpose::Walk).await?;
+        }
+        tokio::task::yield_now().await;
+        Ok(dir.lock.write().await)
     }
 
     /// Before a name is made. The caller has the directory's lock.
@@ -85,7 +96,8 @@ impl Call<'_> {
         let (above, last) = split_last(path).ok_or(Errno::Exists)?;
         let intent = self.intent();
         // From the step into the parent the daemon prefetches each thread's own name, if that is to be looked up.
-        let dir = match split_last(above).filter(|_| intent != Some(Intent::CreateNew)) {
+        let is_create = matches!(intent, Some(Intent::Create(_) | Intent::CreateNew));
+        let dir = match split_last(above).filter(|_| !is_create) {
             None => self.walk_together(above).await?,
             Some((above, parent)) => {
                 let (above, parent) = (self.walk_together(above).await?, Name::new(parent)?);

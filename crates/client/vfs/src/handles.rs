@@ -23,10 +23,18 @@ impl<T> Default for Handles<T> {
 
 impl<T> Handles<T> {
     pub fn insert(&self, new: impl FnOnce(Handle) -> Arc<T>) -> Handle {
+        self.fill(self.reserve(), new)
+    }
+
+    /// A number for [`Self::fill`].
+    pub fn reserve(&self) -> Handle {
         let mut table = self.0.lock();
         table.last += 1;
-        let handle = Handle(table.last);
-        table.open.insert(handle, new(handle));
+        Handle(table.last)
+    }
+
+    pub fn fill(&self, handle: Handle, new: impl FnOnce(Handle) -> Arc<T>) -> Handle {
+        self.0.lock().open.insert(handle, new(handle));
         handle
     }
 

@@ -23,14 +23,9 @@ pub(crate) fn for_waiters(sb: &Superblock, caller: &Caller, dir: FileId) {
     let (client, processes, caller) = (sb.client.clone(), sb.processes.clone(), caller.clone());
     tokio::spawn(async move {
         let calls = processes.path_calls(caller.uid, waiting).await;
-        let is_looked_up =
-            |call: &PathCall| matches!(call.intent, Intent::Create(_) | Intent::Change);
-        let names = calls
-            .into_iter()
-            .filter(is_looked_up)
-            .filter_map(|it| Some((it.last_name()?, it.intent)));
-        let names = Vec::from_iter(names);
-        join_all(names.iter().map(|(name, it)| client.walk(&caller, dir, name, it.rights()))).await;
+        let changes = calls.iter().filter(|it| it.intent == Intent::Change);
+        let names = Vec::from_iter(changes.filter_map(PathCall::last_name));
+        join_all(names.iter().map(|name| client.walk(&caller, dir, name, None))).await;
     });
 }
 

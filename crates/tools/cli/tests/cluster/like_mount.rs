@@ -7,8 +7,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
-use futures_util::FutureExt;
-use futures_util::future::join_all;
 use serde_json::{Value, json};
 use shoal_bench::door::{Door, Library, LikeMount, Mount};
 use shoal_bench::op::{Op, Seen};
@@ -17,17 +15,16 @@ use shoal_client::Client;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, run};
-use tokio::task::unconstrained;
 
 use self::apart::{call_alone, has_run_apart};
 use crate::library::{Counts, LeaseWindow, ROOT, root, write_new};
 
-async fn like_mount(cluster: &TestCluster) -> Door {
+pub async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
 }
 
 /// The requests that calls have caused, by verb.
-async fn caused_since(observer: &Client, before: &Counts) -> BTreeMap<String, u64> {
+pub async fn caused_since(observer: &Client, before: &Counts) -> BTreeMap<String, u64> {
     let mut counts = Counts::take(observer).await.since(before).0;
     // These are sent when a timer says so, or to other clients.
     counts.retain(|verb, _| !["recall", "release", "renew"].contains(&verb.as_str()));
@@ -136,32 +133,6 @@ async fn a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_reque
         };
         // The other one finds the directory.
         assert_eq!(counts, Counts::of([("lookup", 2)]), "{:?}", op(String::new()));
-    }
-}
-
-/// The runtime has one thread, so no answer can come while we poll. What was sent goes on without us.
-#[tokio::test]
-async fn a_client_like_a_mount_has_one_create_in_flight_in_a_directory() {
-    let cluster = cluster!();
-    let (observer, mut names) = (cluster.client().await, 0..);
-    let mut create = || Op::Create { path: names.next().unwrap().to_string(), size: 0, seed: 0 };
-    let library = Door::Library(Library::connect(&cluster.config()).await.unwrap());
-    for (door, expected) in [(library, 20), (like_mount(&cluster).await, 1)] {
-        let in_flight = loop {
-            let before = Counts::take(&observer).await;
-            let window = LeaseWindow::open(&observer).await;
-            door.perform(&create()).await;
-            let creates = [(); 20].map(|()| create());
-            let mut all = unconstrained(join_all(creates.iter().map(|it| door.perform(it))));
-            assert!((0..10).all(|_| (&mut all).now_or_never().is_none()));
-            drop(all);
-            let was_in_lease = window.close().await.is_some();
-            door.perform(&create()).await;
-            if was_in_lease {
-                break Counts::take(&observer).await.since(&before).0["create"] - 2;
-            }
-        };
-        assert_eq!(in_flight, expected);
     }
 }
 

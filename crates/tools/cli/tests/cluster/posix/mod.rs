@@ -5,6 +5,7 @@ mod calls;
 mod coherence;
 mod containers;
 mod crossings;
+mod crowds;
 mod evicted_mappers;
 mod eviction;
 mod holes;

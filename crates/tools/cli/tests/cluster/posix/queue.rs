@@ -18,11 +18,6 @@ async fn the_names_of_queued_mkdirs_are_looked_up_while_they_wait() {
     expect_lookups_ahead("mkdir", fs::create_dir).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
-    expect_lookups_ahead("create", |path| fs::write(path, "")).await;
-}
-
 /// On a busy machine each thread would end before the next began, so the mount stands still until all wait for it.
 fn start_together(
     cluster: &TestCluster,

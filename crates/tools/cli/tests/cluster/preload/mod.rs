@@ -20,7 +20,7 @@ use shoal_proto::meta::{Intent, Query};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Name};
 use shoal_session::Session;
-use shoal_testkit::{Starvation, TestCluster, cluster, eventually, known_bug, run};
+use shoal_testkit::{Starvation, TestCluster, cluster, eventually, run};
 use tokio::task::spawn_blocking;
 
 use crate::library::{Counts, LeaseWindow, ROOT, reports};
@@ -211,9 +211,7 @@ async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_director
         starvation.must_explain(&format!("{most:?} were in flight"));
     }
     let most = most.filter(|it| *it > 0).expect("no trial has seen a create");
-    known_bug::always("creates-go-one-at-a-time", || {
-        (most == 20).then_some(()).ok_or(format!("{most} were in flight"))
-    });
+    assert_eq!(most, 20);
 }
 
 #[test]

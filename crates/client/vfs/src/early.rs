@@ -1,0 +1,162 @@
+//! Creates that the kernel has been told of before their shards have answered.
+//!
+//! The kernel holds the directory's lock until a create is answered, and checks the new file's permissions after it
+//! has let go. So in a crowd a create is answered at once, under an id that the session has been lent, and its caller
+//! is held in that check.
+//!
+//! Invariant: no program learns anything of such a file before its shard has answered. A lookup of its name, a
+//! request for its inode, and a listing or removal of its directory all wait for that answer.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_proto::{Errno, FileId, Name};
+use tokio::sync::Notify;
+
+use crate::types::{Handle, Stat};
+
+/// Each is here until its caller's check has succeeded, or its handle is released.
+#[derive(Default)]
+pub struct EarlyCreates(Mutex<Vec<Arc<EarlyCreate>>>);
+
+pub struct EarlyCreate {
+    pub file: FileId,
+    pub dir: FileId,
+    pub name: Name,
+    pub thread: u32,
+    pub handle: Handle,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    outcome: Option<Result<Stat, Errno>>,
+    /// The kernel has opened the twin before there was an open file to tell.
+    has_opened_twin: bool,
+    /// Another thread has reached the inode, and may have changed the file since the answer.
+    is_shared: bool,
+    caller: Whereabouts,
+    is_over: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Whereabouts {
+    #[default]
+    BeforeCheck,
+    InCheck,
+    /// The kernel has released the handle.
+    Gone,
+}
+
+impl EarlyCreates {
+    pub fn begin(
+        &self,
+        file: FileId,
+        (dir, name): (FileId, Name),
+        thread: u32,
+        handle: Handle,
+    ) -> Arc<EarlyCreate> {
+        let (state, changed) = Default::default();
+        let create = Arc::new(EarlyCreate { file, dir, name, thread, handle, state, changed });
+        self.0.lock().push(create.clone());
+        create
+    }
+
+    pub fn end(&self, create: &EarlyCreate) {
+        self.0.lock().retain(|it| it.file != create.file);
+        create.state.lock().is_over = true;
+        create.changed.notify_waiters();
+    }
+
+    pub fn find(&self, is_it: impl Fn(&EarlyCreate) -> bool) -> Option<Arc<EarlyCreate>> {
+        self.0.lock().iter().find(|it| is_it(it)).cloned()
+    }
+
+    pub fn has_any_in(&self, dir: FileId) -> bool {
+        self.0.lock().iter().any(|it| it.dir == dir)
+    }
+
+    /// Waits for the answers to those that are under way now.
+    pub async fn await_answers(&self, is_wanted: impl Fn(&EarlyCreate) -> bool) {
+        for create in self.select(is_wanted) {
+            let _its_callers = Box::pin(create.outcome()).await;
+        }
+    }
+
+    /// Waits for those whose callers have been killed before their checks, and so have not waited themselves.
+    pub async fn await_abandoned(&self, is_dying: impl Fn(u32) -> bool) {
+        for create in self.select(|it| it.state.lock().caller != Whereabouts::InCheck) {
+            if is_dying(create.thread) || create.state.lock().caller == Whereabouts::Gone {
+                let _unheard = create.outcome().await;
+            }
+        }
+    }
+
+    /// Waits until the kernel has nothing more to tell a watcher of any that fail.
+    pub async fn await_ends(&self, is_wanted: impl Fn(&EarlyCreate) -> bool) {
+        for create in self.select(is_wanted) {
+            create.until(|state| state.is_over.then_some(())).await;
+        }
+    }
+
+    fn select(&self, is_wanted: impl Fn(&EarlyCreate) -> bool) -> Vec<Arc<EarlyCreate>> {
+        self.0.lock().iter().filter(|it| is_wanted(it)).cloned().collect()
+    }
+}
+
+impl EarlyCreate {
+    /// `open_twin` is called if the kernel has opened the twin by now.
+    pub fn answer(&self, outcome: Result<Stat, Errno>, open_twin: impl FnOnce()) {
+        let mut state = self.state.lock();
+        if state.has_opened_twin {
+            open_twin();
+        }
+        state.outcome = Some(outcome);
+        drop(state);
+        self.changed.notify_waiters();
+    }
+
+    async fn outcome(&self) -> Result<Stat, Errno> {
+        self.until(|state| state.outcome).await
+    }
+
+    /// For its caller.
+    pub async fn check(&self) -> Result<Stat, Errno> {
+        self.state.lock().caller = Whereabouts::InCheck;
+        self.outcome().await
+    }
+
+    /// For the release of its handle.
+    pub async fn abandon(&self) {
+        self.state.lock().caller = Whereabouts::Gone;
+        let _unheard = self.outcome().await;
+    }
+
+    /// For any thread but its caller. The inode of a create that has failed stands for no file.
+    pub async fn share(&self) -> Result<(), Errno> {
+        self.state.lock().is_shared = true;
+        self.outcome().await.map(drop).or(Err(Errno::Stale))
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.state.lock().is_shared
+    }
+
+    /// The handle for its caller's open of the twin, unless there is an open file by now.
+    pub fn open_twin(&self) -> Option<Handle> {
+        let mut state = self.state.lock();
+        state.has_opened_twin = true;
+        (!matches!(state.outcome, Some(Ok(_)))).then_some(self.handle)
+    }
+
+    async fn until<T>(&self, look: impl Fn(&State) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(seen) = look(&self.state.lock()) {
+                return seen;
+            }
+            changed.await;
+        }
+    }
+}

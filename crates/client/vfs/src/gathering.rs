@@ -1,0 +1,77 @@
+//! Lets the requests of a node's ranks leave together, as a packet costs a server more than a create does.
+//!
+//! A request waits only while another is seen to be on its way, and the last one waits for nothing. So the
+//! slowest of a crowd loses no time.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+/// For how long the next request is waited for. On a busy node its thread may first need a core.
+const LONGEST_GAP: Duration = Duration::from_millis(8);
+const LONGEST_WAIT: Duration = Duration::from_millis(32);
+
+#[derive(Default)]
+pub struct Gathering {
+    state: Mutex<State>,
+    left: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// When those that wait must leave.
+    deadline: Option<Instant>,
+    arrivals: u64,
+}
+
+impl Gathering {
+    /// Returns when the caller's request is to be sent.
+    pub async fn join(&self, is_followed: bool) {
+        let (mut left, now) = (pin!(self.left.notified()), Instant::now());
+        let (deadline, turn) = {
+            let mut state = self.state.lock();
+            state.arrivals += 1;
+            (*state.deadline.get_or_insert(now + LONGEST_WAIT), state.arrivals)
+        };
+        if is_followed {
+            let has_left = timeout_at(deadline.min(now + LONGEST_GAP), &mut left).await.is_ok();
+            let is_latest = self.state.lock().arrivals == turn;
+            if has_left || !is_latest && timeout_at(deadline, left).await.is_ok() {
+                return;
+            }
+        }
+        self.state.lock().deadline = None;
+        self.left.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// When requests leave that come at these times, in milliseconds.
+    async fn departures(arrivals: &[(u64, bool)]) -> Vec<u128> {
+        let (gathering, began) = (Gathering::default(), Instant::now());
+        let request = async |&(at, is_followed): &(u64, bool)| {
+            sleep(Duration::from_millis(at)).await;
+            gathering.join(is_followed).await;
+            began.elapsed().as_millis()
+        };
+        join_all(arrivals.iter().map(request)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_leave_with_the_last_or_when_no_more_come() {
+        assert_eq!(departures(&[(0, false)]).await, [0]);
+        assert_eq!(departures(&[(0, true), (6, true), (12, false)]).await, [12; 3]);
+        assert_eq!(departures(&[(0, true), (2, true), (20, false)]).await, [10, 10, 20]);
+        let stream = Vec::from_iter((0..7).map(|it| (7 * it, it < 6)));
+        assert_eq!(departures(&stream).await, [32, 32, 32, 32, 32, 42, 42]);
+    }
+}

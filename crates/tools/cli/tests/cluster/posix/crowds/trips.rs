@@ -1,0 +1,124 @@
+//! How many round trips a node's ranks take to save, when each is far longer than all else.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Barrier;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{Mode, OFlags, openat};
+use shoal_bench::door::Mount;
+use shoal_bench::op::Op;
+use shoal_bench::program::Program;
+use shoal_testkit::{Starvation, TestCluster, cluster, hold};
+
+use super::far::FarMount;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const RANKS: usize = 21;
+const BYTES: [u8; 4096] = [7; 4096];
+
+struct Stage {
+    far: FarMount,
+    cluster: TestCluster,
+}
+
+/// A rank's file, in a directory that its node holds.
+struct Place<'a> {
+    dir: &'a File,
+    path: PathBuf,
+}
+
+impl Stage {
+    fn new() -> Self {
+        let cluster = cluster!(mounts: 2);
+        Self { far: FarMount::new(&cluster), cluster }
+    }
+
+    /// Expects all `ranks` to have saved within so many round trips more than they take without a delay.
+    /// Before each run, `prepare` is given each rank's path on the other node.
+    fn expect(
+        &self,
+        (title, ranks, most): (&str, usize, u32),
+        prepare: fn(&Path),
+        save: impl Fn(&Place) + Sync,
+    ) {
+        for trial in 0.. {
+            let starvation = Starvation::watch(&self.cluster);
+            let [near, far] = [Duration::ZERO, ROUND_TRIP].map(|round_trip| {
+                let name = format!("{title}.{ranks}.{trial}.{}", round_trip.as_millis());
+                let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
+                fs::create_dir(&here).unwrap();
+                (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
+                let dir = hold(&here);
+                self.far.set_round_trip(round_trip);
+                let time = slowest(ranks, |it| {
+                    save(&Place { dir: &dir, path: here.join(it.to_string()) })
+                });
+                self.far.set_round_trip(Duration::ZERO);
+                time
+            });
+            let trips = far.saturating_sub(near).div_duration_f64(ROUND_TRIP).round();
+            let outcome =
+                format!("{ranks} ranks, {title}: {trips} round trips, in {far:?} and not {near:?}");
+            println!("{outcome}");
+            if trips <= most.into() {
+                return;
+            }
+            assert!(trial < 5, "{outcome}");
+            starvation.must_explain(&outcome);
+        }
+    }
+}
+
+pub fn slowest(ranks: usize, save: impl Fn(usize) + Sync) -> Duration {
+    let (barrier, save) = (&Barrier::new(ranks), &save);
+    let times: Vec<_> = thread::scope(|threads| {
+        let rank = |rank| {
+            threads.spawn(move || {
+                barrier.wait();
+                let began = Instant::now();
+                save(rank);
+                began.elapsed()
+            })
+        };
+        Vec::from_iter((0..ranks).map(rank)).into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    times.into_iter().max().unwrap()
+}
+
+fn nothing(_: &Path) {}
+
+fn write(path: &Path) {
+    fs::write(path, BYTES).unwrap();
+}
+
+fn save_as(program: Program, Place { path, .. }: &Place) {
+    let create = Op::Create { path: path.to_str().unwrap().into(), size: 4096, seed: 1 };
+    assert_eq!(Mount::block(create.perform_as(program, &Mount("/".into()))).error, None);
+}
+
+#[test]
+fn a_nodes_ranks_save_new_files_in_four_round_trips() {
+    let stage = Stage::new();
+    for (program, ranks) in Program::ALL.into_iter().flat_map(|it| [(it, RANKS), (it, 128)]) {
+        let most = if program == Program::Netcdf4 { 12 } else { 4 };
+        stage.expect((&program.to_string(), ranks, most), nothing, |it| save_as(program, it));
+    }
+}
+
+#[test]
+fn ranks_save_side_by_side_by_relative_paths_over_old_files_and_in_two_opens() {
+    let stage = Stage::new();
+    stage.expect(("relative", RANKS, 4), nothing, |Place { dir, path }| {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
+        let file = openat(dir, path.file_name().unwrap(), flags, Mode::RWXU).unwrap();
+        File::from(file).write_all(&BYTES).unwrap();
+    });
+    stage.expect(("overwrite", RANKS, 5), write, |it| write(&it.path));
+    stage.expect(("reopen", RANKS, 6), nothing, |Place { path, .. }| {
+        write(path);
+        File::options().append(true).create(true).open(path).unwrap().write_all(&BYTES).unwrap();
+    });
+}
