@@ -364,7 +364,13 @@ impl Platform for Tasks {
         let flood = FloodLimits { depth: 4, changes: 16, duration: Duration::from_millis(200) };
         match self.drive.has_shipped_limits.load(Relaxed) {
             true => shipped,
-            false => Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, flood, ..shipped },
+            false => Limits {
+                piece_bytes: 2 << 10,
+                spare_log_bytes: 16 << 10,
+                data_bytes: 0,
+                flood,
+                ..shipped
+            },
         }
     }
 

@@ -1,17 +1,15 @@
-//! What lets a member that was away catch up cheaply: the log that is kept for it, a snapshot that
-//! any leader can go on sending, and pauses that leave a surge to the clients.
+//! What lets a member that was away catch up cheaply: the log that is kept for it, and a snapshot that
+//! any leader can go on sending.
 //!
 //! Nothing here is needed for safety.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_proto::Time;
 
+use super::Consensus;
 use super::log::{CachedLog, weight};
 use super::snapshot::Source;
-use super::{Consensus, timing};
 use crate::disk::Entry;
 
 /// The context of an entry at which every member takes a snapshot. It does not decode as a
@@ -69,28 +67,6 @@ impl Horizon {
     }
 }
 
-/// When a leader sends nothing to members that are far behind. A short surge falls wholly within one
-/// pause. While one lasts the pauses grow rarer, since the group is short of a copy meanwhile.
-#[derive(Default)]
-pub struct Pacer {
-    paused_until: Time,
-    /// How long the members are served after that.
-    respite: Duration,
-    pub is_paused: bool,
-}
-
-impl Pacer {
-    pub fn tick(&mut self, now: Time, wants_pause: bool) {
-        let (pause, next_pause) = (timing::CATCH_UP_PAUSE, self.paused_until + self.respite);
-        if wants_pause && now >= next_pause {
-            let is_lasting = now < next_pause + pause;
-            let respite = if is_lasting { 2 * self.respite } else { Duration::ZERO };
-            (self.paused_until, self.respite) = (now + pause, respite.clamp(pause / 3, 4 * pause));
-        }
-        self.is_paused = wants_pause && now < self.paused_until;
-    }
-}
-
 impl Consensus {
     /// For [`TAKE_SNAPSHOT`], or a new learner. Members have the same rows at one position, so whichever of them
     /// leads can go on with a copy that another has begun.
@@ -113,20 +89,4 @@ fn a_large_disk_keeps_no_more_than_about_a_million_small_entries() {
     (1..=last)
         .for_each(|index| horizon.pass(&Entry { index, data: data.clone(), ..Entry::default() }));
     assert!((1_000_000..1_100_000).contains(&(last - horizon.index(usize::MAX))));
-}
-
-#[test]
-fn pauses_grow_rare_in_a_lasting_surge_and_the_next_surge_gets_a_whole_one() {
-    let mut pacer = Pacer::default();
-    let mut paused_in = |seconds: std::ops::Range<u64>, is_in_surge| {
-        let is_paused = |&second: &u64| {
-            pacer.tick(Time(Duration::from_secs(second)), is_in_surge);
-            pacer.is_paused
-        };
-        seconds.filter(is_paused).count()
-    };
-    assert_eq!(paused_in(0..8, true), 6);
-    assert!(paused_in(8..108, true) <= 24);
-    assert_eq!(paused_in(108..130, false), 0);
-    assert_eq!(paused_in(130..138, true), 6);
 }

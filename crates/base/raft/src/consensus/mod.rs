@@ -7,6 +7,7 @@ mod catch_up;
 mod consistency;
 mod election;
 mod expiry;
+mod feeding;
 mod follower;
 mod lag;
 mod leader;
@@ -73,6 +74,8 @@ pub struct Limits {
     /// How much of the log is kept for a member that is away, to spare it a snapshot. A disk with room
     /// keeps up to 64 times as much.
     pub spare_log_bytes: usize,
+    /// An entry with so many bytes for each change carries file data.
+    pub data_bytes: usize,
     /// Where no hardware can fail, replicas that differ show a bug, which rebuilding one would hide.
     pub is_divergence_fatal: bool,
     pub flood: FloodLimits,
@@ -83,6 +86,7 @@ impl Default for Limits {
         Self {
             piece_bytes: 1 << 20,
             spare_log_bytes: 64 << 20,
+            data_bytes: 512,
             is_divergence_fatal: false,
             flood: FloodLimits::default(),
         }

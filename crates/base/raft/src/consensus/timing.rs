@@ -79,8 +79,16 @@ pub const NO_ROOM: Duration = millis(15_000);
 pub const STRAGGLING: Duration = millis(30_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
-/// For so long at a stretch, a surge holds up the members that are catching up.
-pub const CATCH_UP_PAUSE: Duration = millis(3000);
+/// For so long at a stretch, members rest in a surge.
+pub const REST: Duration = millis(3000);
+/// A follower that was spared has so long to catch up, before it counts as behind.
+pub const EXCUSE: Duration = millis(1000);
+/// A commit that takes so long has the spare followers fed again, for as long.
+pub const LATE_COMMIT: Duration = millis(600);
+/// So has a wait of this long in which nothing at all is committed.
+pub const STANDSTILL: Duration = millis(200);
+/// File data is taken to go on after a pause of this long.
+pub const DATA_LULL: Duration = millis(300);
 
 const _: () = assert!(EXPIRY.as_millis() * 105 <= EXPIRED.as_millis() * 95);
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);

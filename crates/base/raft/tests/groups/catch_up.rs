@@ -86,3 +86,44 @@ fn a_member_that_is_short_of_space_frees_the_log_that_it_kept_before_a_restart()
     cluster.run(30_000);
     assert!((50..200).contains(&kept(&cluster)), "{} entries are kept", kept(&cluster));
 }
+
+/// How many entries each follower lacks, after a second of a surge.
+fn lacking_in_a_surge(before: fn(&mut Cluster)) -> (Cluster, [u64; 2]) {
+    let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
+    cluster.run(10_000);
+    before(&mut cluster);
+    cluster.is_in_surge = |_| true;
+    assert!(cluster.run(1500) > 0);
+    let lacking = [1, 2].map(|node| cluster.logged(0).1 - cluster.logged(node).1);
+    (cluster, lacking)
+}
+
+#[test]
+fn a_surge_of_data_feeds_only_a_quorum_and_the_spare_follower_is_not_blamed() {
+    let (mut cluster, [first, second]) = lacking_in_a_surge(|_| ());
+    assert!(first < 5 && second > 20, "they lack {first} and {second}");
+    assert_eq!(cluster.leader().unwrap().1.caught_up.len(), 3);
+    assert_eq!(cluster.status(2).unwrap().lag, Duration::ZERO);
+
+    let (_, logged) = cluster.logged(0);
+    cluster.is_in_surge = |_| false;
+    cluster.run(300);
+    assert!(cluster.logged(2).1 >= logged);
+}
+
+#[test]
+fn the_spare_follower_is_fed_as_soon_as_the_other_stops() {
+    let (mut cluster, _) = lacking_in_a_surge(|_| ());
+    cluster.nodes[1].is_disk_stalled = true;
+    cluster.run(100);
+    assert!(cluster.run(300) > 0);
+    assert!(cluster.run(1000) > 20);
+}
+
+#[test]
+fn a_leader_that_dies_in_a_surge_is_followed_by_the_member_that_it_fed() {
+    let (mut cluster, _) = lacking_in_a_surge(|_| ());
+    cluster.crash(0);
+    assert!(cluster.run(1500) > 0);
+    assert_eq!(cluster.leader().unwrap().0, 1);
+}

@@ -108,7 +108,8 @@ impl Cluster {
     }
 
     pub fn found_with(seed: u64, nodes: usize, members: &[usize], spare_log_bytes: usize) -> Self {
-        let limits = Limits { piece_bytes: 512, spare_log_bytes, ..Limits::default() };
+        let limits =
+            Limits { piece_bytes: 512, spare_log_bytes, data_bytes: 0, ..Limits::default() };
         let mut rng = Rng::with_seed(seed);
         let node = |_| Node { clock_rate: 0.95 + rng.f64() / 10.0, ..Node::default() };
         let mut cluster = Self {
