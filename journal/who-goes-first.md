@@ -1,6 +1,6 @@
 # Who goes first, and what a rank costs
 
-**In force.**
+**Replaced.** The head start, the pairing and the passes [were deleted](around-a-slow-server.md) when creates no longer came in a row. The log's gathering stays.
 
 **The problem.** A job's data waited while any of its creates were under way, for up to 3.6 s. That left the disks idle behind creates that were already queued, and stopped ranks that write several files once for each file.
 The aims were to halve a checkpoint's slowest close and a rank's CPU. **Both are missed.**
