@@ -36,7 +36,7 @@ def meter() -> Counter[str]:
 def main() -> None:
     clients = 125 * len(SERVERS) // 2
     flags = (f"analysis --clients {clients} --ranks {21 * clients} --workers 2 --analysis-clients {clients} "
-             f"--analysis-workers 2 --analysis-rate {RATE} --analysis-files {31_250 * len(SERVERS)} "
+             f"--analysis-workers {len(SERVERS)} --analysis-rate {RATE} --analysis-files {31_250 * len(SERVERS)} "
              f"--analysis-warm-up {WARM_UP} --seconds {SECONDS} --json --config {DIR / 'client.toml'}")
     readings = []
     with subprocess.Popen([SHOAL, "bench", *flags.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as bench:

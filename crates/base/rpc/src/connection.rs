@@ -198,7 +198,7 @@ impl Connection {
     }
 
     /// Has the caller's runtime wake its task, however busy the one that accepted it is.
-    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+    pub fn move_here(&mut self) -> io::Result<()> {
         let mut wire = self.wire.lock();
         (wire.tick, wire.is_ticking) = (Box::pin(sleep(TICK)), false);
         wire.stream.move_here()

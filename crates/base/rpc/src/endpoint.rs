@@ -47,6 +47,8 @@ pub enum Lane {
     Receipt,
     /// Between servers, to try their links.
     Probe,
+    /// Between relays, from level 6 on: the lookups of steady readers, and their replies.
+    Express,
 }
 
 impl Lane {
@@ -74,6 +76,7 @@ impl Lane {
             | Self::Control
             | Self::Forward
             | Self::Bulk
+            | Self::Express
             | Self::Gossip
             | Self::Probe => {
                 matches!(peer, Identity::Server(_))

@@ -14,6 +14,8 @@ use shoal_proto::{Time, Timestamp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 
+use crate::threads::Thread;
+
 /// What a method of a trait object returns in place of being `async`.
 pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
@@ -57,7 +59,7 @@ pub struct Env(Arc<World>);
 struct World {
     clock: Arc<dyn Clock>,
     net: Arc<dyn Net>,
-    heartbeat_thread: fn() -> Handle,
+    threads: fn(Thread) -> Handle,
     seed: [u8; 32],
     draws: AtomicU64,
     connections: AtomicUsize,
@@ -69,7 +71,7 @@ impl Env {
         Self::with_secret_seed(
             clock,
             net,
-            Handle::current,
+            |_| Handle::current(),
             blake3::hash(&seed.to_le_bytes()).into(),
         )
     }
@@ -77,17 +79,10 @@ impl Env {
     pub(crate) fn with_secret_seed(
         clock: Arc<dyn Clock>,
         net: Arc<dyn Net>,
-        heartbeat_thread: fn() -> Handle,
+        threads: fn(Thread) -> Handle,
         seed: [u8; 32],
     ) -> Self {
-        Self(Arc::new(World {
-            clock,
-            net,
-            heartbeat_thread,
-            seed,
-            draws: 0.into(),
-            connections: 0.into(),
-        }))
+        Self(Arc::new(World { clock, net, threads, seed, draws: 0.into(), connections: 0.into() }))
     }
 
     pub fn now(&self) -> Time {
@@ -122,7 +117,12 @@ impl Env {
 
     /// Runs heartbeats and nothing else, so that a busy process is not taken for a dead one.
     pub fn heartbeat_thread(&self) -> Handle {
-        (self.0.heartbeat_thread)()
+        (self.0.threads)(Thread::Heartbeats)
+    }
+
+    /// One of those that run what must pass a burst. Any number names one.
+    pub fn express_thread(&self, number: u64) -> Handle {
+        (self.0.threads)(Thread::Express(number))
     }
 
     /// Bytes that nobody without the seed can foresee.

@@ -13,7 +13,6 @@ mod endpoint;
 mod env;
 mod frame;
 mod handshake;
-mod heartbeat_thread;
 mod keyring;
 mod link;
 mod listener;
@@ -26,6 +25,7 @@ mod seats;
 mod system;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod tls;
 mod turnstile;
 

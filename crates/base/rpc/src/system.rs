@@ -11,7 +11,7 @@ use nix::time::ClockId;
 use shoal_proto::{Time, Timestamp};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, heartbeat_thread};
+use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, threads};
 
 /// The fewest files left for a store, a log and the like, out of what the process may open.
 const RESERVED_FILES: u64 = 700;
@@ -24,7 +24,7 @@ impl Env {
         let files = allowed_files();
         let connection_limit = (files - reserved_files()) as usize;
         let (net, seed) = (Tcp { source, connection_limit }, shoal_config::random_bytes());
-        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), heartbeat_thread::handle, seed)
+        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), threads::handle, seed)
     }
 }
 

@@ -4,7 +4,7 @@
 //! and costs no server anything. At the shard it would be refused and repeated until little else got through.
 //! Waiting lookups leave in batches, so a shard that is behind gets fewer packets for each.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use shoal_proto::{RequestSeq, ShardId, Time};
 /// The least keeps a shard busy, and the most is all that a relay holds of a session's.
 const SIZES: RangeInclusive<usize> = 8..=4096;
 const FIRST_SIZE: usize = 64;
-/// An answer that takes this long halves the window. A quicker one widens it by one.
+/// A refusal halves the window, as does an answer that takes this long. A quicker answer widens it by one.
 const SLOW: Duration = Duration::from_millis(250);
 /// When all is silent for twice the last answer's time, within these bounds, one more lookup goes.
 /// Those under way may only be waiting for a stuck client.
@@ -25,28 +25,37 @@ pub type Key = (ShardId, JobId);
 
 pub struct Window<Lookup> {
     size: usize,
-    /// In order. One that a later one has overtaken waits for something other than its turn, and is left out.
-    queued_at_shard: VecDeque<RequestSeq>,
-    refused: Vec<RequestSeq>,
+    /// In the order of sending. One that a later one has overtaken waits for something other than its turn, and is left out.
+    under_way: VecDeque<RequestSeq>,
+    /// These go before any that wait, but not before the pause is over.
+    refused: BTreeSet<RequestSeq>,
+    paused_until: Time,
     waiting: VecDeque<(Time, Lookup)>,
     last_answer: Time,
+    /// When the silence began, and how long it may last.
     probe: (Time, Duration),
+}
+
+pub enum Next<Lookup> {
+    Refused(RequestSeq),
+    /// With the time since which it has waited without any answer from the shard.
+    New(Time, Lookup),
 }
 
 impl<Lookup> Window<Lookup> {
     pub fn new(now: Time) -> Self {
-        let (queued_at_shard, refused, waiting) = Default::default();
-        let probe = (now, *PROBE_AFTER.start());
-        Self { size: FIRST_SIZE, queued_at_shard, refused, waiting, last_answer: now, probe }
+        let (under_way, refused, waiting) = Default::default();
+        let (size, probe) = (FIRST_SIZE, (now, *PROBE_AFTER.start()));
+        Self { size, under_way, refused, paused_until: now, waiting, last_answer: now, probe }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.under_way() == 0 && self.waiting.is_empty()
+        self.under_way.is_empty() && !self.holds_back()
     }
 
     /// Gives the lookup back if it may go at once.
     pub fn offer(&mut self, now: Time, lookup: Lookup) -> Option<Lookup> {
-        if self.waiting.is_empty() && self.under_way() < self.size {
+        if !self.holds_back() && self.under_way.len() < self.size {
             return Some(lookup);
         }
         self.waiting.push_back((now, lookup));
@@ -54,53 +63,66 @@ impl<Lookup> Window<Lookup> {
     }
 
     pub fn note_sent(&mut self, now: Time, seq: RequestSeq) {
-        self.queued_at_shard.push_back(seq);
+        self.under_way.push_back(seq);
         self.probe.0 = now;
     }
 
-    pub fn note_refusal(&mut self, seq: RequestSeq) {
+    pub fn note_refusal(&mut self, seq: RequestSeq, pause_until: Time) {
         self.note_end(seq);
-        self.refused.push(seq);
+        self.refused.insert(seq);
+        self.paused_until = self.paused_until.max(pause_until);
+        self.resize(self.size / 2);
     }
 
     pub fn note_answer(&mut self, now: Time, seq: RequestSeq, took: Duration) {
-        let size = if took < SLOW { self.size + 1 } else { self.size / 2 };
-        self.size = size.clamp(*SIZES.start(), *SIZES.end());
-        while self.queued_at_shard.pop_front_if(|it| *it <= seq).is_some() {}
+        self.resize(if took < SLOW { self.size + 1 } else { self.size / 2 });
+        self.under_way.drain(..self.place_of(seq).unwrap_or(0));
         self.last_answer = now;
         self.probe = (now, (2 * took).clamp(*PROBE_AFTER.start(), *PROBE_AFTER.end()));
     }
 
     pub fn note_end(&mut self, seq: RequestSeq) {
-        if let Ok(place) = self.queued_at_shard.binary_search(&seq) {
-            self.queued_at_shard.remove(place);
-        }
-        self.refused.retain(|it| *it != seq);
+        self.place_of(seq).and_then(|place| self.under_way.remove(place));
+        self.refused.remove(&seq);
     }
 
-    /// When [`Self::room`] will have one more, unless an answer comes.
-    pub fn probe_due(&self) -> Option<Time> {
-        (!self.waiting.is_empty()).then(|| self.probe.0 + self.probe.1)
+    /// When there will be room for one that is held back, unless an answer comes sooner.
+    pub fn due(&self) -> Option<Time> {
+        let probe = (!self.is_half_empty()).then(|| self.probe.0 + self.probe.1);
+        self.holds_back().then(|| self.paused_until.max(probe.unwrap_or_default()))
     }
 
-    /// How many of those that wait may go now.
+    /// How many of those that are held back may go now.
     pub fn room(&mut self, now: Time) -> usize {
-        if self.under_way() <= self.size / 2 {
-            return self.size - self.under_way();
+        if self.due().is_none_or(|due| now < due) {
+            return 0;
         }
-        let is_probing = self.probe_due().is_some_and(|due| due <= now);
-        if is_probing {
-            self.probe = (now, (2 * self.probe.1).min(*PROBE_AFTER.end()));
+        if self.is_half_empty() {
+            return self.size - self.under_way.len();
         }
-        is_probing.into()
+        self.probe = (now, (2 * self.probe.1).min(*PROBE_AFTER.end()));
+        1
     }
 
-    /// The oldest that waits, and since when it has done so without any answer from the shard.
-    pub fn pop(&mut self) -> Option<(Time, Lookup)> {
-        self.waiting.pop_front().map(|(since, lookup)| (since.max(self.last_answer), lookup))
+    /// The oldest that is held back.
+    pub fn pop(&mut self) -> Option<Next<Lookup>> {
+        let new = |(since, lookup): (Time, _)| Next::New(since.max(self.last_answer), lookup);
+        self.refused.pop_first().map(Next::Refused).or_else(|| self.waiting.pop_front().map(new))
     }
 
-    fn under_way(&self) -> usize {
-        self.queued_at_shard.len() + self.refused.len()
+    fn holds_back(&self) -> bool {
+        !self.waiting.is_empty() || !self.refused.is_empty()
+    }
+
+    fn is_half_empty(&self) -> bool {
+        self.under_way.len() <= self.size / 2
+    }
+
+    fn place_of(&self, seq: RequestSeq) -> Option<usize> {
+        self.under_way.iter().position(|it| *it == seq)
+    }
+
+    fn resize(&mut self, size: usize) {
+        self.size = size.clamp(*SIZES.start(), *SIZES.end());
     }
 }

@@ -35,6 +35,7 @@ pub struct Held {
     /// Requests of one class that came in one read are a burst. Their replies go back together.
     burst: u64,
     since: Time,
+    is_express: bool,
 }
 
 impl Held {
@@ -48,7 +49,11 @@ impl Held {
 
     /// Commits travel apart, so that their data holds up no other request.
     pub fn lane(&self) -> Lane {
-        if self.class() == Class::Bulk { Lane::Bulk } else { Lane::Forward }
+        match self.class() {
+            Class::Bulk => Lane::Bulk,
+            _ if self.is_express => Lane::Express,
+            _ => Lane::Forward,
+        }
     }
 
     fn class(&self) -> Class {
@@ -92,6 +97,8 @@ pub struct Front {
     /// How many requests of each burst are unanswered.
     bursts: HashMap<u64, usize>,
     last_burst: u64,
+    /// How many of `held` are express.
+    express: usize,
     backlogs: Backlogs,
     latency: Histogram,
 }
@@ -100,11 +107,15 @@ impl Front {
     pub fn new() -> Self {
         let (held, sessions, classes, bursts, last_burst, backlogs) = Default::default();
         let latency = histogram!("shoal_request_seconds", "kind" => "metadata");
-        Self { held, sessions, classes, bursts, last_burst, backlogs, latency }
+        Self { held, sessions, classes, bursts, last_burst, express: 0, backlogs, latency }
     }
 
     pub fn len(&self) -> usize {
         self.held.len()
+    }
+
+    pub fn count_express(&self) -> usize {
+        self.express
     }
 
     pub fn count(&self, class: Class) -> usize {
@@ -122,6 +133,7 @@ impl Front {
         now: Time,
         session: SessionId,
         arrivals: Vec<(Envelope, Bytes)>,
+        is_express: bool,
     ) -> (Vec<RequestSeq>, Vec<RequestSeq>) {
         // The sender of a burst's first requests could not know that the others would follow.
         let may_batch = |(it, _): &&(Envelope, _)| it.flow.class <= Class::Batch;
@@ -139,7 +151,16 @@ impl Front {
                 *self.bursts.entry(burst).or_default() += 1;
                 self.backlogs.add(&envelope, now);
                 let place = Place::AwaitingLeader;
-                let held = Held { envelope, request, place, riders: Vec::new(), burst, since: now };
+                let held = Held {
+                    envelope,
+                    request,
+                    place,
+                    riders: Vec::new(),
+                    burst,
+                    since: now,
+                    is_express,
+                };
+                self.express += usize::from(is_express);
                 self.held.insert((session, seq), held);
                 taken.push(seq);
             } else {
@@ -200,6 +221,7 @@ impl Front {
 
     fn remove(&mut self, key @ (session, _): Key) -> Option<Held> {
         let held = self.held.remove(&key)?;
+        self.express -= usize::from(held.is_express);
         self.backlogs.remove(&held.envelope, held.since);
         let (class, request) = (held.class(), &held.request);
         self.classes[class as usize] = self.classes[class as usize].without(request);

@@ -4,6 +4,7 @@
 //! holds their requests, passes them to the shards' leaders in batches, and passes them again when
 //! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
 //! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
+//! The driver serves a session that keeps `reading` on an express thread, past any burst.
 //! A relay also grants its sessions `credit` for their file data, batches their `renewals`, and has a
 //! crowd that asks one question `sharing` one request.
 //!
@@ -19,6 +20,7 @@ mod hop;
 mod leaders;
 mod linger;
 mod manager_contact;
+mod reading;
 mod renewals;
 mod router;
 mod sharing;

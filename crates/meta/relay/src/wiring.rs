@@ -22,8 +22,8 @@ pub enum Port {
 #[derive(Default)]
 pub struct Wiring {
     outboxes: HashMap<Port, Outbox>,
-    /// The address of each other metadata server, and the links to it.
-    peers: BTreeMap<NodeId, (String, [Link; 3])>,
+    /// The links to the other metadata servers, each with its address.
+    peers: BTreeMap<(NodeId, Lane), (String, Link)>,
     /// To be sent when the turn ends.
     due: HashSet<Port>,
     lingering: [HashSet<Port>; Linger::ALL.len()],
@@ -66,22 +66,23 @@ impl Wiring {
     pub fn set_peers(
         &mut self,
         wanted: &BTreeMap<NodeId, &str>,
+        lanes: &[Lane],
         mut dial: impl FnMut(NodeId, &str, Lane) -> Link,
     ) {
-        self.peers.retain(|server, (address, _)| wanted.get(server) == Some(&address.as_str()));
+        self.peers
+            .retain(|(server, _), (address, _)| wanted.get(server) == Some(&address.as_str()));
         self.outboxes.retain(|port, _| match port {
-            Port::Server(Wire::Dialled(server, _)) => self.peers.contains_key(server),
+            Port::Server(Wire::Dialled(server, lane)) => self.peers.contains_key(&(*server, *lane)),
             _ => true,
         });
         for (&server, &address) in wanted {
-            self.peers.entry(server).or_insert_with(|| {
-                let links = [Lane::Control, Lane::Forward, Lane::Bulk].map(|lane| {
+            for &lane in lanes {
+                self.peers.entry((server, lane)).or_insert_with(|| {
                     let (link, port) = (dial(server, address, lane), Wire::Dialled(server, lane));
                     self.outboxes.insert(Port::Server(port), link.outbox().clone());
-                    link
+                    (address.to_owned(), link)
                 });
-                (address.to_owned(), links)
-            });
+            }
         }
     }
 
@@ -170,7 +171,7 @@ impl Wires for Wiring {
     }
 
     fn hang_up(&mut self, chosen: impl Fn(NodeId) -> bool) {
-        self.peers.retain(|server, _| !chosen(*server));
+        self.peers.retain(|(server, _), _| !chosen(*server));
     }
 
     fn stand_down(&mut self) {

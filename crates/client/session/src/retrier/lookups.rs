@@ -6,12 +6,12 @@ use shoal_proto::{Errno, Time, mark};
 use super::{Retrier, Wires};
 use crate::Outcome;
 use crate::calls::{NewCall, Waiter};
-use crate::window::{Key, Window};
+use crate::window::{Key, Next, Window};
 
 impl<W: Wires> Retrier<W> {
     pub(super) fn begin_lookup(&mut self, now: Time, key: Key, lookup: (NewCall, Waiter)) {
         let window = self.windows.entry(key).or_insert_with(|| Window::new(now));
-        let was_held = window.probe_due().is_some();
+        let was_held = window.due().is_some();
         match window.offer(now, lookup) {
             Some(lookup) => self.send_lookup(now, now, key, lookup),
             None if was_held => {}
@@ -26,16 +26,24 @@ impl<W: Wires> Retrier<W> {
     pub(super) fn open_window(&mut self, now: Time, key: Key) {
         let mut room = self.windows.get_mut(&key).map_or(0, |window| window.room(now));
         while room > 0
-            && let Some((since, (new_call, waiter))) =
-                self.windows.get_mut(&key).and_then(Window::pop)
+            && let Some(window) = self.windows.get_mut(&key)
+            && let Some(next) = window.pop()
         {
-            if now - since < CALL_TIMEOUT {
-                self.send_lookup(now, since, key, (new_call, waiter));
-                room -= 1;
-            } else {
-                let result = Err(Errno::TimedOut.into());
-                let _lost_interest = waiter.send(Outcome { result, grant: None, sent: now });
+            match next {
+                Next::Refused(seq) => {
+                    window.note_sent(now, seq);
+                    self.send_again(now, seq);
+                }
+                Next::New(since, lookup) if now - since < CALL_TIMEOUT => {
+                    self.send_lookup(now, since, key, lookup)
+                }
+                Next::New(_, (_, waiter)) => {
+                    let result = Err(Errno::TimedOut.into());
+                    let _lost_interest = waiter.send(Outcome { result, grant: None, sent: now });
+                    continue;
+                }
             }
+            room -= 1;
         }
         if self.windows.get(&key).is_some_and(Window::is_empty) {
             self.windows.remove(&key);
@@ -43,11 +51,12 @@ impl<W: Wires> Retrier<W> {
     }
 
     /// Returns when a window is next due.
-    pub(super) fn probe_windows(&mut self, now: Time) -> Option<Time> {
-        let is_due = |window: &Window<_>| window.probe_due().is_some_and(|due| due <= now);
+    pub(super) fn open_due_windows(&mut self, now: Time) -> Option<Time> {
+        let is_due = |window: &Window<_>| window.due().is_some_and(|due| due <= now);
         let due = self.windows.iter().filter(|(_, window)| is_due(window)).map(|(key, _)| *key);
         Vec::from_iter(due).into_iter().for_each(|key| self.open_window(now, key));
-        self.windows.values().filter_map(Window::probe_due).min()
+        self.windows.retain(|_, window| !window.is_empty());
+        self.windows.values().filter_map(Window::due).min()
     }
 
     fn send_lookup(

@@ -1,6 +1,7 @@
 //! The way of requests, replies and recalls between sessions and shards, on simulated time.
 
 mod credit;
+mod lookups;
 mod managers;
 mod sharing;
 mod world;
