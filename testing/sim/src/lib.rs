@@ -35,6 +35,8 @@ mod launches;
 mod leases;
 mod linearize;
 #[cfg(test)]
+mod lookups;
+#[cfg(test)]
 mod losses;
 mod model;
 #[cfg(test)]

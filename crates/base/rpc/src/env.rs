@@ -117,12 +117,11 @@ impl Env {
 
     /// Runs heartbeats and nothing else, so that a busy process is not taken for a dead one.
     pub fn heartbeat_thread(&self) -> Handle {
-        (self.0.threads)(Thread::Heartbeats)
+        self.thread(Thread::Heartbeats)
     }
 
-    /// One of those that run what must pass a burst. Any number names one.
-    pub fn express_thread(&self, number: u64) -> Handle {
-        (self.0.threads)(Thread::Express(number))
+    pub fn thread(&self, thread: Thread) -> Handle {
+        (self.0.threads)(thread)
     }
 
     /// Bytes that nobody without the seed can foresee.

@@ -42,3 +42,4 @@ pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};
 pub use pledge::Pledge;
 pub use system::reserved_files;
+pub use threads::{GATHERING_TIME, Thread};

@@ -4,39 +4,72 @@
 //! is long. One that does little is run soon. So nothing belongs here that is long, or that waits
 //! long for a lock.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use nix::libc;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// There is one for every two cores up to this, so that a flood of reads leaves cores for all else.
-const MOST_EXPRESS_THREADS: usize = 4;
+/// Of one kind. Few cores get fewer, so that a flood of reads leaves some for all else.
+const MOST_THREADS: usize = 4;
+/// For how long a gathering thread lets packets collect.
+pub const GATHERING_TIME: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy)]
-pub(crate) enum Thread {
+/// Any number names one of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thread {
     Heartbeats,
-    /// Any number names one.
+    /// Runs what must pass a burst.
     Express(u64),
+    /// The same, but while it is busy it wakes only once in a [`GATHERING_TIME`] (interrupt moderation). To wake a
+    /// thread, and to fill its core's caches again, costs more than to answer a lookup.
+    Gathering(u64),
 }
 
 /// Started when it is first wanted. Failing that, the caller's runtime has to do.
 pub(crate) fn handle(thread: Thread) -> Handle {
-    static HEARTBEATS: LazyLock<Option<Runtime>> = LazyLock::new(|| start("heartbeats", -20));
-    static EXPRESS: LazyLock<Vec<Option<Runtime>>> = LazyLock::new(|| {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        (0..(cores / 2).clamp(1, MOST_EXPRESS_THREADS)).map(|_| start("express", -10)).collect()
-    });
+    static HEARTBEATS: LazyLock<Option<Runtime>> =
+        LazyLock::new(|| start("heartbeats", -20, |it| it));
+    static EXPRESS: LazyLock<Vec<Option<Runtime>>> =
+        LazyLock::new(|| one_for_each(2, || start("express", -10, |it| it)));
+    static GATHERING: LazyLock<Vec<Option<Runtime>>> =
+        LazyLock::new(|| one_for_each(8, || start("gathering", -10, gather)));
     let runtime = match thread {
         Thread::Heartbeats => &HEARTBEATS,
         Thread::Express(number) => &EXPRESS[number as usize % EXPRESS.len()],
+        Thread::Gathering(number) => &GATHERING[number as usize % GATHERING.len()],
     };
     runtime.as_ref().map_or_else(Handle::current, |runtime| runtime.handle().clone())
 }
 
+fn one_for_each<T>(cores: usize, start: impl Fn() -> T) -> Vec<T> {
+    let all_cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (0..(all_cores / cores).clamp(1, MOST_THREADS)).map(|_| start()).collect()
+}
+
+/// Has a thread that is out of work sleep before it looks for more, unless it had to wait for the last.
+fn gather(builder: &mut Builder) -> &mut Builder {
+    thread_local! {
+        static LOOKED: Cell<Instant> = Cell::new(Instant::now());
+        static IS_BUSY: Cell<bool> = const { Cell::new(false) };
+    }
+    let time = std::env::var("GATHER_US")
+        .map_or(GATHERING_TIME, |it| Duration::from_micros(it.parse().unwrap()));
+    let before_looking = move || {
+        if IS_BUSY.get() && !time.is_zero() {
+            std::thread::sleep(time);
+        }
+        LOOKED.set(Instant::now());
+    };
+    let on_finding = || IS_BUSY.set(LOOKED.get().elapsed() < GATHERING_TIME / 2);
+    builder.on_thread_park(before_looking).on_thread_unpark(on_finding)
+}
+
 /// A runtime of one thread never wakes a second to share its work.
-fn start(name: &str, niceness: i32) -> Option<Runtime> {
-    let built =
-        Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+fn start(name: &str, niceness: i32, adjust: fn(&mut Builder) -> &mut Builder) -> Option<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    let built = adjust(builder.worker_threads(1).thread_name(name).enable_all()).build();
     let runtime = built.inspect_err(|error| tracing::warn!(%error, "no thread for {name}")).ok()?;
     runtime.spawn(async move { claim_precedence(niceness) });
     Some(runtime)
