@@ -54,11 +54,9 @@ fn gather(builder: &mut Builder) -> &mut Builder {
         static LOOKED: Cell<Instant> = Cell::new(Instant::now());
         static IS_BUSY: Cell<bool> = const { Cell::new(false) };
     }
-    let time = std::env::var("GATHER_US")
-        .map_or(GATHERING_TIME, |it| Duration::from_micros(it.parse().unwrap()));
-    let before_looking = move || {
-        if IS_BUSY.get() && !time.is_zero() {
-            std::thread::sleep(time);
+    let before_looking = || {
+        if IS_BUSY.get() {
+            std::thread::sleep(GATHERING_TIME);
         }
         LOOKED.set(Instant::now());
     };

@@ -46,19 +46,19 @@ impl Turn<'_, '_> {
         self.run(id, Box::new(op));
     }
 
-    /// Whether it is a lookup that would read nothing from the disk. A directory's siblings take a scan.
+    /// Whether it is a lookup that would read nothing from the disk.
     pub fn has_rows_of(&self, query: &Query) -> bool {
-        let prefetch = Prefetch::new(self.cx.store, Some(Waiter::IMPATIENT));
-        let mut rows = Rows { prefetch, view: self.view(), shard: self.config.id };
-        if let Query::Lookup { dir, name, with_siblings: true, .. } = query
-            && rows.prefetch.entry(*dir, name).is_some_and(|it| it.kind == Kind::Directory)
-        {
+        if !query.is_lookup() {
             return false;
         }
-        query.is_lookup() && {
-            rows.for_query(query);
-            rows.prefetch.has_all
-        }
+        let prefetch = Prefetch::new(self.cx.store, Some(Waiter::IMPATIENT));
+        let mut rows = Rows { prefetch, view: self.view(), shard: self.config.id };
+        rows.for_query(query);
+        let is_dir =
+            |dir, name| self.view().entry(dir, name).is_some_and(|it| it.kind == Kind::Directory);
+        rows.prefetch.has_all
+            && !matches!(*query, Query::Lookup { dir, ref name, with_siblings: true, .. }
+                if is_dir(dir, name) && self.lacks_subdirs(dir))
     }
 
     pub fn admit_fetched(&mut self) {

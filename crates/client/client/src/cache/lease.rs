@@ -38,6 +38,8 @@ pub struct Lease {
     /// Dropped, and waiting for a request to ride on.
     untold: Vec<Release>,
     in_use_until: Time,
+    /// The last reply came after the end of the lease that it brought.
+    pub is_outrun: bool,
 }
 
 impl Lease {

@@ -81,6 +81,11 @@ impl Cache {
     /// What a lookup would answer to a caller who may search `dir`, less the inode.
     pub fn lookup(&mut self, now: Time, dir: FileId, name: &Name) -> Option<Found> {
         let (shard, key) = self.locate(dir, name);
+        // Only a renewal, which passes the shard's queue, gets such a lease back. Without it all of the shard's
+        // names would be asked for again and again, which keeps that queue long.
+        let outrun =
+            self.leases.get_mut(&shard).filter(|it| it.is_outrun && it.locks.contains_key(&key));
+        outrun.into_iter().for_each(|lease| lease.note_use(now));
         let entry = match self.fact(now, shard, key) {
             Some(Fact::Name(known, entry)) if known == name => *entry,
             _ => Some(self.subdir(now, shard, dir, name)?),
@@ -213,6 +218,7 @@ impl Cache {
         }
         let Some((mut grant, first_sent)) = grant else { return };
         self.renew(shard, &grant, first_sent);
+        self.leases.entry(shard).and_modify(|lease| lease.is_outrun = lease.end <= now);
         if Some(first_sent) <= self.distrusted {
             return;
         }

@@ -268,6 +268,18 @@ fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
 }
 
 #[test]
+fn a_lease_that_no_reply_brings_in_time_is_renewed_with_the_others() {
+    let (mut cache, dirs) = roamer(2);
+    let topic = Topic::Name(dirs[1], name("other"));
+    let late = Some((grant(1, 2, &[]), at(6000)));
+    cache.handle_reply(at(8000), dirs[1].shard(), &topic, &Ok(Answer::Done), late);
+    cache.renew(HOME, &grant(1, 2, &[]), at(7300));
+    let hits = dirs.iter().map(|dir| cache.lookup(at(8000), *dir, &name("sub")).is_some());
+    assert_eq!(Vec::from_iter(hits), [true, false]);
+    assert_eq!(cache.begin_renewal(at(8000)).len(), 2);
+}
+
+#[test]
 fn all_leases_in_use_are_renewed_together_when_one_nears_its_end() {
     assert_eq!(
         roamer(8).0.begin_renewal(at(1100)),

@@ -1,7 +1,7 @@
 //! Lets lookups go as their [`Window`]s allow.
 
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Errno, Time, mark};
+use shoal_proto::{Errno, Time};
 
 use super::{Retrier, Wires};
 use crate::Outcome;
@@ -15,10 +15,7 @@ impl<W: Wires> Retrier<W> {
         match window.offer(now, lookup) {
             Some(lookup) => self.send_lookup(now, now, key, lookup),
             None if was_held => {}
-            None => {
-                mark!("a lookup waited for room in its window");
-                self.wires.reschedule();
-            }
+            None => self.wires.reschedule(),
         }
     }
 

@@ -1,16 +1,13 @@
 //! Looks names up in a directory's stripe.
 
-use shoal_namespace::Summary;
+use shoal_namespace::{Summary, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{DirView, Found, MOST_MISSES, Refusal};
 use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights};
 
-use super::{Answering, Reader, Unanswered};
+use super::{Answering, Reader, Unanswered, subdirs};
 use crate::leader::Turn;
 use crate::waits::OpId;
-
-/// The most names that a directory can have, and still send its subdirectories with a lookup.
-const SMALL_DIRECTORY: u64 = 256;
 
 impl Turn<'_, '_> {
     pub(super) fn lookup(
@@ -64,15 +61,20 @@ impl Turn<'_, '_> {
     }
 
     /// They are of use only under their lock, which is withheld while any is in doubt.
-    fn subdirs(&self, reader: &mut Reader, dir: &Attr) -> Vec<(Name, FileId)> {
+    fn subdirs(&mut self, reader: &mut Reader, dir: &Attr) -> Vec<(Name, FileId)> {
         let may_read = dir.access.check(dir.kind, &reader.caller, Rights::READ).is_ok();
-        if !may_read || dir.stripes.is_split() || dir.size > SMALL_DIRECTORY {
+        if !may_read || !subdirs::are_sent(dir) {
             return Vec::new();
         }
         reader.locks.push(LockKey::Subdirs(dir.file));
-        let names = self.view().names(dir.file, None, dir.size as usize).into_iter();
-        let subdirs = names.filter(|(_, entry)| entry.kind == Kind::Directory);
-        subdirs.map(|(name, entry)| (name, entry.file)).collect()
+        self.leader.subdirs.of(dir, View(self.cx.store))
+    }
+
+    /// Whether a lookup that sends the subdirectories of `dir` has to read them.
+    pub fn lacks_subdirs(&self, dir: FileId) -> bool {
+        self.view()
+            .attr(dir)
+            .is_some_and(|it| subdirs::are_sent(&it) && !self.leader.subdirs.has(&it))
     }
 
     /// Our stripe of a directory, on which the caller must have `rights`.

@@ -135,6 +135,11 @@ fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it
     world.pass(LEASE / 2);
     assert!(world.poll(&addition).is_some() && world.poll(&removal).is_none());
     assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Subdirs(ROOT));
+
+    world.pass(2 * LEASE);
+    let call = world.begin_lookup(ROOT, "a");
+    let Ok(Answer::Found(found)) = world.finish(&call).0 else { panic!() };
+    assert_eq!(Vec::from_iter(found.siblings.into_iter().map(|it| it.0)), ["a", "c"].map(name));
 }
 
 /// A directory, and names in it whose absence `HOLDER` has cached.
