@@ -6,9 +6,12 @@
 //! RocksDB holds, such as those from before level 6. No reader can tell, so Raft has no part in it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+use shoal_proto::manager::Space;
 
 use super::NativeDisk;
 use super::folder::{Part, files_in};
@@ -16,10 +19,9 @@ use super::reference::{Reference, ValueFile};
 use super::surge::Logged;
 use super::values::LARGE_BYTES;
 
-/// A file is thin if less than so many hundredths of it are live. So all take at most 1.7 times what is live.
-const THIN_PERCENT: u64 = 60;
-/// The same while room is wanted.
-const SCARCE_PERCENT: u64 = 98;
+/// A file is thin if a smaller share of it is live than of the disk is used, within these bounds. So all files take
+/// at most 1.7 times what is live, and little that is dead is left by the time that the disk is full.
+const THIN_PERCENT: RangeInclusive<u64> = 60..=98;
 /// So many files may be under a quarter of the usual size, before they are moved together.
 const SMALL_FILES: usize = 16;
 const LEAST_PERIOD: Duration = Duration::from_secs(5);
@@ -41,6 +43,8 @@ pub struct Sweeper {
 
 struct Census {
     ended: Instant,
+    /// When it was last asked whether another is worthwhile, which takes a listing of the files.
+    reviewed: Instant,
     took: Duration,
     rows: u64,
     /// [`super::table::SharedTable::bulk_changes`] at its start.
@@ -66,17 +70,20 @@ pub enum Left {
 impl Sweeper {
     /// A census costs in proportion to the table, and finds in proportion to the changes. So it comes sooner the more
     /// of the table has changed: after 8 times its own time if half has, and after 400 times if a hundredth has.
-    pub fn is_worthwhile(&self, disk: &NativeDisk) -> bool {
-        let Some(last) = &self.last else { return true };
-        let waited = last.ended.elapsed();
-        if waited < LEAST_PERIOD.max(8 * last.took) {
+    /// It also comes before what may be dead can take a quarter of the free space.
+    pub fn is_worthwhile(&mut self, disk: &NativeDisk) -> bool {
+        let Some(last) = &mut self.last else { return true };
+        if last.reviewed.elapsed() < LEAST_PERIOD.max(8 * last.took) {
             return false;
         }
+        last.reviewed = Instant::now();
         let files = sweepable(disk).unwrap_or_default();
         let new = files.iter().filter(|(file, _)| !last.files.contains_key(file));
         let new_rows: u64 = new.map(|(_, len)| len.div_ceil(ROW_BYTES)).sum();
         let changes = disk.table.bulk_changes() - last.changes + new_rows;
-        changes as f64 * waited.as_secs_f64() > 4.0 * last.rows as f64 * last.took.as_secs_f64()
+        let cost = last.rows as f64 * last.took.as_secs_f64();
+        changes as f64 * last.ended.elapsed().as_secs_f64() > 4.0 * cost
+            || changes > disk.folder.room.space().free_bytes / 4 / ROW_BYTES
     }
 
     pub fn sweep(&mut self, disk: &NativeDisk) -> io::Result<Left> {
@@ -90,9 +97,13 @@ impl Sweeper {
 
         let (room, file_bytes) = (&disk.folder.room, disk.table.values().file_bytes());
         let is_scarce = room.is_wanted();
+        let Space { total_bytes, free_bytes } = room.space();
+        let used_percent =
+            if is_scarce { 100 } else { 100 - 100 * free_bytes / total_bytes.max(free_bytes + 1) };
+        let least_percent = used_percent.clamp(*THIN_PERCENT.start(), *THIN_PERCENT.end());
         // A move that nobody needs must not make space short.
         let fits = |bytes: u64| room.can_flush(if is_scarce { 2 } else { 4 } * bytes, 2);
-        let (thin, mut bytes) = (census.thin(file_bytes, is_scarce), 0);
+        let (thin, mut bytes) = (census.thin(file_bytes, least_percent), 0);
         let chosen = BTreeSet::from_iter(thin.iter().copied().take_while(|file| {
             bytes += census.live[file];
             fits(bytes)
@@ -134,17 +145,18 @@ impl Census {
         };
         let mut pass = Pass::begin(disk);
         let took = std::iter::from_fn(|| pass.slice(&mut count)).sum();
-        Ok(Self { ended: Instant::now(), took, rows, changes, files, live, unmoved })
+        let ended = Instant::now();
+        Ok(Self { ended, reviewed: ended, took, rows, changes, files, live, unmoved })
     }
 
     /// The files whose values should move, beginning with those that free the most for each byte moved.
-    fn thin(&self, file_bytes: u64, is_scarce: bool) -> Vec<ValueFile> {
+    fn thin(&self, file_bytes: u64, least_percent: u64) -> Vec<ValueFile> {
         let used = || self.files.keys().copied().filter(|it| self.live.contains_key(it));
         let percent = |file: &ValueFile| 100 * self.live[file] / self.files[file].max(1);
         let is_small = |file: &ValueFile| self.files[file] < file_bytes / 4;
         let has_many_small = used().filter(is_small).count() > SMALL_FILES;
-        let least = if is_scarce { SCARCE_PERCENT } else { THIN_PERCENT };
-        let is_thin = |file: &ValueFile| percent(file) < least || has_many_small && is_small(file);
+        let is_thin =
+            |file: &ValueFile| percent(file) < least_percent || has_many_small && is_small(file);
         let mut thin = Vec::from_iter(used().filter(is_thin));
         thin.sort_by_key(percent);
         thin

@@ -33,7 +33,8 @@ pub struct Values {
     dir: File,
     /// A spill of this size takes no more.
     file_bytes: u64,
-    claims: Mutex<Vec<Weak<Claim>>>,
+    /// One that is held only here has ended.
+    claims: Mutex<Vec<Arc<Claim>>>,
     spill: Mutex<Option<Spill>>,
     /// Files that have been read, as far as descriptors allow.
     opened: RwLock<HashMap<ValueFile, Arc<File>>>,
@@ -77,9 +78,7 @@ impl Values {
     fn claim(&self) -> Arc<Claim> {
         let file = ValueFile(fastrand::u64(..));
         let claim = Arc::new(Claim { file, is_name_synced: false.into() });
-        let mut claims = self.claims.lock();
-        claims.retain(|it| it.strong_count() > 0);
-        claims.push(Arc::downgrade(&claim));
+        self.claims.lock().push(claim.clone());
         claim
     }
 
@@ -194,13 +193,23 @@ impl Values {
 
     /// The files that are not retired, and to which RocksDB has all references that there will ever be.
     pub fn unclaimed(&self) -> io::Result<Vec<(ValueFile, Metadata)>> {
+        self.end_claims();
         let mut files = self.files()?;
-        let mut others = BTreeSet::from_iter(
-            self.claims.lock().iter().filter_map(|it| Some(it.upgrade()?.file)),
-        );
+        let mut others = BTreeSet::from_iter(self.claims.lock().iter().map(|it| it.file));
         others.extend(self.retired.lock().iter().flat_map(|(_, files)| files));
         files.retain(|(file, _)| !others.contains(file));
         Ok(files)
+    }
+
+    /// RocksDB has no reference to a file whose name was never synced for it, such as a file of the log with only names.
+    fn end_claims(&self) {
+        let mut claims = self.claims.lock();
+        let ended = claims.extract_if(.., |it| Arc::get_mut(it).is_some());
+        let unused = ended.filter(|it| !it.is_name_synced.load(Acquire));
+        let unused = BTreeSet::from_iter(unused.map(|it| it.file));
+        if !unused.is_empty() {
+            self.retire(unused);
+        }
     }
 
     /// No row refers to these files, and none will after a crash.
@@ -211,6 +220,7 @@ impl Values {
 
     /// Deletes the retired files that nobody can be reading.
     pub fn delete_retired(&self) {
+        self.end_claims();
         let next = || self.retired.lock().pop_front_if(|(last, _)| last.strong_count() == 0);
         for file in std::iter::from_fn(next).flat_map(|(_, files)| files) {
             let _closed = self.opened.write().remove(&file);

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
 
-use crate::native::eventually;
+use crate::native::{eventually, wait_until_closed};
 use crate::reading::{files, tell};
 use crate::values::{Replica, stored, switch};
 
@@ -130,6 +130,21 @@ fn work(root: &Path) -> BTreeMap<u64, BTreeSet<u64>> {
     history
 }
 
+fn check(image: &Image, history: &BTreeMap<u64, BTreeSet<u64>>) {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    for (path, bytes) in image {
+        let path = folder.path().join("data").join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    let replica = Replica::open(folder.path(), Level::FIVE);
+    let applied = replica.table.recover().position.index;
+    assert!(!replica.disk.has_replaced_damage() && replica.base() <= applied);
+    assert_eq!(&stored(&*replica.table), history.range(..=applied).next_back().unwrap().1);
+    drop(replica);
+    wait_until_closed(&folder.path().join("data"));
+}
+
 #[test]
 fn a_power_cut_at_any_step_leaves_a_table_with_all_its_values_and_the_log_that_follows_it() {
     let story = |root: &Path, start| {
@@ -141,20 +156,12 @@ fn a_power_cut_at_any_step_leaves_a_table_with_all_its_values_and_the_log_that_f
         let images = std::mem::take(&mut DURABLE.lock().images);
         assert!(images.len() > 30, "{} images", images.len());
         // Before its `CURRENT` is durable, the table is still being made.
-        for image in images.iter().filter(|it| it.contains_key(Path::new("table/CURRENT"))) {
-            let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-            for (path, bytes) in image {
-                let path = folder.path().join("data").join(path);
-                fs::create_dir_all(path.parent().unwrap()).unwrap();
-                fs::write(path, bytes).unwrap();
-            }
-            let replica = Replica::open(folder.path(), Level::FIVE);
-            let applied = replica.table.recover().position.index;
-            assert!(!replica.disk.has_replaced_damage() && replica.base() <= applied);
-            assert_eq!(&stored(&*replica.table), history.range(..=applied).next_back().unwrap().1);
-            drop(replica);
-            crate::native::wait_until_closed(&folder.path().join("data"));
-        }
+        let images =
+            Mutex::new(images.iter().filter(|it| it.contains_key(Path::new("table/CURRENT"))));
+        let check_some =
+            || std::iter::from_fn(|| images.lock().next()).for_each(|it| check(it, &history));
+        // Most of the time goes to waiting for a closed disk's threads.
+        std::thread::scope(|scope| (0..6).for_each(|_| _ = scope.spawn(check_some)));
     };
     tell("a_power_cut_at_any_step", |_| {}, story);
 }

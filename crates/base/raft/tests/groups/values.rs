@@ -212,6 +212,48 @@ fn an_entry_that_replaces_another_or_is_not_synced_or_is_from_before_a_start_is_
 }
 
 #[test]
+fn a_file_of_the_log_that_no_row_has_referred_to_goes_with_the_log() {
+    let small = SmallDisk::mount();
+    let root = small.path();
+    let mut replica = Replica::open(root, Level::SIX);
+    let entry = replica.entry(0..10);
+    replica.sync(Discard::Nothing, vec![entry.clone()]);
+    replica.apply(&Entry { data: Default::default(), ..entry });
+    assert_eq!(files(root, "table", "values").len(), 1);
+    replica.outgrow_log(root);
+    eventually(|| files(root, "table", "values").is_empty().then_some(()));
+}
+
+#[test]
+fn values_that_are_not_saved_outlast_a_log_that_moves_their_entries() {
+    let small = SmallDisk::mount();
+    let root = small.path();
+    let mut replica = Replica::open(root, Level::SIX);
+    let (mut other, mut index) = (replica.disk.log(GroupId(3), Waker::noop().clone()), 0);
+    let mut move_entries = || {
+        let newest = files(root, "log", "raftlog").pop().unwrap();
+        while newest.exists() {
+            let head = LogHead { term: 1, base: Position { term: 1, index }, ..LogHead::default() };
+            index += 1;
+            let entries =
+                vec![Entry { term: 1, index, data: vec![0; 1 << 20].into(), ..Entry::default() }];
+            other.write(LogWrite { head, discard: Discard::ThroughBase, entries });
+            sleep(Duration::from_millis(100));
+        }
+        // The disk looks for files to delete once a second.
+        sleep(Duration::from_secs(2));
+    };
+    let entry = replica.entry(0..10);
+    replica.sync(Discard::Nothing, vec![entry.clone()]);
+    move_entries();
+    replica.apply(&entry);
+    move_entries();
+    drop(other);
+    assert_eq!(stored(&*replica.restart(root, Level::SIX).table), (0..10).collect());
+    assert!(spills(root).is_empty());
+}
+
+#[test]
 fn a_wrong_quote_or_a_value_that_looks_like_a_reference_is_stored_as_it_is() {
     let small = SmallDisk::mount();
     let mut replica = Replica::open(small.path(), Level::SIX);
