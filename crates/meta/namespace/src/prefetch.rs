@@ -41,10 +41,7 @@ impl<'a> Prefetch<'a> {
     pub(crate) fn for_record(&mut self, record: &Record) {
         match record {
             Record::Accessed(atimes) => atimes.iter().for_each(|atime| self.inode(atime.file)),
-            Record::Reap(files) => files.iter().for_each(|&file| {
-                self.inode(file);
-                self.segment(file, 0);
-            }),
+            Record::Reap(files) => files.iter().for_each(|&file| self.inode(file)),
             Record::Change(crate::Change { steps, .. }) | Record::Prepare { steps, .. } => {
                 steps.iter().for_each(|step| self.for_step(step));
             }
