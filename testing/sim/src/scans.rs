@@ -271,6 +271,67 @@ fn names_that_are_unlinked_together_go_once_and_only_by_right_whatever_fails_ove
 }
 
 #[test]
+fn a_tree_goes_whole_but_for_what_its_remover_may_not_take_whatever_fails_over() {
+    tell_of(0..8, |cluster| {
+        cluster.world.run_for(15_000);
+        let mut rng = cluster.world.rng.fork();
+        let [remover, reader]: [User; 2] = users(cluster);
+        let (has_strangers, is_split) = (rng.bool(), rng.u8(..4) > 0);
+        let (dir, names) = remover.run(cluster, async move |client: &Client| {
+            let (root, user) = (&Caller::root(), &Caller::new(1000, 1000));
+            let sticky = SetAttr { mode: Some(0o1777), ..SetAttr::default() };
+            client.paths(root).set_attr("/", sticky.clone()).await.unwrap();
+            client.paths(user).mkdir("/run", 0o755).await.unwrap();
+            client.paths(user).mkdir("/run/out", 0o755).await.unwrap();
+            let dir = client.paths(root).mkdir("/run/out/tmp", 0o755).await.unwrap().file;
+            client.set_attr(root, dir, sticky).await.unwrap();
+            if is_split {
+                client.split(root, dir, 0).await.unwrap();
+            }
+            let names = make_linked(client, user, dir).await;
+            let file = client.lookup(user, dir, &names[0]).await.unwrap().file;
+            client.link(user, file, FileId::ROOT, &names[0]).await.unwrap();
+            if has_strangers {
+                make_linked(client, &Caller::new(1001, 1001), dir).await;
+            }
+            (dir, names)
+        });
+        let links = |dir, names: Vec<Name>| {
+            async move |client: &Client| {
+                let root = &Caller::root();
+                let links = async |name| client.stat_at(root, dir, name).await.map(|it| it.links);
+                join_all(names.iter().map(links)).await
+            }
+        };
+        assert!(reader.run(cluster, links(dir, names.clone())).iter().all(Result::is_ok));
+
+        let mut outcome = remover.begin(async move |client: &Client| {
+            client.paths(&Caller::new(1000, 1000)).remove_tree("/run").await
+        });
+        for server in cluster.hosts_of(Some(Role::Meta)) {
+            cluster.world.run_for(rng.u64(..8 * cluster.sync_time + 10));
+            cluster.kill(server);
+            cluster.world.run_for(rng.u64(..3000));
+            cluster.start(server);
+        }
+        assert!(cluster.world.run_until(240_000, || !outcome.is_empty()));
+
+        let expected = if has_strangers { Err(Errno::NotPermitted) } else { Ok(()) };
+        assert_eq!(outcome.try_recv().unwrap(), expected);
+        assert_eq!(reader.run(cluster, links(FileId::ROOT, names[..1].to_vec())), [Ok(1)]);
+        assert_eq!(reader.run(cluster, links(dir, names)), [Err(Errno::NotFound); 300]);
+        let usage = reader.run(cluster, async |client: &Client| {
+            client.usage(&Caller::root(), Account::User(1000), 2).await.unwrap()
+        });
+        let used = Vec::from_iter(usage.iter().map(|it| it.used.inodes));
+        assert_eq!(
+            used[..1 + usize::from(has_strangers)],
+            *if has_strangers { &[3, 150][..] } else { &[1] }
+        );
+    });
+}
+
+#[test]
 fn scans_and_unlinks_of_many_names_go_on_while_a_directory_widens() {
     let widths = RefCell::new(BTreeSet::new());
     tell_of(WIDENING_SEEDS.start..WIDENING_SEEDS.start + 12, |cluster| {

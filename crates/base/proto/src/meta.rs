@@ -203,7 +203,7 @@ impl Body {
                 Change::Create { .. } | Change::CreateUnnamed { .. } => "create",
                 Change::LendIds => "ids",
                 Change::Link { .. } => "link",
-                Change::Unlink { .. } | Change::UnlinkAll { .. } => "unlink",
+                Change::Unlink { .. } | Change::UnlinkAll { .. } | Change::Drain { .. } => "unlink",
                 Change::RemoveDir { .. } => "rmdir",
                 Change::Expire { .. } => "purge",
                 Change::Rename { .. } => "rename",

@@ -121,6 +121,12 @@ impl Paths<'_> {
         self.client.remove_dir(self.caller, dir, &name.ok_or(Errno::Invalid)?, None).await
     }
 
+    /// See [`Client::remove_tree`]. A symlink is not followed.
+    pub async fn remove_tree(self, path: impl AsRef<[u8]>) -> Result<(), Errno> {
+        let Place { dir, name, .. } = self.place(path.as_ref()).await?;
+        self.client.remove_tree(self.caller, dir, &name.ok_or(Errno::Invalid)?).await
+    }
+
     pub async fn rename(
         self,
         path: impl AsRef<[u8]>,

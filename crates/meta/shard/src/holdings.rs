@@ -25,6 +25,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    /// Whether it has recalled the locks of so many names that each plan takes long.
+    pub fn are_many(&self) -> bool {
+        self.withheld.0.len() > 16
+    }
+
     /// Whether it keeps nothing from anybody.
     pub fn is_empty(&self) -> bool {
         self.withheld.0.is_empty() && self.claimed.is_none()
@@ -52,6 +57,12 @@ impl Turn<'_, '_> {
                 .into_iter()
                 .for_each(|old| locks.allow(old));
         }
+        self.await_recalled(id, holdings)
+    }
+
+    /// Waits for the locks that it has recalled.
+    pub fn await_recalled(&mut self, id: OpId, holdings: &Holdings) -> Result<(), Blocked> {
+        let (locks, (scopes, round)) = (&self.leader.cache_locks, &holdings.withheld);
         let is_clear = |scope: Scope| match holdings.passes_handed_over {
             true => locks.is_clear_but_for_handover(scope, *round),
             false => locks.is_clear(scope, *round),

@@ -40,6 +40,8 @@ pub struct Options {
     pub is_cached: bool,
     /// How many clients delete the last round's files during a round.
     pub cleaners: u32,
+    /// One client removes their whole directory instead.
+    pub removes_tree: bool,
     pub analysis: Option<analysis::Options>,
     pub meter: Meter,
     /// The addresses of echo servers, if each round is to be held against them.
@@ -130,6 +132,7 @@ impl Options {
             untimed = crew.run("looking", Batch::new(files, Verb::StatRoot)).await?;
         }
         let old = old.filter(|_| self.cleaners > 0);
+        let (old, old_tree) = if self.removes_tree { (None, old) } else { (old, None) };
         if let Some(old) = old {
             let batch = Batch { clients: self.cleaners, ..Batch::new(old, Verb::Unlink) };
             crew.prepare(Task::Batch(batch)).await?;
@@ -140,6 +143,13 @@ impl Options {
         let release = crew.release().await?;
         tracing::debug!(directory = files.root, "releasing the barrier");
         let barrier = SystemTime::now() + (release.instant - Instant::now());
+        let removal = old_tree.map(|old| {
+            let (remover, path) = (crew.outsider.clone(), old.root.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep_until(release.instant.into()).await;
+                (remover.remove_tree(&path).await, release.instant.elapsed())
+            })
+        });
         let mut written = crew.finish("checkpoint", files.count).await?;
         crew.lap().await?;
         let counts = crew.count().await?;
@@ -182,6 +192,11 @@ impl Options {
             ..Round::default()
         };
         round.add_failures(written.merge(untimed));
+        if let Some(removal) = removal {
+            let (removed, span) = removal.await.expect("it neither panics nor is aborted");
+            round.delete_s = Some(span.as_secs_f64());
+            round.failed.extend(removed.err().map(|errno| (format!("delete: {errno:?}"), 1)));
+        }
         Ok((round, release.lap))
     }
 

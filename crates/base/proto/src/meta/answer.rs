@@ -122,6 +122,8 @@ pub enum Answer {
     /// How many come first. With none, it is the asker's turn.
     Ahead(u32),
     Ids(crate::IdLoan),
+    /// A page of names has been dealt with, up to this one.
+    More(Name),
 }
 
 impl Answer {

@@ -76,6 +76,9 @@ pub enum Change {
     CreateUnnamed { dir: FileId, node: NewNode, open: Rights },
     /// From level 6 on, to any shard. Answer: `Ids`.
     LendIds,
+    /// From level 6 on, to any stripe of `dir`. Of a page of its names `after` this one, unlinks all that are no
+    /// directories, or none. Answer: `More`, or `Done` at the stripe's end.
+    Drain { dir: FileId, after: Option<Name> },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be

@@ -47,6 +47,7 @@ impl Cache {
             | Change::Undelete { .. }
             | Change::CreateUnnamed { .. }
             | Change::LendIds
+            | Change::Drain { .. }
             | Change::Swept(_)
             | Change::Order(..)
             | Change::BarCompactions { .. }

@@ -182,6 +182,9 @@ impl Turn<'_, '_> {
             op.stage = Stage::Queued;
             return Err(Stop::Waits(Wait::RoomInLog));
         }
+        if op.holdings.are_many() {
+            self.await_recalled(id, &op.holdings).map_err(waits(Wait::Recalls))?;
+        }
         self.watch_growth(id, &op.task).map_err(waits(Wait::Split))
     }
 

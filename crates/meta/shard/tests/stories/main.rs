@@ -3,6 +3,7 @@
 mod bounds;
 mod damage;
 mod data;
+mod drains;
 mod hot_spots;
 mod limits;
 mod locks;

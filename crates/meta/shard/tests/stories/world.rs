@@ -480,6 +480,7 @@ impl World {
             Change::Swept(objects) => objects[0].file.shard(),
             Change::SetLimit(_) => quota::QUOTA_MASTER,
             Change::Undelete { id, .. } => id.dir.shard(),
+            Change::Drain { dir, .. } => dir.shard(),
             Change::LendIds => ShardId(0),
         };
         self.send(shard, Body::Change(Slot(self.last_seq as u16), change))

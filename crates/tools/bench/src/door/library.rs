@@ -58,6 +58,11 @@ impl Library {
         changed(self.client.split(&self.caller, dir, 0).await)
     }
 
+    /// As `shoal rm -r` does.
+    pub(crate) async fn remove_tree(&self, path: &str) -> Result<(), Errno> {
+        changed(self.paths().remove_tree(path).await)
+    }
+
     pub(crate) fn messages_sent(&self) -> u64 {
         self.client.session().sent()
     }

@@ -38,6 +38,14 @@ Examples:
   shoal bench launch --config client.toml --clients 1000 --ranks 21000 --bytes 2MiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Remove {
+    /// They unlink name by name.
+    Names,
+    /// One client removes the directory, as `shoal rm -r` does.
+    Tree,
+}
+
 #[derive(clap::Subcommand)]
 enum Load {
     /// At a barrier, every rank creates, writes and closes a file in one new directory.
@@ -68,6 +76,9 @@ enum Load {
         /// How many of the clients delete the last round's files during a round.
         #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
         cleaners: u32,
+        /// How the cleaners do that [default: names]
+        #[arg(long, requires = "cleaners")]
+        remove: Option<Remove>,
         /// After each round, time a plain mount's creates against these `bench echo` servers.
         #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
         echo: Vec<String>,
@@ -255,10 +266,16 @@ impl Load {
                 pause,
                 cached,
                 cleaners,
+                remove,
                 echo,
                 analysis,
                 analysts,
             } => {
+                let removes_tree = remove == Some(Remove::Tree);
+                anyhow::ensure!(
+                    !(removes_tree && cached),
+                    "--remove tree would remove the directory that --cached uses again"
+                );
                 let plan = Plan { has_objects: bytes > SMALL_COMMIT_BYTES, ..job.plan()? };
                 let plan = if analysis { analysts.join(plan) } else { plan };
                 let options = checkpoint::Options {
@@ -271,6 +288,7 @@ impl Load {
                     pause: pause.unwrap_or(Duration::from_secs(if analysis { 5 } else { 0 })),
                     is_cached: cached,
                     cleaners,
+                    removes_tree,
                     analysis: plan.analysis,
                     meter: Meter(job.cpu_of.clone()),
                     echo_servers: echo,

@@ -106,6 +106,16 @@ fn it_finishes_when_every_server_is_killed_and_started_again() {
     assert_stored(&cluster, RANKS);
 }
 
+#[test]
+fn each_round_can_remove_the_last_ones_directory() {
+    let cluster = cluster!();
+    let job = "bench checkpoint --clients 4 --ranks 200 --rounds 3 --cleaners 1 --remove tree";
+    let report = finish(start(&cluster, job));
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(600)));
+    assert!(report["rounds"][2]["delete_s"].is_f64(), "{report}");
+    assert_stored(&cluster, 200);
+}
+
 /// An address for a barrier that no other test has.
 fn barrier(cluster: &TestCluster) -> String {
     format!("{}:9999", cluster.node("manager0").address.ip())
