@@ -112,9 +112,13 @@ impl Layer {
         }
     }
 
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Write<'_>)> {
+        (0..self.rows.len() as u32).map(|row| self.read(row))
+    }
+
     /// In order, so that in RocksDB each lands beside the one before.
     pub fn sorted_writes(&self) -> Vec<(&[u8], Write<'_>)> {
-        let mut writes: Vec<_> = (0..self.rows.len() as u32).map(|row| self.read(row)).collect();
+        let mut writes = Vec::from_iter(self.writes());
         writes.sort_unstable_by_key(|(key, _)| *key);
         writes
     }

@@ -3,6 +3,7 @@
 //! Each group has a thread. One more syncs the shared log, one tidies the disk, and one
 //! reclaims its space.
 
+mod absent;
 mod admission;
 mod blobs;
 mod discarded;
@@ -14,6 +15,7 @@ mod log;
 mod overlay;
 mod places;
 mod prefetch;
+mod recent;
 mod reclaim;
 mod reference;
 mod restore;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use shoal_state_machine::{BULK, Visitor};
 
+use super::absent::Absent;
 use super::layer::{Layer, Write};
+use super::recent::Recent;
 
 /// A snapshot shares a layer that is larger than this, and copies a smaller one.
 const COPIED_BYTES: usize = 64 << 10;
@@ -18,6 +20,9 @@ const COPIED_BYTES: usize = 64 << 10;
 pub struct Overlay {
     plain: Stack,
     bulk: Stack,
+    /// What is known of the plain rows that RocksDB has. A snapshot knows nothing.
+    recent: Recent,
+    pub absent: Absent,
 }
 
 /// Layers of writes, the oldest first. Only the top one changes.
@@ -47,11 +52,18 @@ impl Overlay {
     pub fn write(&mut self, key: &[u8], value: Write<'_>) {
         let stack = if is_bulk(key) { &mut self.bulk } else { &mut self.plain };
         stack.top.write(key, value);
+        if value.is_some() {
+            self.absent.note_put(key);
+        }
     }
 
+    /// `None` if only RocksDB can tell.
     pub fn get(&self, key: &[u8]) -> Option<Write<'_>> {
-        let stack = if is_bulk(key) { &self.bulk } else { &self.plain };
-        stack.layers().rev().find_map(|layer| layer.get(key))
+        match is_bulk(key) {
+            true => self.bulk.get(key),
+            false if self.absent.has(key) => Some(None),
+            false => self.plain.get(key).or_else(|| self.recent.get(key)),
+        }
     }
 
     /// All writes so far, which stay here until they are [forgotten](Self::forget).
@@ -60,9 +72,9 @@ impl Overlay {
     }
 
     pub fn forget(&mut self, saved: &[Arc<Layer>]) {
-        for stack in [&mut self.plain, &mut self.bulk] {
-            stack.sealed.retain(|layer| !saved.iter().any(|saved| Arc::ptr_eq(layer, saved)));
-        }
+        let is_saved = |layer: &mut _| saved.iter().any(|saved| Arc::ptr_eq(layer, saved));
+        self.plain.sealed.extract_if(.., is_saved).for_each(|layer| self.recent.keep(layer));
+        self.bulk.sealed.retain_mut(|layer| !is_saved(layer));
     }
 
     /// A copy that later writes do not change.
@@ -71,7 +83,7 @@ impl Overlay {
     }
 
     pub fn snapshot_without_bulk(&mut self) -> Self {
-        Self { plain: self.plain.snapshot(), bulk: Stack::default() }
+        Self { plain: self.plain.snapshot(), ..Self::default() }
     }
 
     /// Scans these writes laid over the rows that `scan_below` shows.
@@ -94,6 +106,10 @@ pub fn is_bulk(key: &[u8]) -> bool {
 }
 
 impl Stack {
+    fn get(&self, key: &[u8]) -> Option<Write<'_>> {
+        self.layers().rev().find_map(|layer| layer.get(key))
+    }
+
     fn layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
         self.sealed.iter().map(|layer| &**layer).chain([&self.top])
     }

@@ -681,6 +681,8 @@ impl Table for GroupTable {
             self.applied.membership = applied.membership.clone();
         }
         self.unsaved.get_or_insert_with(|| self.view.shared.surge.logged());
+        let survey = self.view.overlay.absent.survey(&self.view);
+        self.view.overlay.absent.learn(survey);
         self.poll_saving();
         if self.is_full() || self.view.overlay.depth() >= MOST_LAYERS {
             self.start_saving();
