@@ -72,6 +72,7 @@ impl Call<'_> {
                 let dir = self.descend(&self.way(dir)?).await?;
                 Reply::Removed(bypass.remove(peer, dir, names, how).await?)
             }
+            Request::Drain => bypass.drain(peer, self.dir).await.map(|()| Reply::Done)?,
             _ => return Err(Stop::Declined),
         })
     }

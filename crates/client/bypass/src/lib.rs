@@ -34,7 +34,7 @@ use message::{Reply, Request, SYNC_XATTR, Stat};
 pub use open::{open, open_at};
 use places::Place;
 pub use read::{ask_for_loan, is_at_end, pread};
-pub use removal::{expire_at, remove};
+pub use removal::{drain, expire_at, remove};
 pub use stat::Status;
 
 /// What a system call would have come to.

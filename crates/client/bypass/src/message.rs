@@ -80,12 +80,15 @@ pub enum Request<'a> {
     Retired3,
     /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed` for a purge,
     /// which takes no new file. Any other is `Declined`, and awaits the thread's [`REMOVE_XATTR`].
-    /// All that [removes](Removal::removes) is `Declined` to a thread without `CAP_SYS_ADMIN`.
+    /// All that [removes](Self::removes) is `Declined` to a thread without `CAP_SYS_ADMIN`.
     Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
     /// Keeps the numbers of the later requests.
     Retired5,
     /// Answer: `Done` alone, with a read-only descriptor if the mirror is still there.
     Mirror { ticket: Ticket },
+    /// Has the servers unlink what files they can in the connection's directory. It takes the way of a `Remove`.
+    /// Answer: `Done`.
+    Drain,
 }
 
 /// While the proof holds, a file has this size, and the bytes of this mirror.
@@ -105,10 +108,15 @@ pub enum Removal {
     Expire(Expiry),
 }
 
-impl Removal {
-    /// The first steps of a purge only look.
-    pub fn removes(self) -> bool {
-        !matches!(self, Self::Expire(Expiry::Watch | Expiry::Rehearse { .. }))
+impl Request<'_> {
+    pub fn removes(&self) -> bool {
+        match self {
+            // The first steps of a purge only look.
+            Self::Remove {
+                how: Removal::Expire(Expiry::Watch | Expiry::Rehearse { .. }), ..
+            } => false,
+            request => matches!(request, Self::Remove { .. } | Self::Drain),
+        }
     }
 }
 

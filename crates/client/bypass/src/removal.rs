@@ -16,16 +16,23 @@ use crate::places::Place;
 /// Removes `names` from the directory to which `way` leads from `dir`, and tells what came of each.
 pub fn remove(dir: &[u8], way: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
     let request = Request::Remove { dir: way, names: &names.join(&b'/'), how };
-    let order = |place| {
-        link::with(&place, |link| link.call(&place, &request).or_else(|| link.await_removal(dir)))
-    };
-    match Place::at(dir).and_then(order) {
+    match order(dir, &request) {
         Some(Ok(Reply::Removed(outcomes))) => {
             let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());
             outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()
         }
         failure => vec![failure.map(|reply| reply.and(Err(Errno::IO))); names.len()],
     }
+}
+
+/// Has the servers unlink the files in `dir` by themselves, if they and the daemon will. Any may be left.
+pub fn drain(dir: &[u8]) {
+    order(dir, &Request::Drain);
+}
+
+fn order(dir: &[u8], request: &Request) -> Option<Outcome<Reply>> {
+    let place = Place::at(dir)?;
+    link::with(&place, |link| link.call(&place, request).or_else(|| link.await_removal(dir)))
 }
 
 /// Takes a step of a purge for `name` in `dir`, by way of the kernel and its checks.

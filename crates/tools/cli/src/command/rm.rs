@@ -82,6 +82,7 @@ async fn empty(tree: &Held) -> anyhow::Result<()> {
             }
         }
     };
+    remover.drain_top().await;
     let files =
         tree.scan(tree::Options { levels: u32::MAX, with_facts: false }).flat_map(|listing| {
             let (depth, children) =

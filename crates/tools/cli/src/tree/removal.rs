@@ -64,6 +64,14 @@ impl Remover {
         Self { tree: tree.clone(), turns: Semaphore::new(BATCHES_AT_ONCE), files }
     }
 
+    /// Has the servers unlink what they can of the top's own files, which then need no listing. A directory further
+    /// down could leave the tree meanwhile, and so goes by name.
+    pub async fn drain_top(&self) {
+        let tree = self.tree.clone();
+        let ask = move || shoal_bypass::drain(path_of(tree.top_file()).as_os_str().as_bytes());
+        tokio::task::spawn_blocking(ask).await.expect("it neither panics nor is aborted")
+    }
+
     /// As [`Self::remove`], but the names of one file go one after another. A shard takes a race for a use.
     pub async fn expire(&self, Batch(mut items): Batch, expiry: Expiry) -> Vec<Outcome> {
         let how = Removal::Expire(expiry);

@@ -983,6 +983,33 @@ fn setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descripto
     assert_eq!(mode(), 0o6755);
 }
 
+#[test]
+fn only_an_administrator_has_a_directory_drained_and_only_of_its_own_files() {
+    let cluster = cluster!(mounts: 2);
+    let [top, there] = [0, 1].map(|mount| cluster.mount(mount).join("run"));
+    fs::create_dir_all(top.join("inner")).unwrap();
+    fs::set_permissions(&top, Permissions::from_mode(0o777)).unwrap();
+    let files = ["open", "closed", "inner/file", "../beside"];
+    files.iter().for_each(|name| fs::write(top.join(name), "bytes").unwrap());
+    let held = File::open(there.join("open")).unwrap();
+    let left_by_a_drain = || {
+        shoal_bypass::drain(top.as_os_str().as_encoded_bytes());
+        files.map(|name| there.join(name).exists())
+    };
+
+    assert_eq!(as_user(USER, left_by_a_drain), [true; 4]);
+    assert_eq!(without_capabilities(left_by_a_drain), [true; 4]);
+    let under_a_read_only_mount = || {
+        unshare_mounts();
+        bind(&top, "ro");
+        left_by_a_drain()
+    };
+    assert_eq!(on_a_thread(under_a_read_only_mount), [true; 4]);
+    assert_eq!(on_a_thread(left_by_a_drain), [false, false, true, true]);
+    assert_eq!(held.metadata().unwrap().nlink(), 0);
+    assert_eq!(io::read_to_string(held).unwrap(), "bytes");
+}
+
 /// A wait on the socket ends with `SIGKILL`, and one in the kernel only with the daemon's answer.
 #[test]
 fn a_removal_is_carried_out_only_while_its_program_waits_in_the_kernel() {
