@@ -177,6 +177,7 @@ impl<'a> World<'a> {
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space,
             do_all_keep_up: true,
+            is_in_surge: false,
             store,
             proposals: log,
             outputs: &mut outputs,

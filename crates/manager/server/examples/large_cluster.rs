@@ -140,6 +140,7 @@ impl World {
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: false,
             do_all_keep_up: true,
+            is_in_surge: false,
             store: &mut self.store,
             proposals: &mut proposals,
             outputs: &mut outputs,

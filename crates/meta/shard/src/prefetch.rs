@@ -122,6 +122,10 @@ impl Rows<'_> {
             Change::UnlinkAll { dir, ref names } => {
                 names.iter().take(MOST_UNLINKS).for_each(|name| self.name(dir, name, Intent::Walk));
             }
+            Change::Drain { dir, ref after } => {
+                self.prefetch.inode(dir);
+                self.page(dir, after.as_ref());
+            }
             Change::Rename { dir, ref name, to_dir, ref to_name, .. } => {
                 self.name(dir, name, Intent::Walk);
                 self.name(to_dir, to_name, Intent::Walk);

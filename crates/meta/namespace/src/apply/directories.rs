@@ -15,12 +15,17 @@ impl Writer<'_> {
             Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
             None => NAMES.delete(self.store, &(dir, name)),
         }
-        self.edit(dir, |writer, Inode { attr, .. }| {
+        let now = self.now;
+        if let Some(Inode { attr, .. }) = self.open_stripe(dir) {
             count_name(attr, from, -1);
             count_name(attr, to, 1);
             attr.version += 1;
-            (attr.modified, attr.is_mtime_set) = (writer.now, false);
-        });
+            (attr.modified, attr.changed, attr.is_mtime_set) = (now, now, false);
+        }
+        // Release 0.5 writes it for each name, and all replicas' writes must have the same digest.
+        if !self.header.folds {
+            self.close_stripes();
+        }
     }
 
     /// Takes in names from a directory's other stripes.

@@ -99,3 +99,38 @@ fn files_that_were_unlinked_one_by_one_are_reaped_in_a_few_entries() {
     assert!(costs.iter().filter(|turn| turn.logged_bytes > 0).count() <= 6);
     assert!(files.iter().all(|it| world.view(it.shard()).attr(*it).is_none()));
 }
+
+#[test]
+fn reaping_follows_a_surge_unless_that_lasts_or_the_disk_is_full() {
+    for (surge_seconds, is_full, reaped_after) in [(3, false, 3), (60, false, 8), (60, true, 0)] {
+        let mut world = World::new(1, 1);
+        let file = fill(&mut world, ROOT, 1)[0];
+        world.change(drain(ROOT, None)).unwrap();
+        (world.is_in_surge, world.is_short_of_space) = (true, is_full);
+        world.pass(READER_GRACE - Duration::from_millis(500));
+        let is_reaped_in = |second: &u32| {
+            world.is_in_surge = *second < surge_seconds;
+            world.pass(Duration::from_secs(1));
+            world.view(file.shard()).attr(file).is_none()
+        };
+        assert_eq!((0..20).find(is_reaped_in), Some(reaped_after));
+    }
+}
+
+#[test]
+fn creates_that_share_an_entry_write_two_rows_each_from_level_6_on() {
+    let rows_at = |level| {
+        let mut world = World::at_level(level, 1, 1);
+        fill(&mut world, ROOT, 1);
+        world.is_slow = true;
+        let creates = (0..200).map(|rank| world.begin(create(ROOT, &rank.to_string(), Kind::File)));
+        let calls = Vec::from_iter(creates);
+        world.pass(Duration::from_millis(100));
+        world.is_slow = false;
+        let costs =
+            world.measure(|world| calls.iter().for_each(|it| drop(world.finish(it).0.unwrap())));
+        assert_eq!(world.view(ROOT.shard()).attr(ROOT).unwrap().size, 201);
+        costs.iter().map(|turn| turn.writes).sum::<usize>() / 200
+    };
+    assert_eq!([Level::FIVE, Level::SIX].map(rows_at), [4, 2]);
+}

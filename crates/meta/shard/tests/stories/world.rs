@@ -33,6 +33,7 @@ struct Server {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub rows: usize,
+    pub writes: usize,
     pub bytes: usize,
     pub scans: usize,
     pub logged_bytes: usize,
@@ -66,6 +67,7 @@ impl Read for Metered<'_> {
 impl Store for Metered<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.count(value.len());
+        self.1.update(|cost| Cost { writes: cost.writes + 1, ..cost });
         self.0.put(key, value);
     }
 
@@ -103,6 +105,7 @@ pub struct World {
     pub is_slow: bool,
     pub is_short_of_space: bool,
     pub has_lagging_member: bool,
+    pub is_in_surge: bool,
     pub random: fastrand::Rng,
     pub session: SessionId,
     pub caller: Caller,
@@ -188,6 +191,7 @@ impl World {
             is_slow: false,
             is_short_of_space: false,
             has_lagging_member: false,
+            is_in_surge: false,
             random: fastrand::Rng::with_seed(seed),
             session: SessionId(1),
             caller: Caller::root(),
@@ -374,6 +378,7 @@ impl World {
             leases: shoal_state_machine::LeaseBounds::whole(self.now),
             is_short_of_space: self.is_short_of_space,
             do_all_keep_up: !self.has_lagging_member,
+            is_in_surge: self.is_in_surge,
             store: &mut Metered(&mut server.store, &cost),
             proposals: &mut server.log,
             outputs: &mut outputs,

@@ -1001,7 +1001,7 @@ fn only_an_administrator_has_a_directory_drained_and_only_of_its_own_files() {
     assert_eq!(without_capabilities(left_by_a_drain), [true; 4]);
     let under_a_read_only_mount = || {
         unshare_mounts();
-        bind(&top, "ro");
+        bind(&top, "bind,ro");
         left_by_a_drain()
     };
     assert_eq!(on_a_thread(under_a_read_only_mount), [true; 4]);
