@@ -88,6 +88,10 @@ pub struct NodeConfig {
     pub scrub_pause_s: Option<u64>,
     /// Where to serve Prometheus metrics, if anywhere.
     pub metrics: Option<SocketAddr>,
+    /// A manager's metrics also name the active jobs and their users. Anyone who reaches the port can read them, so
+    /// turn it on only where users cannot (`journal/jobs-and-limits.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub job_metrics: bool,
     /// The servers with which the file system starts. Only managers need them, and all the same.
     #[serde(default)]
     pub founders: Vec<Member>,

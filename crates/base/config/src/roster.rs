@@ -62,6 +62,7 @@ impl Roster {
             key_file,
             managers: self.managers(),
             squash_root: false,
+            job_metrics: false,
             tls: false,
             shards_per_server: NodeConfig::default_shards_per_server(),
             first_level: None,

@@ -16,6 +16,7 @@ use shoal_proto::{Caller, Errno, FileId, Name, ShardId, Time};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
 
+use crate::Meter;
 use crate::cache::{Cache, Topic};
 
 /// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
@@ -46,6 +47,7 @@ pub struct Connection {
     pub data: Data,
     /// How many changes have had their answer.
     pub changes_answered: AtomicU64,
+    meter: Arc<Meter>,
     last_generation: AtomicU64,
     guards: Mutex<Guards>,
     /// Taken after the locks of any open file.
@@ -90,10 +92,19 @@ impl Drop for LockInUse {
 }
 
 impl Connection {
-    pub fn new(session: Session, runtime: Handle, data: Data) -> Arc<Self> {
+    pub fn new(session: Session, runtime: Handle, data: Data, meter: Arc<Meter>) -> Arc<Self> {
         let cache = Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY));
         let (changes_answered, last_generation, guards) = Default::default();
-        Arc::new(Self { session, runtime, data, changes_answered, last_generation, guards, cache })
+        Arc::new(Self {
+            session,
+            runtime,
+            data,
+            meter,
+            changes_answered,
+            last_generation,
+            guards,
+            cache,
+        })
     }
 
     pub fn now(&self) -> Time {
@@ -126,6 +137,7 @@ impl Connection {
         query: Query,
     ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
         let topic = Topic::of_query(&query);
+        self.meter.count_request(caller);
         let released = self.with_cache(|cache, _| cache.take_releases(shard));
         self.learn(shard, topic, false, self.session.query(shard, caller.clone(), released, query))
     }
@@ -148,6 +160,7 @@ impl Connection {
             Box::pin(self.session.await_lease()).await?;
         }
         let topic = Topic::of_change(change);
+        self.meter.count_request(caller);
         let released = self.with_cache(|cache, _| {
             cache.make_way_for(change);
             let released = cache.take_releases(shard);

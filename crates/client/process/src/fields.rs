@@ -58,6 +58,8 @@ pub struct ThreadStat {
     /// It exits, or has exited.
     pub is_ending: bool,
     pub is_kernel_thread: bool,
+    /// It has run no `execve` since it was made.
+    pub is_forked: bool,
     pub processor_time: Duration,
     pub last_core: usize,
 }
@@ -78,6 +80,7 @@ impl ThreadStat {
         Some(Self {
             is_ending: flags.contains(StatFlags::PF_EXITING),
             is_kernel_thread: flags.contains(StatFlags::PF_KTHREAD),
+            is_forked: flags.contains(StatFlags::PF_FORKNOEXEC),
             processor_time: Duration::from_secs(field(12)? + field(13)?)
                 / ticks_per_second() as u32,
             last_core: field(37)? as usize,

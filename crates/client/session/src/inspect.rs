@@ -1,12 +1,14 @@
 //! Questions that operators and benchmarks ask about the cluster as a whole.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use shoal_proto::jobs;
 use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request, Status};
-use shoal_proto::map::leap_millis;
+use shoal_proto::map::{ClusterMap, leap_millis};
 use shoal_proto::meta::{Answer, Query, Report};
 use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
@@ -19,6 +21,24 @@ impl Managers {
     pub async fn status(&self) -> Result<Status, ManagerError> {
         match self.call_within(INSPECTION_TIMEOUT, &Request::Status).await? {
             manager::Answer::Status(status) => Ok(*status),
+            _ => Err(ManagerError::Unexpected),
+        }
+    }
+
+    pub async fn map(&self) -> Result<Arc<ClusterMap>, ManagerError> {
+        match self.call_within(INSPECTION_TIMEOUT, &Request::Map { known: 0 }).await? {
+            manager::Answer::Map(map) => Ok(map),
+            _ => Err(ManagerError::Unexpected),
+        }
+    }
+
+    /// Only from level 6 on.
+    pub async fn ask_about_jobs(
+        &self,
+        request: jobs::Request,
+    ) -> Result<jobs::Answer, ManagerError> {
+        match self.call_within(INSPECTION_TIMEOUT, &Request::Jobs(request)).await? {
+            manager::Answer::Jobs(answer) => Ok(answer),
             _ => Err(ManagerError::Unexpected),
         }
     }

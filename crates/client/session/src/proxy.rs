@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::ServerKeys;
-use shoal_proto::SessionId;
 use shoal_proto::manager::{Answer, Application, Refusal, Reply, Request};
 use shoal_proto::timeouts::PROXY_TIMEOUT;
+use shoal_proto::{SessionId, jobs};
 use shoal_rpc::{Endpoint, Identity, Incoming};
 use tokio::sync::{mpsc, oneshot};
 
@@ -25,6 +25,10 @@ use crate::{Gossip, ManagerError, Uplink};
 const QUEUED: usize = 1 << 15;
 /// Small enough that a record with a batch from every proxy keeps no manager from its heartbeats.
 const BATCH: usize = 256;
+/// Reports of jobs' use are larger, and can wait.
+const QUEUED_REPORTS: usize = 1 << 12;
+/// So the managers get few calls, however many mounts report.
+const REPORTS_PAUSE: Duration = Duration::from_millis(50);
 /// Short, so that the sender has time to try another way.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most bytes of a host's name that are kept.
@@ -45,11 +49,12 @@ enum SessionChange {
 /// Dropping it sends the client on to another proxy.
 type Ticket = oneshot::Sender<Answer>;
 
-/// Two, as a new leader of the managers can enrol at once, but must hear every server to tell the space.
+/// Apart, as a new leader of the managers can enrol at once, but must hear every server to tell the space.
 #[derive(Clone)]
 struct Queues {
     session_changes: mpsc::Sender<(SessionChange, Ticket)>,
     space_queries: mpsc::Sender<Ticket>,
+    reports: mpsc::Sender<(jobs::Report, Ticket)>,
 }
 
 impl ManagerProxy {
@@ -65,7 +70,8 @@ impl ManagerProxy {
     pub async fn serve(self, incoming: Incoming) {
         let ((session_changes, to_enrol), (space_queries, to_measure)) =
             (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
-        let (proxy, queues) = (Arc::new(self), Queues { session_changes, space_queries });
+        let (reports, to_report) = mpsc::channel(QUEUED_REPORTS);
+        let (proxy, queues) = (Arc::new(self), Queues { session_changes, space_queries, reports });
         let batcher = proxy.clone();
         let calls = incoming.serve(move |asker, request, _| {
             let (proxy, queues) = (proxy.clone(), queues.clone());
@@ -73,7 +79,8 @@ impl ManagerProxy {
         });
         let enrolling = in_batches(to_enrol, |batch| batcher.enrol(batch));
         let measuring = in_batches(to_measure, |batch| batcher.measure(batch));
-        tokio::join!(biased; calls, enrolling, measuring);
+        let reporting = in_batches(to_report, |batch| batcher.report(batch));
+        tokio::join!(biased; calls, enrolling, measuring, reporting);
     }
 
     async fn answer(&self, queues: &Queues, asker: Identity, request: Request) -> Reply {
@@ -84,6 +91,7 @@ impl ManagerProxy {
                 | Request::WitnessedHeartbeat(..)
                 | Request::AgedHeartbeat(..)
                 | Request::Enrol { .. }
+                | Request::Jobs(jobs::Request::Reports(_))
                 | Request::Space),
                 Identity::Server(_),
             ) => {
@@ -102,6 +110,11 @@ impl ManagerProxy {
                 let _ = queues.session_changes.try_send((SessionChange::Close(session), ticket));
             }
             (Request::Space, _) => _ = queues.space_queries.try_send(ticket),
+            (Request::Jobs(jobs::Request::Report(report)), Identity::Session(session))
+                if report.is_within_bounds() =>
+            {
+                let _ = queues.reports.try_send((jobs::Report { session, ..report }, ticket));
+            }
             _ => return Err(Refusal::Denied),
         }
         answer.await.or(Err(Refusal::NotLeader))
@@ -133,6 +146,14 @@ impl ManagerProxy {
     async fn measure(&self, batch: Vec<Ticket>) -> Option<()> {
         let space = self.call(Request::Space).await?;
         batch.into_iter().for_each(|ticket| _ = ticket.send(space.clone()));
+        Some(())
+    }
+
+    async fn report(&self, batch: Vec<(jobs::Report, Ticket)>) -> Option<()> {
+        let (reports, tickets): (_, Vec<_>) = batch.into_iter().unzip();
+        let shares = self.call(Request::Jobs(jobs::Request::Reports(reports))).await?;
+        tickets.into_iter().for_each(|ticket| _ = ticket.send(shares.clone()));
+        tokio::time::sleep(REPORTS_PAUSE).await;
         Some(())
     }
 

@@ -192,6 +192,11 @@ pub(crate) fn begin_saving() {
     advance(Stage::Changing);
 }
 
+/// After that, for a wait that a killed program need not sit out.
+pub(crate) fn end_saving() {
+    advance(Stage::Asking);
+}
+
 /// Before the request takes something that only its reply can hand to the kernel. It fails as a change does.
 pub(crate) fn begin_answer() -> Result<(), Errno> {
     as_heard(Ok(())).map(|()| advance(Stage::Answering))

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use metrics::gauge;
 use shoal_proto::NodeId;
+use shoal_proto::jobs::Client;
 use shoal_proto::level::{Levels, Switch};
 use shoal_proto::manager::{Profile, ReplicaState, Resource, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
@@ -141,6 +142,14 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     let sessions = clients.iter().map(|clients| clients.count).sum();
     let (level, next_level) = (map.level, upgrade::next_level(map, watch));
     Status { epoch: map.epoch, sessions, servers, shards, problems, level, next_level, clients }
+}
+
+pub fn clients(cluster: &Cluster, state: &State) -> Vec<Client> {
+    let is_client = cluster.is_client();
+    let sessions = state.sessions.iter().filter(|(_, it)| is_client(&it.host));
+    sessions
+        .map(|(&session, it)| Client { session, host: it.host.clone(), level: it.level })
+        .collect()
 }
 
 /// The drains whose shards move to servers that cannot store them. `shoal server drain --wait` knows these words.

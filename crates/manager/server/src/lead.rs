@@ -8,6 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_proto::jobs;
 use shoal_proto::level::{Level, Switch};
 use shoal_proto::manager::{
     Answer, Application, Commits, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
@@ -18,13 +19,14 @@ use shoal_proto::recovery::Recovery;
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
 };
-use shoal_proto::{NodeId, ReplicaCount, SessionId, Term, Time, codec};
+use shoal_proto::{NodeId, ReplicaCount, SessionId, Term, Time, Timestamp, codec};
 use shoal_raft::Witness;
 use shoal_rpc::Identity;
 
 use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::disks::stand_ins;
+use crate::jobs::{Books, export};
 use crate::machine::{Call, Config, Cx};
 use crate::past::{FAR, Reach};
 use crate::reasons::Reasons;
@@ -67,6 +69,10 @@ pub struct Lead<Ticket> {
     next_publication: Time,
     next_commits: Time,
     next_tick: Time,
+    books: Books,
+    next_bookkeeping: Time,
+    /// The replies to send once the next entry about jobs has applied.
+    awaiting_books: Vec<(Ticket, Reply)>,
     /// The last map that was planned from. Planning is costly, and gives the same for the same.
     planned_epoch: u64,
     updates: Option<Updates>,
@@ -119,6 +125,9 @@ impl<Ticket> Lead<Ticket> {
             next_publication: now + PUBLICATION_PERIOD,
             next_commits: now,
             next_tick: now,
+            books: Books::new(state.totals.clone(), state.limits.clone()),
+            next_bookkeeping: now,
+            awaiting_books: Vec::new(),
             planned_epoch: 0,
             updates: None,
             settling: None,
@@ -132,8 +141,10 @@ impl<Ticket> Lead<Ticket> {
     /// Sends everyone who waits to look for the next leader.
     pub fn resign(self, cx: &mut Cx<'_, Ticket>) {
         health::publish_lead(false);
+        export(Vec::new());
         let tickets = (self.waiting.into_iter().map(|(ticket, _)| ticket))
             .chain(self.in_flight.into_iter().flatten().map(|(ticket, _)| ticket))
+            .chain(self.awaiting_books.into_iter().map(|(ticket, _)| ticket))
             .chain(self.inquiries.into_iter().map(|(ticket, ..)| ticket));
         cx.outputs.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotLeader))));
     }
@@ -171,6 +182,13 @@ impl<Ticket> Lead<Ticket> {
         }
         if let Some(entry) = self.safeguard(cx.now, config, state) {
             return self.propose(cx, entry, Vec::new());
+        }
+        if self.is_due(cx.now, self.next_bookkeeping)
+            && let Some(changes) = self.books.changes(cx.now, cx.wall)
+        {
+            self.next_bookkeeping = cx.now + PUBLICATION_PERIOD;
+            let replies = mem::take(&mut self.awaiting_books);
+            return self.propose(cx, Entry::Jobs(changes), replies);
         }
         let (mut next, mut record) = (cluster.clone(), Record::default());
         let mut reasons = state.reasons.clone();
@@ -298,12 +316,14 @@ impl<Ticket> Lead<Ticket> {
     /// Answers a request, or keeps it for later.
     pub fn take(
         &mut self,
-        now: Time,
+        (now, wall): (Time, Timestamp),
         state: &State,
         cluster: &Cluster,
         Call { ticket, asker, request }: Call<Ticket>,
     ) -> Option<(Ticket, Reply)> {
-        let is_busy = self.waiting.len().max(self.inquiries.len()) >= MAX_WAITING;
+        let longest_line =
+            self.waiting.len().max(self.inquiries.len()).max(self.awaiting_books.len());
+        let is_busy = longest_line >= MAX_WAITING;
         let has_gone_back = self.watch.forgotten(state, cluster).is_some();
         let mut wait = |ticket, wish| {
             self.waiting.push((ticket, wish));
@@ -366,6 +386,25 @@ impl<Ticket> Lead<Ticket> {
                 Ok(Answer::Backup(restore::backup(state, cluster).into()))
             }
             _ if is_busy => Err(Refusal::NotReady),
+            (Request::Jobs(_), _) if !cluster.map.has_level(Level::SIX) => {
+                Err(Refusal::NeedsLevel(Level::SIX))
+            }
+            (Request::Jobs(jobs::Request::Reports(_)), Identity::Guest | Identity::Session(_)) => {
+                Err(Refusal::Denied)
+            }
+            (Request::Jobs(request), _) => {
+                let is_change =
+                    matches!(request, jobs::Request::SetLimit(_) | jobs::Request::ClearLimit(_));
+                let (sessions, clients) =
+                    (state.sessions.len() as u32, || health::clients(cluster, state));
+                let reply =
+                    self.books.answer((now, wall), sessions, clients, request).map(Answer::Jobs);
+                if is_change && reply.is_ok() {
+                    self.awaiting_books.push((ticket, reply));
+                    return None;
+                }
+                reply
+            }
             (Request::Status, _) => {
                 self.round += 1;
                 self.inquiries.push((ticket, self.round, now + STATUS_TIMEOUT));
@@ -584,6 +623,7 @@ impl<Ticket> Lead<Ticket> {
         if now >= self.next_publication {
             self.next_publication = now + PUBLICATION_PERIOD;
             health::publish(&health::status(cluster, &self.watch, &survey, state));
+            export(self.books.latest());
             if shoal_placement::is_draining(&cluster.map) {
                 self.planned_epoch = 0;
             }

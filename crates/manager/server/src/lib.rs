@@ -11,6 +11,7 @@ mod domains;
 mod faults;
 mod health;
 mod hearing;
+mod jobs;
 mod lead;
 mod machine;
 mod past;
@@ -27,5 +28,6 @@ mod tests;
 mod upgrade;
 mod watch;
 
+pub use jobs::active_jobs;
 pub use machine::{Call, Config, Manager};
 pub use server::{run, serve};

@@ -87,7 +87,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
             }
             // A deposed leader's orders could call a shard new after clients have used it.
             (Some(lead), Some(cluster)) if cx.is_confirmed => {
-                lead.take(cx.now, &self.state, cluster, call)
+                lead.take((cx.now, cx.wall), &self.state, cluster, call)
             }
             _ => Some((call.ticket, Err(Refusal::NotLeader))),
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_proto::jobs::{Job, Total};
 use shoal_proto::level::Level;
 use shoal_proto::manager::{Application, Commits, Nonce};
 use shoal_proto::map::Fences;
@@ -14,6 +15,7 @@ use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
 use crate::disks::Records;
+use crate::jobs::{Changes, Rules};
 use crate::past::Reach;
 use crate::reasons::Reasons;
 use crate::restore;
@@ -23,6 +25,8 @@ const RESTORED_KEY: &[u8] = b"b";
 const CLUSTER_KEY: &[u8] = b"c";
 const DISKS_KEY: &[u8] = b"d";
 const COMMITS_KEY: &[u8] = b"e";
+const JOB_PREFIX: u8 = b'j';
+const LIMITS_KEY: &[u8] = b"k";
 const LEDGER_KEY: &[u8] = b"l";
 const SHOWN_KEY: &[u8] = b"p";
 const SILENCES_KEY: &[u8] = b"q";
@@ -49,6 +53,8 @@ pub enum Entry {
     RestoreBeyond(Timestamp, SessionId),
     /// From level 6 on. The same, with a new [generation](Cluster::generation).
     RestoreAs(Timestamp, SessionId, u32),
+    /// From level 6 on.
+    Jobs(Changes),
 }
 
 /// All that the leader has decided since its last entry.
@@ -84,6 +90,9 @@ pub struct State {
     pub applicants: BTreeMap<Nonce, SessionId>,
     /// Of the sessions that have missed a heartbeat. Only a new leader reads them.
     pub silences: BTreeMap<SessionId, Silence>,
+    /// Likewise.
+    pub totals: BTreeMap<Job, Total>,
+    pub limits: Rules,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,8 +123,13 @@ impl State {
             reasons: store.get(REASONS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             commits: store.get(COMMITS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             shown: store.get(SHOWN_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            limits: store.get(LIMITS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             ..Self::default()
         };
+        store.scan(&[JOB_PREFIX], &[JOB_PREFIX + 1], &mut |key, row| {
+            state.totals.insert(decode(&key[1..]), decode(row));
+            ControlFlow::Continue(())
+        });
         store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
             state.admit(decode(row));
             ControlFlow::Continue(())
@@ -155,10 +169,28 @@ impl State {
                 self.restored.iter_mut().for_each(|cluster| cluster.generation = generation);
                 self.go_on(store, at, session);
             }
+            Entry::Jobs(changes) => self.apply_jobs(store, changes),
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));
                 self.commits = commits;
             }
+        }
+    }
+
+    fn apply_jobs(&mut self, store: &mut dyn Store, Changes { totals, rules }: Changes) {
+        for (job, total) in totals {
+            let key = [&[JOB_PREFIX][..], &codec::encode(&job)].concat();
+            if let Some(total) = total {
+                store.put(&key, &codec::encode(&total));
+                self.totals.insert(job, total);
+            } else {
+                store.delete(&key);
+                self.totals.remove(&job);
+            }
+        }
+        if let Some(limits) = rules {
+            store.put(LIMITS_KEY, &codec::encode(&limits));
+            self.limits = limits;
         }
     }
 

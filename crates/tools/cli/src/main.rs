@@ -2,6 +2,7 @@
 
 mod command;
 mod grammar;
+mod jobs;
 mod logs;
 mod metrics;
 mod output;

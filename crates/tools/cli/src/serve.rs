@@ -23,7 +23,7 @@ impl Serve {
         let (path, meant) = (self.config.display(), config.role);
         anyhow::ensure!(meant == role, "{path} is for `shoal {meant}`, not `shoal {role}`");
         check_level(&config)?;
-        config.metrics.map_or(Ok(()), crate::metrics::serve)?;
+        config.metrics.map_or(Ok(()), |it| crate::metrics::serve(it, config.job_metrics))?;
         Ok(config)
     }
 }

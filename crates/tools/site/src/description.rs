@@ -25,6 +25,8 @@ pub struct Description {
     pub shards_per_server: u16,
     #[serde(default)]
     pub replicas: ReplicaCount,
+    #[serde(default)]
+    pub job_metrics: bool,
     pub mount_metrics_port: Option<u16>,
     manager: Vec<Section>,
     meta: Vec<Section>,

@@ -173,11 +173,19 @@ impl Site {
     }
 
     fn config(&self, server: &Server) -> NodeConfig {
-        let Description { squash_root, tls, shards_per_server, .. } = self.description;
+        let Description { squash_root, tls, shards_per_server, job_metrics, .. } = self.description;
         let (member, listen) = (self.register.member(server), on_all_interfaces(server.port));
         let metrics = Some(on_all_interfaces(server.metrics_port));
         let plain = self.roster.node(member, listen, server.disk.clone(), SERVER_KEY.into());
-        NodeConfig { squash_root, tls, shards_per_server, metrics, pool: server.pool, ..plain }
+        NodeConfig {
+            squash_root,
+            tls,
+            shards_per_server,
+            metrics,
+            job_metrics,
+            pool: server.pool,
+            ..plain
+        }
     }
 
     /// In the format of Prometheus's file-based discovery.

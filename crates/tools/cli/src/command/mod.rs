@@ -20,6 +20,7 @@ macro_rules! commands {
 
 mod backup;
 mod bench;
+mod clients;
 mod completions;
 mod df;
 mod du;
@@ -29,7 +30,9 @@ mod fsck;
 mod getdirstripe;
 mod getstripe;
 mod init;
+mod jobstats;
 mod keys;
+mod limit;
 mod local;
 mod manager;
 mod manpages;
@@ -72,6 +75,9 @@ commands! {
     Project => project,
     Status => status,
     Top => top,
+    Jobstats => jobstats,
+    Limit => limit,
+    Clients => clients,
     Evict => evict,
     Server => server,
     Replicas => replicas,

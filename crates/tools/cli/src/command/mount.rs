@@ -168,7 +168,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return args.compare();
     }
     let config = ClientConfig::load(&args.config)?;
-    config.metrics.map_or(Ok(()), crate::metrics::serve)?;
+    config.metrics.map_or(Ok(()), |it| crate::metrics::serve(it, false))?;
     let start = |name, threads| {
         Builder::new_multi_thread()
             .thread_name(name)

@@ -1,27 +1,27 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::fmt;
 use std::io::{IsTerminal, stdout};
-use std::os::unix::ffi::OsStrExt;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
-use nix::unistd::User;
 use serde::Serialize;
-use shoal_proto::ShardId;
+use shoal_proto::jobs::{Answer, Counts, Job, Limit, Request, Total};
+use shoal_proto::level::Level;
 use shoal_proto::load::{CreditLevel, Delay, WaitKind};
 use shoal_proto::manager::Status;
 use shoal_proto::map::Role;
 use shoal_proto::meta::Report;
+use shoal_proto::{ShardId, Timestamp};
 use shoal_session::Session;
 
+use crate::jobs;
 use crate::output::{Output, table};
 use crate::reach::{self, Reach};
 
 /// Show, live, the load on each server and of each job, and where requests wait.
 ///
-/// A job is a SLURM_JOB_ID or, for a process without one, a user's program.
+/// A job is one of Slurm, PBS, LSF or Flux, or else a user's program.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal top\n  shoal top --delay 10 --json")]
 pub struct Args {
@@ -32,19 +32,33 @@ pub struct Args {
     /// How many of the busiest to show in each table.
     #[arg(short = 'n', long, default_value_t = 12)]
     rows: usize,
+    /// What makes a job the busiest. Unless it is given, a request weighs as much as 64 KiB.
+    #[arg(long)]
+    sort: Option<Sort>,
     #[command(flatten)]
     reach: Reach,
     #[command(flatten)]
     output: Output,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Sort {
+    Bytes,
+    Requests,
+}
+
+const REQUEST_WEIGHT: u64 = 64 << 10;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// The servers' counters at one moment.
 struct Sample {
     at: Instant,
+    wall: Timestamp,
     status: Status,
     reports: BTreeMap<ShardId, Report>,
+    /// As the mounts have counted, with how many they are. Empty below level 6, as is the next.
+    totals: BTreeMap<Job, (Total, u32)>,
+    limits: Vec<Limit>,
 }
 
 /// The busiest first. Rates are for each second.
@@ -107,7 +121,11 @@ struct ObjectLoad {
 struct JobLoad {
     user: String,
     job: String,
-    requests: u64,
+    #[serde(flatten)]
+    rates: Counts,
+    /// The mounts that it has lately used.
+    nodes: u32,
+    is_limited: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -127,7 +145,7 @@ async fn watch(session: &Session, args: &Args) -> anyhow::Result<()> {
     loop {
         tokio::time::sleep_until((before.at + Duration::from_secs(args.delay)).into()).await;
         let now = Sample::take(session).await?;
-        let load = now.load_since(&before, args.rows);
+        let load = now.load_since(&before, args);
         if args.output.json {
             return args.output.print(&load);
         }
@@ -139,18 +157,29 @@ async fn watch(session: &Session, args: &Args) -> anyhow::Result<()> {
 
 impl Sample {
     async fn take(session: &Session) -> anyhow::Result<Self> {
-        let at = Instant::now();
-        let (status, reports) =
-            tokio::join!(session.managers().status(), session.reports(reach::SHARD_TIMEOUT));
-        Ok(Self { at, status: status?, reports })
+        let (at, wall) = (Instant::now(), SystemTime::now().into());
+        let ask = async |request| match session.map().has_level(Level::SIX) {
+            true => session.managers().ask_about_jobs(request).await.map(Some),
+            false => Ok(None),
+        };
+        let (status, reports, totals, limits) = tokio::join!(
+            session.managers().status(),
+            session.reports(reach::SHARD_TIMEOUT),
+            ask(Request::Totals { name: None, viewer: None }),
+            ask(Request::Limits { viewer: None }),
+        );
+        let totals = if let Some(Answer::Totals(all)) = totals? { all } else { Vec::new() };
+        let totals = totals.into_iter().map(|(job, it, nodes)| (job, (it, nodes))).collect();
+        let limits = if let Some(Answer::Limits(all)) = limits? { all } else { Vec::new() };
+        Ok(Self { at, wall, status: status?, reports, totals, limits })
     }
 
     /// A counter starts again with a new leader or a restart, and then shows no load for once.
-    fn load_since(&self, before: &Self, rows: usize) -> Load {
+    fn load_since(&self, before: &Self, &Args { rows, sort, .. }: &Args) -> Load {
         let seconds = (self.at - before.at).as_secs_f64();
         let rate = |now: u64, then: u64| (now.saturating_sub(then) as f64 / seconds).ceil() as u64;
 
-        let (mut meta, mut jobs) = (BTreeMap::<_, MetaLoad>::new(), BTreeMap::<_, u64>::new());
+        let (mut meta, mut jobs) = (BTreeMap::<_, MetaLoad>::new(), BTreeMap::<_, Counts>::new());
         let mut delays = BTreeMap::new();
         for (shard, server) in self.status.leaders() {
             let Some((now, then)) = self.reports.get(&shard).zip(before.reports.get(&shard)) else {
@@ -168,7 +197,8 @@ impl Sample {
                 then.jobs.iter().map(|(uid, job, n)| ((uid, job), *n)).collect();
             for (uid, job, count) in &now.jobs {
                 let earlier = then.get(&(uid, job)).copied().unwrap_or(0);
-                *jobs.entry((*uid, job)).or_default() += rate(*count, earlier);
+                jobs.entry(Job { uid: *uid, name: job.clone() }).or_default().requests +=
+                    rate(*count, earlier);
             }
         }
 
@@ -179,11 +209,26 @@ impl Sample {
             let bytes = rate(now.served_bytes, then.served_bytes);
             Some(ObjectLoad { server: now.node.name.clone(), bytes })
         });
-        let jobs = busiest(jobs.into_iter().filter(|(_, rate)| *rate > 0), rows, |(_, rate)| *rate);
-        let jobs = jobs.into_iter().map(|((uid, job), requests)| JobLoad {
-            user: User::from_uid(uid.into()).ok().flatten().map_or(uid.to_string(), |it| it.name),
-            job: crate::output::escaped(OsStr::from_bytes(job).as_ref()),
-            requests,
+        for (job, (Total { counts: now, first, .. }, _)) in &self.totals {
+            // One that has woken in the interval has totals from before it, and shows its bytes from the next on.
+            let unseen = if *first >= before.wall { Counts::default() } else { *now };
+            let then = before.totals.get(job).map_or(unseen, |it| it.0.counts);
+            let rates = jobs.entry(job.clone()).or_default();
+            rates.read_bytes = rate(now.read_bytes, then.read_bytes);
+            rates.written_bytes = rate(now.written_bytes, then.written_bytes);
+        }
+        let weight = |(_, rates): &(Job, Counts)| match (sort, rates.by_measure()) {
+            (Some(Sort::Bytes), [bytes, _]) => bytes,
+            (Some(Sort::Requests), [_, requests]) => requests,
+            (None, [bytes, requests]) => bytes.saturating_add(requests * REQUEST_WEIGHT),
+        };
+        let jobs = busiest(jobs.into_iter().filter(|it| it.1 != Counts::default()), rows, weight);
+        let jobs = jobs.into_iter().map(|(job, rates)| JobLoad {
+            user: jobs::user(job.uid),
+            job: jobs::shown(&job.name),
+            rates,
+            nodes: self.totals.get(&job).map_or(0, |it| it.1),
+            is_limited: self.limits.iter().any(|it| it.whom.covers(&job)),
         });
         let waits = WaitKind::ALL.map(|stage| {
             let servers =
@@ -231,8 +276,12 @@ impl fmt::Display for Load {
         });
         let object =
             self.object.iter().map(|it| [it.server.clone(), ByteSize(it.bytes).to_string()]);
-        let jobs =
-            self.jobs.iter().map(|it| [it.user.clone(), it.job.clone(), it.requests.to_string()]);
+        let jobs = self.jobs.iter().map(|JobLoad { user, job, rates, nodes, is_limited }| {
+            let (read, written) = (&ByteSize(rates.read_bytes), &ByteSize(rates.written_bytes));
+            let limited = &if *is_limited { "yes" } else { "no" };
+            [user as &dyn fmt::Display, job, nodes, read, written, &rates.requests, limited]
+                .map(ToString::to_string)
+        });
         let heading = [
             "METADATA SERVER",
             "REQUESTS/S",
@@ -250,6 +299,10 @@ impl fmt::Display for Load {
             table(["WAIT", "WAITS/S", "MEAN MS", "SLOWEST", "ITS MEAN MS"], waits)
         )?;
         writeln!(f, "{}\n", table(["OBJECT SERVER", "BYTES/S"], object))?;
-        writeln!(f, "{}", table(["USER", "JOB", "REQUESTS/S"], jobs))
+        writeln!(
+            f,
+            "{}",
+            table(["USER", "JOB", "NODES", "READ/S", "WRITTEN/S", "REQUESTS/S", "LIMITED"], jobs)
+        )
     }
 }

@@ -1,6 +1,7 @@
 //! What an operator does and sees: `docs/admin/`, on real processes.
 
 mod install;
+mod jobs;
 mod levels;
 mod managers;
 mod monitoring;

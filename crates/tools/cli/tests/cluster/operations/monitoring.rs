@@ -70,6 +70,7 @@ fn shipped(name: &str) -> String {
 #[test]
 fn prometheus_scrapes_every_node_and_raises_the_right_alerts() {
     let cluster = cluster!(mounts: 2);
+    super::jobs::switch_on_job_metrics(&cluster);
     let prometheus = Prometheus::watch(&cluster);
     under_load(&cluster, "run", || ());
     prometheus.wait_for("count(up == 1) == 11");
