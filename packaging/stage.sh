@@ -33,6 +33,4 @@ gzip -9n "$root"/usr/share/man/man1/*
 install -d "$root/usr/share/man/man8"
 ln -s ../man1/shoal-mount.1.gz "$root/usr/share/man/man8/mount.shoal.8.gz"
 install -D -m 644 -t "$root/usr/share/shoal" "$here/alerts.yml" "$here/dashboard.json"
-(cd "$here/.." && find README.md CHANGELOG.md docs -type f) | while read -r page; do
-	put "usr/share/doc/shoal/$page" <"$here/../$page"
-done
+"$here/copy-pages" "$root/usr/share/doc/shoal"

@@ -21,6 +21,7 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use round::{Progress, Reader, Snapshot};
 use serde::{Deserialize, Serialize};
 use shoal_client::{Client, ListingMemory};
+use shoal_proto::data::Layout;
 use shoal_proto::meta::Listed;
 use shoal_proto::scan::Cursor;
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Stripes, Timestamp};
@@ -46,6 +47,7 @@ pub struct Options {
 
 /// The attributes that a scan tells, as last committed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Facts {
     pub size: u64,
     pub links: u32,
@@ -54,6 +56,28 @@ pub struct Facts {
     pub changed: Timestamp,
     pub uid: u32,
     pub gid: u32,
+    /// A daemon of 0.5 tells neither of these.
+    #[serde(skip)]
+    pub storage: Option<Storage>,
+    #[serde(skip)]
+    pub placement: Option<Placement>,
+}
+
+shoal_proto::optional_fields!(Facts { storage, placement });
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Storage {
+    /// The low 12 bits.
+    pub mode: u16,
+    /// Of 512 bytes.
+    pub blocks: u64,
+}
+
+/// What no `stat` tells.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    pub project: u32,
+    pub layout: Layout,
 }
 
 /// Some of a directory's names, a stripe at a time. It comes after the page that names the directory.
@@ -228,7 +252,9 @@ impl From<&Attr> for Facts {
     fn from(attr: &Attr) -> Self {
         let &Attr { size, links, accessed, modified, changed, .. } = attr;
         let (uid, gid) = (attr.access.uid, attr.access.gid);
-        Self { size, links, accessed, modified, changed, uid, gid }
+        let storage = Some(Storage { mode: attr.access.mode, blocks: attr.stored.div_ceil(512) });
+        let placement = Some(Placement { project: attr.access.project, layout: attr.layout });
+        Self { size, links, accessed, modified, changed, uid, gid, storage, placement }
     }
 }
 

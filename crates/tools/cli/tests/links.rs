@@ -37,9 +37,25 @@ fn resolves(page: &Path, link: &str) -> bool {
     }
 }
 
+fn project() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap()
+}
+
 #[test]
 fn every_relative_link_and_anchor_resolves() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap();
+    check_pages_in(project());
+}
+
+#[test]
+fn the_packages_pages_have_no_dead_link() {
+    let pages = tempfile::tempdir().unwrap();
+    shoal_testkit::run(
+        std::process::Command::new(project().join("packaging/copy-pages")).arg(pages.path()),
+    );
+    check_pages_in(pages.path());
+}
+
+fn check_pages_in(root: &Path) {
     let folders = ["benchmarks", "crates", "docs", "examples", "journal", "packaging", "testing"];
     let patterns = folders.map(|folder| root.join(folder).join("**/*.md"));
     let pages: Vec<_> = (patterns.into_iter().chain([root.join("*.md")]))

@@ -75,7 +75,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (report, linked) = Default::default();
     let mut counter = Counter { report, linked, now: SystemTime::now().into() };
     let options = Options { levels: u32::MAX, with_facts: true };
-    tree::search(&args.place, options, async |top, mut listings, size| {
+    tree::search(&args.place, options, async |top, mut listings, held| {
+        let size = held.and_then(tree::Held::known_size);
         if !top.is_directory() {
             counter.count(std::slice::from_ref(top));
         }

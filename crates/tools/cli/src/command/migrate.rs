@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
@@ -13,7 +14,7 @@ use shoal_proto::{Kind, codec};
 use super::find::criteria::{self, Criteria};
 use crate::output::{Output, progress_to};
 use crate::reach;
-use crate::tree::{self, Held, Item, Missed, Options, path_of, unless_gone};
+use crate::tree::{self, Found, Held, Item, Missed, Options, path_of, unless_gone};
 
 /// The mount holds up to a segment in memory for each.
 const FILES_AT_ONCE: usize = 8;
@@ -22,7 +23,7 @@ const FILES_AT_ONCE: usize = 8;
 ///
 /// Programs may read, write and run the files meanwhile, and no time or mode changes. The files must be
 /// your own, unless you are root. New bytes still go where `shoal setstripe` says. It takes the tests of
-/// `shoal find`. It may be stopped at any time, and when run again passes over what has been moved.
+/// `shoal find`, but for -pool. It may be stopped at any time, and when run again passes over what has been moved.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -32,7 +33,7 @@ pub struct Args {
     /// On a mount.
     path: PathBuf,
     #[command(flatten)]
-    criteria: Criteria,
+    criteria: Criteria<false>,
     #[command(flatten)]
     output: Output,
 }
@@ -54,16 +55,22 @@ pub fn run(Args { pool, path, criteria, output }: Args) -> anyhow::Result<()> {
     criteria::adopt_locale();
     let tree = Held::open(&path).with_context(|| path.display().to_string())?;
     reach::check_pool(&path, pool)?;
-    let (mut report, mut unread, shown) = (Report::default(), 0, progress_to(None, "files"));
+    let (mut report, unread, shown) = (Report::default(), Cell::new(0), progress_to(None, "files"));
     let migrated = reach::block_on(async {
         let listings = tree.scan(Options { levels: u32::MAX, with_facts: criteria.need_facts() });
         let below = listings.flat_map(|listing| {
             let children = tree::children_or_complain(listing);
-            unread += u64::from(children.is_none());
+            unread.update(|it| it + u64::from(children.is_none()));
             stream::iter(children.unwrap_or_default())
         });
+        let passes = |item: &Item| {
+            let passes = unless_gone(criteria.admit(&Found { item, tree: Some(&tree) }));
+            let passes = passes.inspect_err(|error| tree::complain(item, error));
+            unread.update(|it| it + u64::from(passes.is_err()));
+            matches!(passes, Ok(Some(true)))
+        };
         let is_chosen =
-            |item: &Arc<Item>| future::ready(item.entry.kind == Kind::File && criteria.admit(item));
+            |item: &Arc<Item>| future::ready(item.entry.kind == Kind::File && passes(item));
         let begin = |item: Arc<Item>| {
             let tree = tree.clone();
             tokio::task::spawn_blocking(move || (migrate(&tree, &item, pool), item))
@@ -94,7 +101,7 @@ pub fn run(Args { pool, path, criteria, output }: Args) -> anyhow::Result<()> {
         }
     });
     drop(shown);
-    report.errors += unread;
+    report.errors += unread.get();
     output.print(&report)?;
     migrated?;
     ensure!(report.errors == 0, "{} files or directories could not be migrated", report.errors);

@@ -1,5 +1,8 @@
+mod emptied;
+mod exclusions;
 mod record;
 
+use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::future::poll_fn;
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -10,6 +13,7 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use futures_util::future::OptionFuture;
 use futures_util::{FutureExt, StreamExt, stream};
 use rustix::thread::{CapabilitySet, capabilities};
 use serde::Serialize;
@@ -19,6 +23,7 @@ use shoal_proto::{Attr, HashMap, Kind, Timestamp};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
+use self::emptied::Emptied;
 use self::record::Record;
 use crate::output::{Output, printed, progress_to};
 use crate::reach;
@@ -45,6 +50,11 @@ pub struct Args {
     /// a later line says `# stays: PATH`.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
+    #[command(flatten)]
+    exclusions: exclusions::Args,
+    /// At the end, also remove each directory below PATH that this purge has emptied.
+    #[arg(long)]
+    emptied_dirs: bool,
     /// A directory on a mount.
     path: PathBuf,
     #[command(flatten)]
@@ -54,7 +64,8 @@ pub struct Args {
 const EXAMPLES: &str = "\
 Examples:
   shoal purge --older-than 60d --dry-run /scratch
-  shoal purge --older-than 60d --record /var/log/shoal-purge.log /scratch";
+  shoal purge --older-than 60d --record /var/log/shoal-purge.log /scratch
+  shoal purge --older-than 60d --exclude /scratch/inputs --exclude-project 17 --emptied-dirs /scratch";
 
 /// How many files may be watched at once. Each takes some 200 bytes here, and 70 at its shard.
 const FILES_WATCHED: usize = 4 << 20;
@@ -69,6 +80,9 @@ const ATTEMPTS: usize = 3;
 struct Tally {
     dry_run: bool,
     removed: u64,
+    removed_directories: u64,
+    /// They seemed old, but were to be spared.
+    excluded: u64,
     /// They seemed old, but were in use.
     spared: u64,
     failed: u64,
@@ -139,15 +153,56 @@ impl Args {
             false => BufWriter::new(Box::new(io::stdout())),
         };
         let (remover, shown) = (Remover::new(tree), progress_to(tree.known_size(), "names"));
-        let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
+        let mut tally = Tally { dry_run: self.dry_run, ..Tally::default() };
+        let (exclusions, emptied) =
+            (self.exclusions.resolve(tree)?, RefCell::new(Emptied::default()));
+        let (unread, excluded) = (Cell::new(0), Cell::new(0));
+        let may_go = |item: &Arc<Item>| match tree::unless_gone(exclusions.spare(item)) {
+            Ok(is_spared) => {
+                excluded.update(|it| it + u64::from(is_spared == Some(true)));
+                is_spared == Some(false)
+            }
+            Err(error) => {
+                unread.update(|it| it + 1);
+                tree::complain(item, &error);
+                false
+            }
+        };
         let seems_old = |item: &Arc<Item>| {
             item.entry.kind == Kind::File && item.facts.is_some_and(|it| cutoff.is_old(it))
         };
+        let mut note = |outcomes: Vec<Outcome>| {
+            for (item, outcome) in outcomes {
+                match outcome.as_ref().map_err(io::Error::kind) {
+                    Ok(()) => {
+                        tally.removed += u64::from(!item.is_directory());
+                        tally.removed_directories += u64::from(item.is_directory());
+                        if self.emptied_dirs {
+                            emptied.borrow_mut().note_removed(&item);
+                        }
+                        printed(writeln!(paths, "{}", escaped(&item)))?;
+                    }
+                    Err(ErrorKind::ResourceBusy) => tally.spared += 1,
+                    Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {}
+                    Err(_) => {
+                        tally.failed += 1;
+                        tree::complain(&item, &outcome.unwrap_err());
+                    }
+                }
+            }
+            shown.set_message(tally.to_string());
+            printed(paths.flush())
+        };
         let old = tree.scan(Options { levels: u32::MAX, with_facts: true }).flat_map(|listing| {
+            if self.emptied_dirs {
+                emptied
+                    .borrow_mut()
+                    .note_listed(&listing.dir, listing.children.as_ref().map_or(1, Vec::len));
+            }
             let children = tree::children_or_complain(listing);
-            unread += u64::from(children.is_none());
+            unread.update(|it| it + u64::from(children.is_none()));
             let children = children.into_iter().flatten().inspect(|_| shown.inc(1));
-            stream::iter(Batch::all(children.filter(seems_old)))
+            stream::iter(Batch::all(children.filter(seems_old).filter(may_go)))
         });
         {
             let is_administrator = capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN);
@@ -161,25 +216,26 @@ impl Args {
             });
             let mut ends = pin!(ends.buffer_unordered(usize::MAX));
             while let Some(outcomes) = ends.next().await {
-                for (item, outcome) in outcomes.context("cannot write the record")? {
-                    match outcome.as_ref().map_err(io::Error::kind) {
-                        Ok(()) => {
-                            tally.removed += 1;
-                            printed(writeln!(paths, "{}", escaped(&item)))?;
-                        }
-                        Err(ErrorKind::ResourceBusy) => tally.spared += 1,
-                        Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {}
-                        Err(_) => {
-                            tally.failed += 1;
-                            tree::complain(&item, &outcome.unwrap_err());
-                        }
-                    }
-                }
-                printed(paths.flush())?;
-                shown.set_message(tally.to_string());
+                note(outcomes.context("cannot write the record")?)?;
             }
         }
-        Ok(Tally { failed: tally.failed + unread, was_stopped: stop.peek().is_some(), ..tally })
+        while stop.clone().now_or_never().is_none() {
+            let dirs = Vec::from_iter(emptied.borrow_mut().take().into_iter().filter(may_go));
+            if dirs.is_empty() {
+                break;
+            }
+            note(match self.dry_run {
+                true => {
+                    OptionFuture::from(record.map(|it| it.add(&dirs))).await.transpose()?;
+                    dirs.into_iter().map(|it| (it, Ok(()))).collect()
+                }
+                false => emptied::remove(&remover, record, dirs)
+                    .await
+                    .context("cannot write the record")?,
+            })?;
+        }
+        let (failed, excluded) = (tally.failed + unread.get(), excluded.get());
+        Ok(Tally { failed, excluded, was_stopped: stop.peek().is_some(), ..tally })
     }
 
     /// Has the servers watch these files, and then judge them, unless the `stop` comes first.
@@ -264,7 +320,11 @@ impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { dry_run, removed, spared, failed, .. } = self;
         let verb = if *dry_run { "would be removed" } else { "removed" };
-        write!(f, "{removed} {verb}, {spared} in use, {failed} failed")
+        write!(f, "{removed} {verb}, {spared} in use, {failed} failed")?;
+        let more = [(self.excluded, "excluded"), (self.removed_directories, "directories emptied")];
+        more.iter()
+            .filter(|it| it.0 > 0)
+            .try_for_each(|(count, what)| write!(f, ", {count} {what}"))
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::fs::{self, FileType, Metadata};
 use std::io;
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::unix::fs::{DirEntryExt, FileTypeExt, MetadataExt};
 use std::sync::Arc;
 
 use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt};
 use shoal_proto::{Entry, FileId, HashSet, Kind, Timestamp};
+use shoal_scan::Storage;
 
 use super::missed::ROUNDS;
 use super::{Facts, Held, Item, Listing, Missed, Options, path_of, unless_gone};
@@ -101,7 +102,7 @@ impl Held {
     }
 }
 
-pub(super) fn facts(found: &Metadata) -> Facts {
+pub fn facts(found: &Metadata) -> Facts {
     let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
     Facts {
         size: found.size(),
@@ -111,15 +112,19 @@ pub(super) fn facts(found: &Metadata) -> Facts {
         changed: time(found.ctime(), found.ctime_nsec()),
         uid: found.uid(),
         gid: found.gid(),
+        storage: Some(Storage { mode: found.mode() as u16 & 0o7777, blocks: found.blocks() }),
+        placement: None,
     }
 }
 
-/// No search tells special files apart.
 pub(super) fn entry(inode: u64, kind: FileType) -> Entry {
     let kind = match kind {
         _ if kind.is_file() => Kind::File,
         _ if kind.is_dir() => Kind::Directory,
         _ if kind.is_symlink() => Kind::Symlink,
+        _ if kind.is_socket() => Kind::Socket,
+        _ if kind.is_char_device() => Kind::CharDevice,
+        _ if kind.is_block_device() => Kind::BlockDevice,
         _ => Kind::Fifo,
     };
     Entry { file: FileId(inode), kind }

@@ -4,6 +4,7 @@
 //! top is found once and [held](Held), and all else is reached from it.
 
 mod crawl;
+mod found;
 mod held;
 mod missed;
 mod removal;
@@ -14,6 +15,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use anyhow::Context;
+pub use crawl::facts as facts_of;
+pub use found::Found;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 pub use held::{Held, path_of, unless_gone};
 pub use missed::Missed;
@@ -33,16 +36,16 @@ const LISTING_BYTES: usize = 64 << 20;
 
 pub type Listings = LocalBoxStream<'static, Listing>;
 
-/// Runs `work` on the top of a tree, on a scan of the rest, and on how many names that has if it is known.
+/// Runs `work` on the top of a tree, on a scan of the rest, and on the tree if it is on a mount.
 pub fn search<T>(
     Place { path, config }: &Place,
     options: Options,
-    work: impl AsyncFnOnce(&Arc<Item>, Listings, Option<u64>) -> anyhow::Result<T>,
+    work: impl AsyncFnOnce(&Arc<Item>, Listings, Option<&Held>) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let shown = || path.display().to_string();
     let Some(config) = config else {
         let tree = Held::open(path).with_context(shown)?;
-        return reach::block_on(work(&tree.top, tree.scan(options), tree.known_size()));
+        return reach::block_on(work(&tree.top, tree.scan(options), Some(&tree)));
     };
     reach::with_client(config, async |client, caller| {
         let attr = client.paths(caller).stat(path.as_os_str().as_bytes()).await;

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::ffi::{CStr, CString};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::time::SystemTime;
 
@@ -9,9 +10,10 @@ use anyhow::{Context, bail};
 use clap::{Arg, ArgAction, ArgMatches, Command};
 use nix::libc;
 use nix::unistd::{Group, User};
+use shoal_proto::pool::PoolName;
 use shoal_proto::{Kind, Timestamp};
 
-use crate::tree::{Facts, Item};
+use crate::tree::{Facts, Found, Item, facts_of};
 
 /// A test's option with this before it is the opposite. `! -name` on the command line stands for it.
 pub const NOT: &str = "not-";
@@ -24,10 +26,11 @@ const CHANGED: Clock = |facts| facts.changed;
 
 type Clock = fn(&Facts) -> Timestamp;
 type Parse = fn(&str) -> anyhow::Result<Test>;
+/// An option's names, value and help.
+type Spelling = (&'static str, Option<char>, &'static str, &'static str, Parse);
 
-/// Each option's names, value and help.
 #[rustfmt::skip]
-const OPTIONS: [(&str, Option<char>, &str, &str, Parse); 13] = [
+const OPTIONS: [Spelling; 32] = [
     ("name", Some('n'), "PATTERN", "The last part of its path matches this shell pattern", |it| Ok(Test::Name(CString::new(it)?))),
     ("type", Some('t'), "f|d|l", "It is a file, a directory or a symlink", kind),
     ("size", Some('s'), "[+-]N", "Its size in bytes, or in k, M, G or T", |it| bound(it, crate::size::parse).map(Test::Size)),
@@ -41,10 +44,30 @@ const OPTIONS: [(&str, Option<char>, &str, &str, Parse); 13] = [
     ("uid", Some('u'), "N", "Its owner's number", |it| Ok(Test::Uid(it.parse()?))),
     ("group", Some('G'), "GROUP", "Its group's name or number", group),
     ("gid", Some('g'), "N", "Its group's number", |it| Ok(Test::Gid(it.parse()?))),
+    ("links", None, "[+-]N", "How many names it has", |it| bound(it, |it| Ok(it.parse()?)).map(Test::Links)),
+    ("inum", None, "[+-]N", "Its inode's number", |it| bound(it, |it| Ok(it.parse()?)).map(Test::Inode)),
+    ("projid", None, "N", "Its project's number", |it| Ok(Test::Project(it.parse()?))),
+    ("pool", None, "POOL", "Its layout names this pool, which may be `default`", |it| Ok(Test::Pool(it.parse()?))),
+    ("newer", None, "FILE", "It was modified after FILE was. In -newerXY, X and Y are a, c or m for each one's time, \
+        and with Y = t the value is a time such as '2027-01-09 18:00', yesterday or @1799000000", |it| newer(it, MODIFIED, Some(MODIFIED))),
+    ("anewer", None, "FILE", "It was read after FILE was modified", |it| newer(it, ACCESSED, Some(MODIFIED))),
+    ("cnewer", None, "FILE", "It was changed after FILE was modified", |it| newer(it, CHANGED, Some(MODIFIED))),
+    ("neweraa", None, "FILE", "", |it| newer(it, ACCESSED, Some(ACCESSED))),
+    ("newerac", None, "FILE", "", |it| newer(it, ACCESSED, Some(CHANGED))),
+    ("neweram", None, "FILE", "", |it| newer(it, ACCESSED, Some(MODIFIED))),
+    ("newerat", None, "TIME", "", |it| newer(it, ACCESSED, None)),
+    ("newerca", None, "FILE", "", |it| newer(it, CHANGED, Some(ACCESSED))),
+    ("newercc", None, "FILE", "", |it| newer(it, CHANGED, Some(CHANGED))),
+    ("newercm", None, "FILE", "", |it| newer(it, CHANGED, Some(MODIFIED))),
+    ("newerct", None, "TIME", "", |it| newer(it, CHANGED, None)),
+    ("newerma", None, "FILE", "", |it| newer(it, MODIFIED, Some(ACCESSED))),
+    ("newermc", None, "FILE", "", |it| newer(it, MODIFIED, Some(CHANGED))),
+    ("newermm", None, "FILE", "", |it| newer(it, MODIFIED, Some(MODIFIED))),
+    ("newermt", None, "TIME", "", |it| newer(it, MODIFIED, None)),
 ];
 
-/// Each test, and whether it is to pass.
-pub struct Criteria(Vec<(Test, bool)>);
+/// Each test, and whether it is to pass. A command whose own `--pool` names a target has no test of that name.
+pub struct Criteria<const HAS_POOL: bool = true>(Vec<(Test, bool)>);
 
 #[derive(Clone)]
 enum Test {
@@ -54,25 +77,38 @@ enum Test {
     Age { clock: Clock, unit_s: i64, bound: Bound },
     Uid(u32),
     Gid(u32),
+    Links(Bound),
+    Inode(Bound),
+    Project(u32),
+    Pool(PoolName),
+    Newer(Clock, Timestamp),
 }
 
 #[derive(Clone, Copy)]
 struct Bound(Ordering, u64);
 
-impl Criteria {
-    pub fn need_facts(&self) -> bool {
-        self.0.iter().any(|(test, _)| !matches!(test, Test::Name(_) | Test::Kind(_)))
+impl<const HAS_POOL: bool> Criteria<HAS_POOL> {
+    fn options() -> impl Iterator<Item = Spelling> {
+        OPTIONS.into_iter().filter(|it| HAS_POOL || it.0 != "pool")
     }
 
-    pub fn admit(&self, item: &Item) -> bool {
-        self.0.iter().all(|(test, wanted)| test.passes(item) == *wanted)
+    pub fn need_facts(&self) -> bool {
+        self.0
+            .iter()
+            .any(|(test, _)| !matches!(test, Test::Name(_) | Test::Kind(_) | Test::Inode(_)))
+    }
+
+    pub fn admit(&self, found: &Found) -> io::Result<bool> {
+        self.0
+            .iter()
+            .try_fold(true, |all, (test, wanted)| Ok(all && test.passes(found)? == *wanted))
     }
 }
 
 impl Test {
-    fn passes(&self, Item { name, entry, facts, .. }: &Item) -> bool {
-        let facts = || facts.expect("facts are fetched if a test needs them");
-        match self {
+    fn passes(&self, found: &Found) -> io::Result<bool> {
+        let (Item { name, entry, .. }, facts) = (found.item, || found.facts());
+        Ok(match self {
             Self::Name(pattern) => {
                 let last = name.as_bytes().rsplit(|&byte| byte == b'/').find(|it| !it.is_empty());
                 CString::new(last.unwrap_or(b"/")).is_ok_and(|last| matches(pattern, &last))
@@ -88,7 +124,15 @@ impl Test {
             }
             Self::Uid(uid) => facts().uid == *uid,
             Self::Gid(gid) => facts().gid == *gid,
-        }
+            Self::Links(Bound(side, limit)) => u64::from(facts().links).cmp(limit) == *side,
+            Self::Inode(Bound(side, limit)) => entry.file.0.cmp(limit) == *side,
+            Self::Project(project) => found.placement()?.project == *project,
+            Self::Pool(pool) => {
+                let layout = found.placement()?.layout;
+                layout.pool == *pool || layout.first_bytes > 0 && layout.first_pool == *pool
+            }
+            Self::Newer(clock, than) => clock(&facts()) > *than,
+        })
     }
 }
 
@@ -131,6 +175,25 @@ fn age(text: &str, clock: Clock, unit_s: i64) -> anyhow::Result<Test> {
     Ok(Test::Age { clock, unit_s, bound: bound(text, |number| number.parse().map_err(advice))? })
 }
 
+/// Without a clock for `text`, it is a time and no file.
+fn newer(text: &str, own: Clock, other: Option<Clock>) -> anyhow::Result<Test> {
+    let than = match other {
+        Some(clock) => clock(&facts_of(&std::fs::symlink_metadata(text)?)),
+        None => {
+            // An empty one would be today's midnight, and is more likely a variable that was not set.
+            let time =
+                parse_datetime::parse_datetime(text).ok().filter(|_| !text.trim().is_empty());
+            let time =
+                time.context("give a time such as '2027-01-09 18:00', yesterday or @1799000000")?;
+            Timestamp {
+                seconds: time.unix_epoch_second(),
+                nanos: time.subsec_nanosecond().try_into()?,
+            }
+        }
+    };
+    Ok(Test::Newer(own, than))
+}
+
 fn user(text: &str) -> anyhow::Result<Test> {
     let named = User::from_name(text)?.map(|user| user.uid.as_raw());
     named.or(text.parse().ok()).map(Test::Uid).context("no such user")
@@ -141,14 +204,17 @@ fn group(text: &str) -> anyhow::Result<Test> {
     named.or(text.parse().ok()).map(Test::Gid).context("no such group")
 }
 
-impl clap::Args for Criteria {
+impl<const HAS_POOL: bool> clap::Args for Criteria<HAS_POOL> {
     fn augment_args(command: Command) -> Command {
-        command.args(OPTIONS.into_iter().flat_map(|(long, short, value, help, parse)| {
+        command.args(Self::options().flat_map(|(long, short, value, help, parse)| {
             let option = |long: String| {
                 let option = Arg::new(&long).long(long).value_name(value).value_parser(parse);
                 option.action(ArgAction::Append).allow_hyphen_values(true)
             };
-            [option(long.into()).short(short).help(help), option(format!("{NOT}{long}")).hide(true)]
+            [
+                option(long.into()).short(short).help(help).hide(help.is_empty()),
+                option(format!("{NOT}{long}")).hide(true),
+            ]
         }))
     }
 
@@ -157,7 +223,7 @@ impl clap::Args for Criteria {
     }
 }
 
-impl clap::FromArgMatches for Criteria {
+impl<const HAS_POOL: bool> clap::FromArgMatches for Criteria<HAS_POOL> {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let given = |(long, wanted): (String, bool)| {
             matches
@@ -167,7 +233,7 @@ impl clap::FromArgMatches for Criteria {
                 .map(move |it| (it.clone(), wanted))
         };
         let options =
-            OPTIONS.iter().flat_map(|it| [(it.0.into(), true), ([NOT, it.0].concat(), false)]);
+            Self::options().flat_map(|it| [(it.0.into(), true), ([NOT, it.0].concat(), false)]);
         Ok(Self(options.flat_map(given).collect()))
     }
 
