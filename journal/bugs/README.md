@@ -200,6 +200,8 @@ A crash, a hang, or a stall beyond a promise.
 | bug | source | state |
 |---|---|---|
 | [each-lock-looks-at-every-holder](each-lock-looks-at-every-holder.md) | new | fixed in 0.6 |
+| [late-rename](late-rename.md) | list | fixed in 0.6; a killed program is let go |
+| [rename-lands-after-eviction](rename-lands-after-eviction.md) | list | fixed in 0.6; likewise |
 | [preload-keeps-the-fence-up](preload-keeps-the-fence-up.md) | new | fixed in 0.6 |
 | [contained-daemon-misses-deadlocks](contained-daemon-misses-deadlocks.md) | new | fixed in 0.6 |
 | [full-pool-stalls-beside-a-down-server](full-pool-stalls-beside-a-down-server.md) | new | fixed in 0.6 |

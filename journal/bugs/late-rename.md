@@ -16,5 +16,5 @@ refuses the first. Changes that no program can see, such as compactions, are sti
 **Cost.** While its own shard has no leader, or the client reaches no server, a change waits without limit where it failed after 120 s. That
 goes for the commit of an `fsync` or `close` too. Its process cannot be killed meanwhile, except by `umount -f`, and it keeps the kernel's
 locks on its directories.
-`a_change_gives_up_while_its_shard_has_no_leader` is an expected failure for that wait.
-On a later reading (model-labelled) the wait itself is no bug, since P82 forbids an error that may land later. That a killed program cannot end is still open.
+`a_change_is_not_failed_while_its_shard_has_no_leader` checks that wait.
+On a later reading (model-labelled) the wait itself is no bug, since P82 forbids an error that may land later. Since release 0.6 [a killed program is let go](../ordinary-programs.md#a-killed-program-is-let-go).

@@ -57,8 +57,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [moved-directory-parent](moved-directory-parent.md) | 2 | earlier | given up for `getcwd` on a silent node; fixed for `..` | yes |
 | [getcwd-late-after-an-exchange](getcwd-late-after-an-exchange.md) | 2 | earlier | open for a case that its page names; the rest is fixed | none |
 | [failover-holds-a-directory-for-5-s](failover-holds-a-directory-for-5-s.md) | 3 | new | open for 0.23 s; the wait of 5 s is no bug | yes |
-| [late-rename](late-rename.md) | 3 | list | open for a killed program; the wait itself is no bug | yes |
-| [rename-lands-after-eviction](rename-lands-after-eviction.md) | 3 | list | open for a killed program; the wait itself is no bug | yes |
+| [killed-in-a-page-fault](../ordinary-programs.md#a-killed-program-is-let-go) | 3 | new | open | none |
 | [moved-directory-estale](moved-directory-estale.md) | 4 | list | open; fixed for `umount -l` | yes |
 | [move-gives-up-across-a-partition](move-gives-up-across-a-partition.md) | 4 | earlier | open for a case that its page names; the rest is fixed | none |
 | [create-meets-symlink](create-meets-symlink.md) | 4 | list | open; a part is fixed | yes |

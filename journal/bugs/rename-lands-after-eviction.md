@@ -13,5 +13,5 @@ shard gave `EIO` at once, and was applied afterwards.
 
 **Cost.** A new query at level 3; until that is switched on, the bug stays. A change that an eviction meets waits, without limit, for the
 managers and for its shard.
-`a_change_that_an_eviction_meets_gives_up_while_its_shard_has_no_leader` is an expected failure for that wait.
-On a later reading (model-labelled) the wait itself is no bug, since P82 forbids an error that may land later. That a killed program cannot end is still open.
+`a_change_that_an_eviction_meets_is_not_failed_while_its_shard_has_no_leader` checks that wait.
+On a later reading (model-labelled) the wait itself is no bug, since P82 forbids an error that may land later. Since release 0.6 [a killed program is let go](../ordinary-programs.md#a-killed-program-is-let-go).

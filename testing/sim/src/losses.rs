@@ -332,13 +332,14 @@ fn a_rename_that_a_lost_lock_has_failed_does_not_land_later() {
 
 type Call = oneshot::Receiver<Result<(), Errno>>;
 
-fn gives_up(cluster: &mut Cluster, call: &mut Call) -> Result<(), String> {
+/// Any error could be followed by the change itself (P82). A mount lets a killed program go without one.
+fn still_waits(cluster: &mut Cluster, call: &mut Call) {
     cluster.world.run_for(300_000);
-    call.try_recv().map(drop).or(Err("it still waits after 300 s".into()))
+    assert_eq!(call.try_recv(), Err(oneshot::error::TryRecvError::Empty));
 }
 
 #[test]
-fn a_change_gives_up_while_its_shard_has_no_leader() {
+fn a_change_is_not_failed_while_its_shard_has_no_leader() {
     tell(|cluster, user, _| {
         cluster
             .hosts_of(Some(Role::Meta))
@@ -348,15 +349,13 @@ fn a_change_gives_up_while_its_shard_has_no_leader() {
             let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
             client.set_attr(&Caller::root(), FileId::ROOT, set).await.map(drop)
         });
-        known_bug::always("late-rename", || gives_up(cluster, &mut changed));
+        still_waits(cluster, &mut changed);
     });
 }
 
 #[test]
-fn a_change_that_an_eviction_meets_gives_up_while_its_shard_has_no_leader() {
-    fail_a_rename_by_eviction(false, |cluster, renamed| {
-        known_bug::always("rename-lands-after-eviction", || gives_up(cluster, renamed));
-    });
+fn a_change_that_an_eviction_meets_is_not_failed_while_its_shard_has_no_leader() {
+    fail_a_rename_by_eviction(false, still_waits);
 }
 
 fn fail_a_rename_by_eviction(holds_lock: bool, once_evicted: fn(&mut Cluster, &mut Call)) {

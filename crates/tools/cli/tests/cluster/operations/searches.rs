@@ -38,7 +38,7 @@ fn find_agrees_with_gnu_find_on_times_links_and_formats_by_scan_and_by_crawl() {
     shell(
         r#"mkdir -p t/a/b t/p; "$0" project -p 17 -s t/p; cd t; head -c 100000 /dev/urandom >a/big; ln a/big a/b/twin
         echo x >p/in; echo >"$(printf 'caf\351 =1+1')"; ln -s a/big link; mkfifo pipe; chmod 6754 a/big; chmod 1777 a/b
-        chown 4001:4002 p/in; touch -d '2020-07-01 12:00:00.5' p/in; touch -d 2020-01-05 pipe; touch -a -d 1969-06-01 pipe
+        chown 4001:4002 p/in; touch -d '2020-07-01 12:00:00.5' p/in; touch -d 2020-01-05 pipe; touch -a -d 1969-12-01 pipe
         sleep 0.1; touch -d '2020-07-01 12:00' ../mark; sleep 0.1; chmod 600 p/in"#,
     );
     for (top, tests) in [
