@@ -15,6 +15,8 @@ use crate::survey::Survey;
 
 const PROBLEM: &str = "names and inodes may disagree, since shards may have lost changes; no \
                            deleted file is freed until you run `shoal fsck --repair`";
+const UNCOMPARED: &str =
+    "programs wait until every restored shard has a leader, and has told which backup it has";
 
 /// Its times are epochs of the map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,19 +62,33 @@ impl Cluster {
         }
     }
 
+    /// For managers that go on from old disks. A vouch that closed a shard may be among what they have forgotten.
+    pub fn doubt_closures(&mut self) {
+        if self.map.has_level(Level::SIX) {
+            self.unasked =
+                self.map.shard_ids().filter(|it| !self.uncompared.contains(it)).collect();
+        }
+    }
+
     /// What `shoal status` says while a repair is due.
     pub fn damage_problems(&self) -> impl Iterator<Item = String> {
         let closed = Vec::from_iter(self.closed.iter().map(ShardId::to_string)).join(", ");
         let shards = if self.closed.len() == 1 { "shard" } else { "shards" };
         let closed = (!closed.is_empty()).then(|| format!("{shards} {closed} {}", Status::CLOSED));
-        closed.into_iter().chain(self.needs_repair().then(|| PROBLEM.into()))
+        let waiting = (!self.uncompared.is_empty()).then(|| UNCOMPARED.into());
+        closed.into_iter().chain(waiting).chain(self.needs_repair().then(|| PROBLEM.into()))
     }
 
     /// One backup is a sound tree, so only a restore from several is suspect. That closes every shard: after an
     /// earlier restore, even the latest backup may lack a rename that another has.
     ///
-    /// Restored shards open together, once all have told of their backups or the others `have_waited` for long.
-    pub fn note_damage(&mut self, survey: &Survey<'_>, have_waited: bool) {
+    /// Restored shards open together, once all have told of their backups. The last may have a later one.
+    pub fn note_damage(&mut self, survey: &Survey<'_>) {
+        for (shard, is_closed) in survey.closures() {
+            if self.unasked.remove(&shard) && is_closed {
+                self.close(vec![shard]);
+            }
+        }
         let repaired_at = self.damage.repaired_at;
         // A restore leaps the epoch to its time.
         let restore = self.restore.filter(|restore| repaired_at < restore.at.millis());
@@ -80,8 +96,8 @@ impl Cluster {
         if is_mixed && !self.uncompared.is_empty() {
             self.uncompared.clear();
             self.close(self.map.shard_ids().collect());
-        } else if have_waited || self.uncompared.iter().all(|it| survey.has_told_of_backup(*it)) {
-            self.uncompared.retain(|shard| !survey.has_told_of_backup(*shard));
+        } else if self.uncompared.iter().all(|it| survey.has_told_of_backup(*it)) {
+            self.uncompared.clear();
         }
         if !self.needs_repair() && (is_mixed || survey.damaged_at() > Some(repaired_at)) {
             self.suspect_damage();
@@ -94,6 +110,7 @@ impl Cluster {
             self.damage = Damage { suspected_at: None, repaired_at: self.map.epoch };
             self.closed.clear();
             self.uncompared.clear();
+            self.unasked.clear();
             self.await_collection();
             if survey.retentions().count() < self.born() {
                 self.spoiled_backup = survey.retention().map(|backup| backup.began);

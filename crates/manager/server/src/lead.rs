@@ -42,8 +42,6 @@ const EVICTIONS_NAMED: usize = 8;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// How often it brings its metrics up to date, and the silences in the log.
 const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
-/// How long restored shards stay closed for one that has not told of its backup. Calls wait twice as long.
-const COMPARISON_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a status waits for a server that is taken to be up.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The most requests that may wait for the next record, and the most that may wait for a status.
@@ -63,8 +61,6 @@ pub struct Lead<Ticket> {
     commits: Commits,
     /// The last review, if it found that every session which it did not evict had been heard.
     all_heard_at: Option<Time>,
-    /// When the first restored shard told of its backup.
-    comparing_since: Option<Time>,
     next_review: Time,
     next_publication: Time,
     next_commits: Time,
@@ -120,7 +116,6 @@ impl<Ticket> Lead<Ticket> {
             has_leapt: state.cluster.is_none(),
             commits: state.commits.clone(),
             all_heard_at: None,
-            comparing_since: None,
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
             next_commits: now,
@@ -268,10 +263,7 @@ impl<Ticket> Lead<Ticket> {
         } else if (seen.session, seen.fences) == (ours.session, ours.fences) {
             tracing::warn!(?seen, ?ours, "going on from an old map on an operator's word");
             let mut next = cluster.clone();
-            // The vouch that closed them may be among what is forgotten. A repair needs a later epoch.
-            next.close(
-                survey.closed_shards().filter(|it| !cluster.uncompared.contains(it)).collect(),
-            );
+            next.doubt_closures();
             next.map_mut().supersede(seen.epoch);
             next.has_lost_maps = true;
             let (ticket, _) = self.waiting.remove(voucher);
@@ -636,11 +628,7 @@ impl<Ticket> Lead<Ticket> {
         review::mark_servers(cluster, &self.watch, now);
         upgrade::finish(cluster, &self.watch);
         review::stand_down(cluster, &self.watch);
-        if cluster.uncompared.iter().any(|shard| survey.has_told_of_backup(*shard)) {
-            self.comparing_since.get_or_insert(now);
-        }
-        let have_waited = self.comparing_since.is_some_and(|at| now - at >= COMPARISON_PATIENCE);
-        cluster.note_damage(&survey, have_waited);
+        cluster.note_damage(&survey);
         cluster.note_collection(&survey);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);

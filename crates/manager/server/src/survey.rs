@@ -67,9 +67,13 @@ impl<'a> Survey<'a> {
         self.replicas(shard).any(|(_, replica)| replica.retention.is_some())
     }
 
-    /// The shards whose leaders serve only the operator.
-    pub fn closed_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.leaders().filter(|leader| leader.is_closed).map(|leader| leader.shard)
+    /// Whether each shard serves only the operator, if its leader has said.
+    pub fn closures(&self) -> impl Iterator<Item = (ShardId, bool)> {
+        let told = |(&shard, replicas): (_, &Vec<(NodeId, &ReplicaReport)>)| {
+            let leader = self.shard(shard).leader()?.id;
+            Some((shard, replicas.iter().find(|it| it.0 == leader)?.1.is_closed?))
+        };
+        self.shards.iter().filter_map(told)
     }
 
     /// Whether the shards take different backups from before this time for their last.

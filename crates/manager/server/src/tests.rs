@@ -188,7 +188,7 @@ impl World {
                 inodes: 0,
                 retention: None,
                 damaged_at: None,
-                is_closed: false,
+                is_closed: None,
                 is_forgetful: false,
             })
         });

@@ -15,7 +15,7 @@ use shoal_proto::load::Delays;
 use shoal_proto::manager::Commits;
 use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, ToShard};
 use shoal_proto::recovery::Retention;
-use shoal_proto::{Errno, NodeId, ShardId, codec};
+use shoal_proto::{Errno, NodeId, ShardId, Term, codec};
 use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas, Witness};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Env};
@@ -148,7 +148,8 @@ pub struct Told {
     pub inodes: u64,
     pub retention: Option<Retention>,
     pub damaged_at: Option<u64>,
-    pub is_closed: bool,
+    /// Whether it served only the operator, when this replica led it in that term.
+    pub closure: Option<(Term, bool)>,
 }
 
 impl Host {
@@ -253,8 +254,8 @@ impl Owner for Host {
                 self.told.lock().entry(shard).or_default().retention = Some(retention);
                 None
             }
-            Output::Closed(is_so) => {
-                self.told.lock().entry(shard).or_default().is_closed = is_so;
+            Output::Closed(term, is_so) => {
+                self.told.lock().entry(shard).or_default().closure = Some((term, is_so));
                 None
             }
             Output::Damaged(epoch) => {

@@ -41,7 +41,7 @@ impl Turn<'_, '_> {
     pub fn tell_of_closure(&mut self) {
         let is_closed = self.is_closed();
         if self.leader.closure.told.replace(is_closed) != Some(is_closed) {
-            self.cx.outputs.push(Output::Closed(is_closed));
+            self.cx.outputs.push(Output::Closed(self.leader.term(), is_closed));
         }
     }
 

@@ -119,6 +119,15 @@ const PLACES: usize = 8;
 
 /// Moves a file from each of some directories into the next, and then takes half of the shards back.
 fn restore_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
+    restore_renames_on(cluster, is_immutable, |group| group.0 % 2 == 1);
+}
+
+/// The other shards get a backup from before the renames.
+fn restore_renames_on(
+    cluster: &mut Cluster,
+    is_immutable: bool,
+    has_them: impl Fn(GroupId) -> bool,
+) {
     let dir = tempfile::tempdir().unwrap();
     cluster.world.run_for(15_000);
     let backups = ["staged", "final"].map(|stage| {
@@ -145,7 +154,7 @@ fn restore_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {
         operate(cluster, work).unwrap();
         back_up(cluster, &dir.path().join(stage), LIMIT)
     });
-    restore(cluster, |group| &backups[group.0 as usize % 2]);
+    restore(cluster, |group| &backups[usize::from(has_them(group))]);
 }
 
 fn undo_half_of_some_renames(cluster: &mut Cluster, is_immutable: bool) {

@@ -415,7 +415,7 @@ impl World {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }
                 },
-                Output::Closed(_) => {}
+                Output::Closed(..) => {}
                 Output::Damaged(_) => self.damage_reports += 1,
                 Output::Leading(_)
                 | Output::CheckRelays

@@ -122,13 +122,30 @@ fn no_job_reaches_a_name_that_a_vouch_has_brought_back_before_the_repair() {
 /// Managers that had heard of the moves would stop the shard again, until another vouch.
 #[test]
 fn managers_that_go_back_to_before_a_vouch_keep_its_shard_closed() {
+    vouch_for_managers_that_forgot_a_closed_shard(0);
+}
+
+#[test]
+fn a_closed_shard_that_has_no_leader_at_a_vouch_for_the_managers_stays_closed() {
+    vouch_for_managers_that_forgot_a_closed_shard(2);
+}
+
+/// So many of the shard's members are `down` meanwhile.
+fn vouch_for_managers_that_forgot_a_closed_shard(down: usize) {
     let mut old = Vec::new();
     let copy_managers = |it: &mut Cluster| old = copy(it, &it.hosts_of(Some(Role::Manager)));
     let cluster = &mut undo_half_after(0, async |_| {}, copy_managers);
     let managers = cluster.hosts_of(Some(Role::Manager));
+    let members = status(cluster).shards.swap_remove(1).members;
+    let down = Vec::from_iter(members[..down].iter().map(|id| Host(id.0 as usize)));
+    down.iter().for_each(|&host| cluster.kill(host));
     swap(cluster, &managers, old);
     cluster.world.run_for(15_000);
     cluster.operate(managers[0], Verb::Vouch);
+    if !down.is_empty() {
+        cluster.world.run_for(10_000);
+        down.iter().for_each(|&host| cluster.start(host));
+    }
     cluster.world.run_for(20_000);
     let job = User::on(cluster, 1);
     let mut staging = job.begin(async |client| {
@@ -139,6 +156,39 @@ fn managers_that_go_back_to_before_a_vouch_keep_its_shard_closed() {
     });
     cluster.world.run_for(10_000);
     assert!(staging.try_recv().is_err(), "the job has not waited");
+    assert!(status(cluster).closed_shards_problem().is_some());
+    repair(cluster).unwrap();
+    cluster.world.run_for(5000);
+    assert!(staging.try_recv().unwrap().contains(&Err(Errno::NotPermitted)));
+}
+
+#[test]
+fn restored_shards_wait_for_one_that_starts_late_with_another_backup() {
+    let cluster = &mut Cluster::boot_with(0, &[], Some(5));
+    cluster.world.run_for(15_000);
+    let shards = status(cluster).shards;
+    let is_on = |shard: usize, host: Host| shards[shard].members.contains(&NodeId(host.0 as u32));
+    // A restored shard waits for each of its members.
+    let late = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| !is_on(0, *it)).unwrap();
+    restore_renames_on(cluster, false, |group| is_on(group.0 as usize, late));
+    cluster.kill(late);
+
+    let written = Rc::new(Cell::new(0));
+    let count = written.clone();
+    let mut staging = User::on(cluster, 1).begin(async move |client| {
+        let stage = async |place| {
+            let stored = store(client, &format!("/{place}/staged"), OpenFlags::WRITE, b"x").await;
+            stored.map(|()| count.update(|it| it + 1))
+        };
+        join_all((0..PLACES).map(stage)).await
+    });
+    cluster.world.run_for(50_000);
+    assert_eq!(written.get(), 0, "the job has not waited");
+    let problems = status(cluster).problems;
+    assert!(problems.iter().any(|it| it.contains("which backup")), "{problems:?}");
+
+    cluster.start(late);
+    cluster.world.run_for(10_000);
     assert!(status(cluster).closed_shards_problem().is_some());
     repair(cluster).unwrap();
     cluster.world.run_for(5000);
