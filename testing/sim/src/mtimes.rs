@@ -6,7 +6,6 @@ use shoal_client::{File, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{SetAttr, SetTime};
 use shoal_proto::{Caller, FileId, ShardId, Timestamp};
-use shoal_testkit::known_bug;
 
 use crate::cluster::Cluster;
 use crate::eviction::directory_on;
@@ -186,11 +185,18 @@ fn a_write_by_an_idle_client_whose_clocks_run_slow_has_the_shards_time() {
         cluster.world.run_for(30_000);
         let written = write(cluster, &writer, 0, 1);
         save(cluster, &writer);
-        let found = modified(cluster, other);
-        known_bug::always("stepped-clocks-backdate-a-write", || {
-            let is_in_time = found >= written - TOLERANCE;
-            is_in_time.then_some(()).ok_or(format!("{found:?} for a write at {written:?}"))
-        });
+        assert_modified_at(cluster, other, written);
+    });
+}
+
+#[test]
+fn a_write_by_an_idle_client_has_the_new_time_after_a_step_of_the_servers_clocks_alone() {
+    tell(|cluster, writer, other| {
+        cluster.hosts_of(None).into_iter().for_each(|host| cluster.world.step_wall_clock(host, 3));
+        cluster.world.run_for(PAUSE);
+        let written = write(cluster, writer, 0, 1);
+        save(cluster, writer);
+        assert_modified_at(cluster, other, written);
     });
 }
 

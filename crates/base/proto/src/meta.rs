@@ -159,7 +159,7 @@ impl Body {
                 | Query::AtRest { .. }
                 | Query::IsSilent(_)
                 | Query::ReportLoss { .. } => "flush",
-                Query::BeginUse { .. } | Query::EndUse { .. } => "use",
+                Query::BeginUse { .. } | Query::EndUse { .. } | Query::Writable(_) => "use",
                 Query::CaughtUp { .. }
                 | Query::Acknowledge { .. }
                 | Query::Announce { .. }
@@ -179,6 +179,7 @@ impl Body {
                 | Query::AwaitEnd(_)
                 | Query::AwaitEvictions(_)
                 | Query::KeepLocks
+                | Query::Time
                 | Query::Remains(_)
                 | Query::Reported(_) => "renew",
                 Query::ScanNames(_)

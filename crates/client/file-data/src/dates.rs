@@ -3,6 +3,7 @@
 //! It starts as the node's wall clock, and is set whenever a shard's answer shows it to be wrong. So where all clocks
 //! agree all clients have one time, and elsewhere a client is off by no more than a message's way.
 //! It runs by the monotonic clock, so it misses a step of the wall clocks. After one it counts as unchecked.
+//! It also drifts, so a date that it gives long after a check is checked before its commit.
 //!
 //! Invariant: a date is later than every date and every shard's time that the client has had, as long as the shards'
 //! clocks are within [`MOST_SKEW`] of each other.
@@ -10,8 +11,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use shoal_proto::timeouts::MOST_SKEW;
+use shoal_proto::timeouts::{MOST_SKEW, scale};
 use shoal_proto::{Time, Timestamp};
+
+/// For so long after a check, the drift that the timeouts allow for stays within [`MOST_SKEW`].
+const CHECK_LIFETIME: Duration = scale(MOST_SKEW, 20, 1);
 
 /// When a write was made.
 #[derive(Clone, Copy, Default)]
@@ -44,17 +48,19 @@ pub struct Dates {
     latest: Timestamp,
     /// As of the last check.
     boot: Option<Boot>,
+    /// When its request was sent.
+    checked_at: Time,
 }
 
 impl Dates {
     pub fn new(wall: Timestamp, now: Time) -> Self {
-        Self { set: (now, wall), latest: Timestamp::default(), boot: None }
+        Self { set: (now, wall), latest: Timestamp::default(), boot: None, checked_at: now }
     }
 
     /// A shard's clock read `told` at some time `during` a request, which has ended just now.
     pub fn hear(&mut self, told: Timestamp, during: RangeInclusive<Time>, boot: Boot) {
         let (sent, now) = during.into_inner();
-        self.boot = Some(boot);
+        (self.boot, self.checked_at) = (Some(boot), sent.max(self.checked_at));
         let read = self.read(now);
         if !(read - (now - sent)..=read).contains(&told) {
             self.set = (now, told);
@@ -67,13 +73,24 @@ impl Dates {
         self.boot.as_ref().is_some_and(|it| it.fits(boot))
     }
 
+    /// Whether the clock may have drifted far between its last check and this write.
+    pub fn is_check_due(&self, write: WriteTime) -> bool {
+        write.is_checked && self.checked_at + CHECK_LIFETIME < write.time
+    }
+
+    /// The date of a write, unless a later check has shown the clock to have been wrong.
+    pub fn confirm(&self, WriteTime { time, date, is_checked }: WriteTime) -> Option<Timestamp> {
+        let read = self.read(time);
+        (is_checked && (read - MOST_SKEW..=read + MOST_SKEW).contains(&date)).then_some(date)
+    }
+
     /// For a write that is made `now`.
     pub fn next(&mut self, now: Time) -> Timestamp {
         self.advance(self.read(now))
     }
 
     fn read(&self, now: Time) -> Timestamp {
-        self.set.1 + (now - self.set.0)
+        self.set.1 - self.set.0.0 + now.0
     }
 
     fn advance(&mut self, to: Timestamp) -> Timestamp {

@@ -124,6 +124,8 @@ pub enum Answer {
     Ids(crate::IdLoan),
     /// A page of names has been dealt with, up to this one.
     More(Name),
+    /// By the leader's clock.
+    Time(Timestamp),
 }
 
 impl Answer {

@@ -199,6 +199,10 @@ pub enum Query {
     /// From level 6 on. The file at an instant when no session, not even this one, has unflushed writes that a `read`
     /// of these bytes would show, or else a `stat`. Answer: as to `Extents`, and for a `stat` without any.
     AtRest { file: FileId, read: Option<(Capability, Range<u64>)>, awaits_silent: bool },
+    /// From level 6 on, as is the next. Answer: `Time`.
+    Time,
+    /// Answer: `Done`, or `ETXTBSY` while a session runs the file.
+    Writable(FileId),
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).

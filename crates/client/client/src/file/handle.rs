@@ -283,7 +283,7 @@ impl File {
     }
 
     /// An intact binding to a session that is not known to have ended.
-    pub(super) async fn binding(&self) -> Result<Arc<Binding>, Errno> {
+    pub(crate) async fn binding(&self) -> Result<Arc<Binding>, Errno> {
         let binding = self.bound();
         self.check()?;
         if binding.has_ended() { Box::pin(self.reopen(binding)).await } else { Ok(binding) }

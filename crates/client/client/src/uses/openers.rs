@@ -5,6 +5,7 @@
 
 use shoal_proto::level::Level;
 use shoal_proto::lock::UseMode;
+use shoal_proto::meta::Query;
 use shoal_proto::{Errno, FileId};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,6 +31,19 @@ impl File {
         match client.open(&self.caller(), self.id(), OpenFlags::WRITE).await {
             Err(Errno::TextBusy) => Err(Errno::TextBusy),
             _ => Ok(()),
+        }
+    }
+
+    /// Whether a client runs the file. If not, none starts it while this handle and a mapping's hold last.
+    pub async fn is_running(&self) -> Result<bool, Errno> {
+        // A start asks the session whether it has the file open to write.
+        let binding = self.binding().await?;
+        if !self.client.session().map().has_level(Level::SIX) {
+            return Ok(false);
+        }
+        match binding.link().query(Query::Writable(self.id())).await {
+            Err(Errno::TextBusy) => Ok(true),
+            answer => answer.map(|_| false),
         }
     }
 }

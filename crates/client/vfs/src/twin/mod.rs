@@ -78,6 +78,8 @@ pub struct Twin {
     clean: OnceLock<CleanCopies>,
     /// The session before which the kernel had no page.
     first_fetch: OnceLock<SessionId>,
+    /// Its file was found not to run, and its mapping's hold keeps that so.
+    pub may_take_stores: AtomicBool,
     refetches: Refetches,
     /// A page has been fetched through a writable descriptor, or written back. No request tells of an `mmap`.
     is_mapped_to_store: AtomicBool,
@@ -118,6 +120,7 @@ impl Twin {
             pages,
             clean,
             first_fetch,
+            may_take_stores: AtomicBool::new(false),
             refetches: Refetches::default(),
             is_mapped_to_store,
             ages,

@@ -94,6 +94,15 @@ impl Link for ShardLink<'_> {
         self.began.unwrap_or_else(Instant::now)
     }
 
+    async fn check_clock(&self) {
+        let (connection, sent) = (&self.common.connection, self.common.connection.now());
+        if connection.session.map().has_level(Level::SIX)
+            && let Ok(Answer::Time(told)) = Box::pin(self.query(Query::Time)).await
+        {
+            connection.data.hear_time(told, sent);
+        }
+    }
+
     async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
         self.page(Query::Segments { capability: self.capability(), first, count }).await
     }

@@ -2,8 +2,9 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::process::{Command, Stdio};
-use std::sync::Barrier;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Barrier, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{chmod, cluster, eventually, open, run};
 
-use super::eviction::with_eviction;
+use super::eviction::{with_eviction, with_eviction_during};
 use super::mappings::map;
 use super::page_cache::number_at;
 use super::{Launcher, PAGE, errno, on_both, with_own_descriptors};
@@ -126,6 +127,65 @@ fn a_descriptor_that_lay_idle_across_an_eviction_keeps_its_program_from_running_
         drop((mapping, file));
         run(&mut Command::new(&there));
         assert_eq!(fs::read(&there).unwrap().last(), Some(&7));
+    });
+}
+
+/// Stores into the program that `job` runs on another mount, and ends that job a while later.
+fn store_during_a_run(file: File, job: &Mutex<Option<Child>>, there: &Path) {
+    let mut mapping = map(&file);
+    thread::scope(|threads| {
+        let storer = threads.spawn(|| {
+            *mapping.last_mut().unwrap() = 7;
+            mapping.flush()
+        });
+        thread::sleep(LEASE);
+        let mut job = job.lock().unwrap();
+        let job = job.as_mut().unwrap();
+        job.kill().and(job.wait()).unwrap();
+        storer.join().unwrap().unwrap();
+    });
+    drop((mapping, file));
+    assert_eq!(fs::read(there).unwrap().last(), Some(&7));
+}
+
+fn start(sleep: &Path) -> std::io::Result<Child> {
+    Command::new(sleep).arg("300").spawn()
+}
+
+#[test]
+fn a_store_is_kept_whose_file_was_started_during_its_nodes_eviction() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    run(Command::new("cp").arg("/bin/sleep").arg(&there));
+    let job = Mutex::new(None);
+    let start_meanwhile = || {
+        fs::write(cluster.mount(1).join("other"), "newer").unwrap();
+        eventually("the evicted node refuses no start", Duration::from_secs(60), || {
+            start(&there).map(|it| *job.lock().unwrap() = Some(it)).is_ok()
+        });
+    };
+    with_eviction_during(&cluster, start_meanwhile, |await_eviction| {
+        let file = open(&here);
+        await_eviction();
+        store_during_a_run(file, &job, &there);
+    });
+}
+
+#[test]
+fn a_store_is_kept_whose_descriptor_is_older_than_a_running_programs_execute_bit() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "program");
+    with_own_descriptors(|| {
+        fs::write(&there, fs::read("/bin/sleep").unwrap()).unwrap();
+        let file = open(&here);
+        chmod(&there, 0o755);
+        store_during_a_run(file, &Mutex::new(Some(start(&there).unwrap())), &there);
     });
 }
 
