@@ -43,8 +43,8 @@ The first version closed nothing after a restore of different backups, since the
 |---|---|
 | Close the shards when the managers notice | Not built. A job that is already waiting gets through first. |
 | Close only the shards of the older backups | Not built. After an earlier restore, the latest backup may lack a rename that an older one has. |
-| Keep all closed until every shard has told of its backup | Not built. One missing shard would stop a plain restore for good. |
-| **The same, but wait only 30 s for a missing shard** | Chosen. Different backups close every shard. The 30 s are a judgement, and no test is aimed at their end. |
+| The next, but wait only 30 s for a missing shard | The first choice, so that one missing shard would not stop a plain restore. A story then lost four files to a shard that came later. |
+| **Keep all closed until every shard has told of its backup** | Chosen. Different backups close every shard. A shard that cannot start holds up all programs, until the operator has seen to it. |
 
 The simulator's stories that use a damaged tree before its repair now run at level 5, where nothing closes. For that the simulator can form a cluster at that level.
 
@@ -52,6 +52,7 @@ The simulator's stories that use a damaged tree before its repair now run at lev
 
 Managers that went back to before a vouch forgot the shards that it had closed. Leaders now report that they are closed, and the vouch for the managers closes those shards again.
 The first version dated that loss by the new map, so no repair counted as later, and the shard stayed closed. The test caught it.
+The second asked only the shards that had a leader at the vouch. To close all others would have cost them a repair. So a shard that has not answered is told neither to close nor to reopen: its own log decides meanwhile.
 
 ### Three shards
 

@@ -18,9 +18,10 @@ Where all clocks agree nothing is ever set, and all nodes share one time. The co
 A create and a commit already had the shard's time, as the file's change time. So a checkpoint sends no further request, and about 14 more bytes in each commit.
 
 **A wrong guess.** The shard first took any date from 30 s before to 1 s after the time by the age. The simulator's clocks drift by 5%, and `a_late_commit_of_an_earlier_write_changes_the_time_and_does_not_turn_it_back` found a time 0.54 s in the future.
-That window is also the most that a drifting client can be wrong by. It is now 5.4 s before and 0.25 s after.
+The window is now 5.4 s before and 0.25 s after.
 
 **A second wrong guess** was that checks at opens and commits would do. The clock runs by the monotonic clock, so [it missed a step of all wall clocks](bugs/stepped-clocks-backdate-a-write.md). After a step of its own wall clock a client now sends no date until the next check.
+It also drifts, so a date that was read over 5 s after a check is checked again before its commit.
 
 **What it does not order.** Outside that window the age counts, as in release 0.5. That takes metadata servers whose clocks differ by over 0.25 s, or one copy of a commit that is on its way for over 5.4 s.
 Two nodes' writes are in order if they are further apart than those nodes' errors. Such an error is the servers' skew, a message's way, and the node's drift since its last check.

@@ -129,6 +129,7 @@ A wrong answer.
 | [preloaded-private-name](preloaded-private-name.md) | list | fixed |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | fixed; its page names a case that is left |
 | [start-lets-a-writer-in](start-lets-a-writer-in.md) | new | fixed |
+| [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | new | fixed in 0.6 |
 | [times-change-at-commit](times-change-at-commit.md) | list | fixed in 0.6; no bug for stores |
 | [undelete-prefers-a-live-directorys-older-file](undelete-prefers-a-live-directorys-older-file.md) | new | fixed in 0.6 |
 | [added-shards-are-not-asked](added-shards-are-not-asked.md) | new | fixed in 0.6 |
@@ -253,6 +254,7 @@ A wrong error, or another broken promise.
 
 | bug | source | state |
 |---|---|---|
+| [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | list | fixed in 0.6 |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
 | [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |

@@ -10,4 +10,5 @@ Rank 3. New in the work on 0.6, and in no release. Fixed.
 
 **What is left.** Many `fcntl` holders of one file on one node still cost that look.
 
-**Test.** Only that script. The project has no count of these looks.
+**Test.** `a_call_looks_at_no_other_handles_flock_and_the_last_unlock_ends_the_fence` counts the looks. `an_fcntl_lock_that_ends_through_another_handle_ends_the_fence_for_later_changes_only` holds what the fix must keep.
+A second reader (a model) followed each way in which a `flock` ends, and found none that passes its own handle's call or release.

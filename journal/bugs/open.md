@@ -34,7 +34,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
-| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | 1 | new | open for three suspected cases that its page names; the rest is fixed | none |
+| [half-undone-rename-leaves-two-names](half-undone-rename-leaves-two-names.md) | 1 | new | open for a suspected case that its page names; the rest is fixed | none |
 | [vouch-after-migration-loses-old-files](vouch-after-migration-loses-old-files.md) | 1 | new | open for a case that its page names; the rest is fixed | yes |
 | [restore-after-growth-hides-files](restore-after-growth-hides-files.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
 | [reused-names-are-refused-after-restore](reused-names-are-refused-after-restore.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
@@ -73,7 +73,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
 | [unseen-append](unseen-append.md) | 1 | list | open for a case that its page names; the rest is fixed | none |
-| [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | 2 | new | open for a clock that drifts; the rest is fixed | yes |
 | [ring-noappend-appends](ring-noappend-appends.md) | 2 | new | given up at an outdated size; refused elsewhere in 0.6 | yes |
 | [append-offset](append-offset.md) | 2 | list | given up | yes |
 | [large-write-in-part](large-write-in-part.md) | 2 | list | given up | yes |
@@ -106,7 +105,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [stores-refused](stores-refused.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | 4 | list | given up; a part is fixed | yes |
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | 4 | list | given up | yes |
-| [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
 | [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | 4 | list | open; no run shows it | none |
 

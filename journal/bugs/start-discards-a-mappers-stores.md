@@ -15,11 +15,14 @@ So from level 6 on, an `O_RDWR` open of an existing file with an execute bit log
 **After an eviction.** The new session logged the use again, but told a start that it could not store, as it knew nothing of an idle descriptor. So a start 5 s after the node's return passed, and a later store was dropped with `ETXTBSY`. The answer now goes by the use itself.
 `a_descriptor_that_lay_idle_across_an_eviction_keeps_its_program_from_running_again` failed without that.
 
-**Left.** A descriptor that is older than the file's execute bit. To log every `O_RDWR` open would cost each two logged requests.
-Also a start between the node's eviction and its return, since an eviction ends the use. One run on real processes showed that: `msync` and `close` gave `ETXTBSY`, and the store was gone.
+**A start that has got through.** Two cases were left: a descriptor that is older than the file's execute bit, and a start between a node's eviction and its return. In both, `msync` gave `ETXTBSY`, and the store was gone.
+No log can keep those starts out: to log every `O_RDWR` open would cost each two logged requests, and a use that outlasted its session would let a dead node bar a program for good.
+So the store is kept out instead. Before a mapping's first page, a node that can store asks whether the file runs. If it does, the page fault waits. By then the node is a mapper, so no further run begins.
+After 120 s the fetch fails, which ends in `SIGBUS`, as a full disk does on ext4. That also hits a program that only reads through such a mapping, since a fetch does not tell a load from a store.
+`a_store_is_kept_whose_file_was_started_during_its_nodes_eviction` and `a_store_is_kept_whose_descriptor_is_older_than_a_running_programs_execute_bit` failed without the wait. No test reaches the `SIGBUS`.
 
 **Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`. `a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_keeps_the_stores` and `an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed` fail on release 0.5.
 
 **Cost.** Nothing for a file that nobody has mapped to store. Otherwise each mapper is asked at least twice for a start.
 
-By counting, an `O_RDWR` open of a file with an execute bit logs a use and its end.
+By counting, an `O_RDWR` open of a file with an execute bit logs a use and its end. A mapping of a file that is open with `O_RDWR` takes one more query, before its first page.
