@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Filesystem, INodeNo, Notifier, Session};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_vfs::Ino;
 use shoal_vfs::ports::Span;
@@ -20,6 +21,11 @@ pub struct Channel {
 impl Channel {
     pub fn of(session: &Session<impl Filesystem>) -> io::Result<Self> {
         Ok(Self { notifier: session.notifier(), device: session.as_fd().try_clone_to_owned()? })
+    }
+
+    /// Whether the kernel has a request that no reader has taken.
+    pub fn has_requests(&self) -> bool {
+        poll(&mut [PollFd::new(&self.device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     /// This one never blocks.

@@ -2,37 +2,43 @@
 //!
 //! Most of a request's time goes to waking two cores: one for the daemon, and the caller's again. The kernel also
 //! gives each request to the reader that has slept longest. So during a *visit* one reader moves to the caller's
-//! core, and the others wait outside the kernel's queue. `journal/crossings.md` has the gains.
+//! core, and the others wait outside the kernel's queue. The other threads that answer the caller go there too, as
+//! *companions*. `journal/lone-callers.md` has the gains.
 //!
 //! Invariant: a visit whose reader is held up ends within two [`TICK`]s of the next request, since a thread that
-//! takes no part in the visit watches it. Its end frees every thread.
+//! takes no part in the visit watches it. Its end frees every thread. A companion that gives no answer for a whole
+//! tick is freed at once, so that a caller who keeps the core busy holds up no recall.
 //!
 //! Invariant: some reader is always free of the look at a caller's core. That look waits for an `execve`, which on
 //! some kernels waits in turn for the answers to its closes.
 
+mod chase;
 mod scheduler;
 mod streak;
 
 use std::cell::Cell;
-use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::thread::{Pid, gettid};
 
+use self::chase::Chase;
 use self::scheduler::Core;
 pub use self::scheduler::release_new_thread;
-use self::streak::{Callers, Streak};
+use self::streak::{Callers, Streak, WORTHWHILE_VISIT};
+use crate::notify::Channel;
 
 /// How often a visit is checked, and its caller's core looked up.
 const TICK: Duration = Duration::from_millis(2);
 /// A visit ends after so many ticks without a request.
 const IDLE_TICKS: u32 = 4;
+/// How long a reader stays awake for the next request of a caller that it cannot follow.
+const SPIN: Duration = Duration::from_micros(100);
 
 thread_local! {
-    /// The number of the visit for which this thread last moved, and where to.
+    /// The number of the visit for which this reader last moved, and where to.
     static MOVED: Cell<Option<(u64, Core)>> = const { Cell::new(None) };
 }
 
@@ -53,7 +59,8 @@ struct State {
     visit: Option<Visit>,
     /// A reader is looking up a caller's core, perhaps for a visit that has ended. No visit begins meanwhile.
     is_locating: bool,
-    is_watched: bool,
+    /// The main mount's, while visits are watched.
+    channel: Option<Arc<Channel>>,
     is_closed: bool,
 }
 
@@ -62,9 +69,16 @@ struct Visit {
     /// The caller whose core has been looked up in this tick.
     located: Option<u32>,
     core: Option<Core>,
-    moved: Vec<Pid>,
+    chase: Chase,
+    companions: Vec<Companion>,
     requests: u64,
     idle_ticks: u32,
+}
+
+struct Companion {
+    thread: Pid,
+    core: Option<Core>,
+    has_answered: bool,
 }
 
 impl Affinity {
@@ -79,16 +93,8 @@ impl Affinity {
         let callers = caller.map_or(Callers::Undecided, |it| state.streak.note_request(it));
         match callers {
             Callers::Several => self.end_visit(&mut state),
-            Callers::One if state.visit.is_none() && state.is_watched && !state.is_locating => {
-                let (located, core, moved, requests, idle_ticks) = Default::default();
-                state.visit = Some(Visit {
-                    reader: this_thread(),
-                    located,
-                    core,
-                    moved,
-                    requests,
-                    idle_ticks,
-                });
+            Callers::One if state.visit.is_none() && state.channel.is_some() && !state.is_locating => {
+                state.visit = Some(Visit::new(this_thread()));
                 self.changed.notify_all();
             }
             Callers::One | Callers::Undecided => {}
@@ -98,56 +104,78 @@ impl Affinity {
         if visit.reader != this_thread() {
             return self.changed.wait_while(&mut state, |_| self.is_under_way(number));
         }
-        if callers == Callers::One && std::mem::replace(&mut visit.located, caller) != caller {
+        let now = Instant::now();
+        let may_have_left = visit.chase.note_request(now) && !visit.core.is_some_and(|it| it.is_bound) && !tries("nolook");
+        if visit.chase.is_resting(now) {
+            let channel = state.channel.clone().expect("a visit is watched");
+            drop(state);
+            while !channel.has_requests() && now.elapsed() < SPIN {}
+        } else if let Some(caller) = caller.filter(|_| callers == Callers::One)
+            && (visit.located.replace(caller) != Some(caller) || may_have_left)
+        {
             state.is_locating = true;
-            let core = MutexGuard::unlocked(&mut state, || Core::of(caller?));
+            let core = MutexGuard::unlocked(&mut state, || Core::of(caller));
             state.is_locating = false;
-            state.visit.iter_mut().for_each(|visit| visit.core = core.or(visit.core));
-            self.join(state);
+            if let Some(core) = core {
+                self.follow(state, core);
+            }
         }
     }
 
-    /// Another thread has answered a request of `caller`'s, and will answer more. It joins only a bound caller: any
-    /// other would be woken elsewhere while that thread waits for the core.
-    pub fn accompany(&self, caller: u32) {
-        let state = self.state.lock();
-        if let Some(Visit { located, core: Some(Core { is_bound: true, .. }), .. }) = state.visit
-            && located == Some(caller)
-        {
-            self.join(state);
+    /// This thread is no reader, is about to answer a request, and will answer more.
+    ///
+    /// It waits until the visit has shown that nothing else keeps the core busy.
+    pub fn accompany(&self) {
+        let mut state = self.state.lock();
+        let Some(Visit { core: Some(core), companions, requests: WORTHWHILE_VISIT.., .. }) =
+            &mut state.visit
+        else {
+            return;
+        };
+        if tries("noclient") && std::thread::current().name() != Some("twins") || tries("notwins") && !core.is_bound { return; }
+        let (number, core, thread) = (self.number.load(SeqCst), *core, this_thread());
+        let was_at = companions.extract_if(.., |it| it.thread == thread).next().and_then(|it| it.core);
+        companions.push(Companion { thread, core: Some(core), has_answered: true });
+        // The core may be busy, so this thread holds no lock while it moves.
+        drop(state);
+        if was_at != Some(core) {
+            core.enter_as_companion();
+            self.release_if_late(number);
         }
     }
 
     /// Sends a reply so that its caller wakes on the same core, if this thread has moved to that.
     pub fn reply(&self, send: impl FnOnce()) {
         match MOVED.get() {
-            Some((number, Core { is_bound: false, .. })) if self.is_under_way(number) => {
+            Some((number, Core { is_bound: false, .. })) if self.is_under_way(number) && !tries("evade") => {
                 scheduler::as_if_idle(send);
                 self.release_if_late(number);
             }
-            _ => send(),
+            _ => {
+                if is_only_worker() {
+                    self.accompany();
+                }
+                send()
+            }
         }
     }
 
-    /// Allows visits and watches them, until [`Self::close`]. `requests` is the main mount's channel.
-    pub fn watch(&self, requests: impl AsFd) {
-        let has_requests = || {
-            poll(&mut [PollFd::new(&requests, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
-        };
+    /// Allows visits and watches them, until [`Self::close`].
+    pub fn watch(&self, channel: Arc<Channel>) {
         let mut state = self.state.lock();
-        state.is_watched = self.readers > 1 && scheduler::is_adjustable();
+        state.channel = (self.readers > 1 && scheduler::is_adjustable()).then(|| channel.clone());
         while !state.is_closed {
             match &mut state.visit {
                 None => self.changed.wait(&mut state),
                 Some(Visit { idle_ticks: IDLE_TICKS.., .. }) => self.end_visit(&mut state),
-                Some(Visit { idle_ticks: 1.., .. }) if has_requests() => self.end_visit(&mut state),
+                Some(Visit { idle_ticks: 1.., .. }) if channel.has_requests() => self.end_visit(&mut state),
                 Some(visit) => {
-                    (visit.located, visit.idle_ticks) = (None, visit.idle_ticks + 1);
+                    visit.tick();
                     self.changed.wait_for(&mut state, TICK);
                 }
             }
         }
-        state.is_watched = false;
+        state.channel = None;
         self.end_visit(&mut state);
     }
 
@@ -156,23 +184,28 @@ impl Affinity {
         self.changed.notify_all();
     }
 
-    /// The core may be busy, so this thread holds no lock while it moves.
-    fn join(&self, mut state: MutexGuard<'_, State>) {
-        let Some(Visit { core: Some(core), moved, .. }) = &mut state.visit else { return };
-        let (number, core) = (self.number.load(SeqCst), *core);
-        if MOVED.replace(Some((number, core))) != Some((number, core)) {
-            moved.extend(Some(this_thread()).filter(|it| !moved.contains(it)));
-            drop(state);
-            core.enter();
-            self.release_if_late(number);
+    /// The visit's reader has found its caller on `core`.
+    fn follow(&self, mut state: MutexGuard<'_, State>, core: Core) {
+        let Some(visit) = state.visit.as_mut().filter(|it| it.core != Some(core)) else { return };
+        let core = (visit.chase.note_departure(Instant::now()) || tries("norest")).then_some(core);
+        let number = self.number.load(SeqCst);
+        visit.core = core;
+        MOVED.set(core.map(|it| (number, it)));
+        drop(state);
+        match core {
+            Some(core) => core.enter(),
+            None => scheduler::release(this_thread()),
         }
+        metrics::counter!("shoal_mount_departures_total", "followed" => if core.is_some() { "yes" } else { "no" }).increment(1);
+        self.release_if_late(number);
     }
 
     fn end_visit(&self, state: &mut State) {
         let Some(visit) = state.visit.take() else { return };
         self.number.fetch_add(1, SeqCst);
         state.streak.note_visit(visit.requests);
-        visit.moved.into_iter().for_each(scheduler::release);
+        let companions = visit.companions.iter().map(|it| it.thread);
+        companions.chain([visit.reader]).for_each(scheduler::release);
         self.changed.notify_all();
     }
 
@@ -185,6 +218,34 @@ impl Affinity {
     fn is_under_way(&self, number: u64) -> bool {
         self.number.load(SeqCst) == number
     }
+}
+
+impl Visit {
+    fn new(reader: Pid) -> Self {
+        let (located, core, chase, companions, requests, idle_ticks) = Default::default();
+        Self { reader, located, core, chase, companions, requests, idle_ticks }
+    }
+
+    /// A companion is released at each tick, since it may have been about to move at the one before.
+    fn tick(&mut self) {
+        (self.located, self.idle_ticks) = (None, self.idle_ticks + 1);
+        for companion in &mut self.companions {
+            if !std::mem::take(&mut companion.has_answered) {
+                companion.core = None;
+                scheduler::release(companion.thread);
+            }
+        }
+    }
+}
+
+/// Whether this thread is all of a runtime, as the client's is. In a pool the next answer comes from another thread.
+fn is_only_worker() -> bool {
+    tokio::task::try_id().is_some() && tokio::runtime::Handle::current().metrics().num_workers() == 1
+}
+
+pub fn tries(what: &str) -> bool {
+    static ALL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SHOAL_TRY").unwrap_or_default());
+    ALL.contains(what)
 }
 
 fn this_thread() -> Pid {

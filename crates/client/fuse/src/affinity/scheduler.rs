@@ -28,10 +28,20 @@ impl Core {
     /// Moves this thread there. As a batch thread it lets the caller go to sleep first, and only then do the
     /// caller's registers show.
     pub fn enter(self) {
+        self.enter_with(libc::SCHED_BATCH);
+    }
+
+    /// The same for a thread that may be waiting for the core while another replies, which [`as_if_idle`] must
+    /// not count.
+    pub fn enter_as_companion(self) {
+        self.enter_with(if self.is_bound { libc::SCHED_BATCH } else { libc::SCHED_IDLE });
+    }
+
+    fn enter_with(self, policy: i32) {
         let mut only = CpuSet::new();
         only.set(self.number);
         let _stays_put = sched_setaffinity(None, &only);
-        set_policy(None, libc::SCHED_BATCH);
+        set_policy(None, policy);
     }
 }
 

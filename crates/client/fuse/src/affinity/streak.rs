@@ -7,7 +7,7 @@ const SHORTEST_RUN: u32 = 4;
 const FIRST_THRESHOLD: u32 = 8;
 const HIGHEST_THRESHOLD: u32 = 1024;
 /// A visit that serves fewer requests has hardly paid for its start and its end.
-const WORTHWHILE_VISIT: u64 = 64;
+pub const WORTHWHILE_VISIT: u64 = 64;
 
 pub struct Streak {
     caller: u32,

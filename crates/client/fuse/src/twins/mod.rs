@@ -114,9 +114,11 @@ impl Filesystem for Requests {
             .borrower(Ino(node.0))
             .and_then(open)
             .map_or(OWN_HANDLE, |it| FileHandle(it.0));
+        if handle != OWN_HANDLE {
+            self.dispatcher.affinity().accompany();
+        }
         // A daemon that is killed could not answer the flush of its own descriptor.
         reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
-        self.dispatcher.affinity().accompany(request.pid());
     }
 
     fn read(
