@@ -1,6 +1,6 @@
 # Cheaper crossings between the kernel and the daemon
 
-**In force in part.** The readers that follow a lone caller stand. The changes under "Fewer wake-ups" were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+**In force in part.** The readers that follow a lone caller stand, but [follow an unbound one in another way](lone-callers.md). The changes under "Fewer wake-ups" were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
 
 ## The problem
 

@@ -67,7 +67,8 @@ impl Dispatcher {
         self.run(async move {
             let outcome = work(vfs).await;
             times.record(began.elapsed());
-            affinity.reply(|| reply.send(outcome));
+            affinity.before_reply();
+            reply.send(outcome);
         });
     }
 
@@ -90,7 +91,10 @@ impl Dispatcher {
             let outcome = vfs.attend(thread, pin!(work(vfs.clone())), let_go).await;
             times.record(began.elapsed());
             match reply {
-                Some(reply) => affinity.reply(|| reply.send(outcome)),
+                Some(reply) => {
+ affinity.before_reply();
+ reply.send(outcome)
+ }
                 None => outcome.into_iter().for_each(|answer| R::discard(&vfs, answer)),
             }
         });

@@ -2,12 +2,12 @@
 //!
 //! Most of a request's time goes to waking two cores: one for the daemon, and the caller's again. The kernel also
 //! gives each request to the reader that has slept longest. So during a *visit* one reader moves to the caller's
-//! core, and the others wait outside the kernel's queue. The other threads that answer the caller go there too, as
-//! *companions*. `journal/lone-callers.md` has the gains.
+//! core, and the others wait outside the kernel's queue. The other threads that answer the caller follow too.
+//! `journal/lone-callers.md` has the gains.
 //!
-//! Invariant: a visit whose reader is held up ends within two [`TICK`]s of the next request, since a thread that
-//! takes no part in the visit watches it. Its end frees every thread. A companion that gives no answer for a whole
-//! tick is freed at once, so that a caller who keeps the core busy holds up no recall.
+//! Invariant: a follower that is held up is freed within two [`TICK`]s, since a thread that takes no part in the
+//! visit watches it. That thread waits for no lock, which a follower might hold. A visit whose reader is held up
+//! ends within two ticks of the next request.
 //!
 //! Invariant: some reader is always free of the look at a caller's core. That look waits for an `execve`, which on
 //! some kernels waits in turn for the answers to its closes.
@@ -19,10 +19,12 @@ mod streak;
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::thread::{Pid, gettid};
+use tokio::runtime::Handle;
 
 use self::chase::Chase;
 use self::scheduler::Core;
@@ -34,13 +36,10 @@ use crate::notify::Channel;
 const TICK: Duration = Duration::from_millis(2);
 /// A visit ends after so many ticks without a request.
 const IDLE_TICKS: u32 = 4;
+/// How often within a tick the watcher tries the lock, before it takes the holder to be held up.
+const LOCK_TRIES: u32 = 8;
 /// How long a reader stays awake for the next request of a caller that it cannot follow.
 const SPIN: Duration = Duration::from_micros(100);
-
-thread_local! {
-    /// The number of the visit for which this reader last moved, and where to.
-    static MOVED: Cell<Option<(u64, Core)>> = const { Cell::new(None) };
-}
 
 #[derive(Default)]
 pub struct Affinity {
@@ -49,8 +48,9 @@ pub struct Affinity {
     /// The number of the present or next visit. It rises before a visit's threads are released. So a thread that
     /// changes its own scheduling, and then finds the same number, will be released.
     number: AtomicU64,
-    /// A visit has begun or ended, or the mount has.
-    changed: Condvar,
+    visit_has_ended: Condvar,
+    /// Each thread that has ever followed. It comes here before its first move, so no follower holds this lock.
+    travellers: Mutex<Vec<Pid>>,
 }
 
 #[derive(Default)]
@@ -59,8 +59,8 @@ struct State {
     visit: Option<Visit>,
     /// A reader is looking up a caller's core, perhaps for a visit that has ended. No visit begins meanwhile.
     is_locating: bool,
-    /// The main mount's, while visits are watched.
-    channel: Option<Arc<Channel>>,
+    /// With the main mount's channel. Without a watcher there are no visits.
+    watcher: Option<(Thread, Arc<Channel>)>,
     is_closed: bool,
 }
 
@@ -70,15 +70,16 @@ struct Visit {
     located: Option<u32>,
     core: Option<Core>,
     chase: Chase,
-    companions: Vec<Companion>,
+    followers: Vec<Follower>,
     requests: u64,
     idle_ticks: u32,
 }
 
-struct Companion {
+struct Follower {
     thread: Pid,
     core: Option<Core>,
-    has_answered: bool,
+    /// In this tick.
+    has_worked: bool,
 }
 
 impl Affinity {
@@ -86,133 +87,143 @@ impl Affinity {
         Self { readers, ..Self::default() }
     }
 
+    pub fn readers(&self) -> usize {
+        self.readers
+    }
+
     /// A reader of the main mount has answered a request, or passed it on. Returns when that reader is to take the
     /// next. Some requests name no `caller`.
     pub fn after_request(&self, caller: Option<u32>) {
         let mut state = self.state.lock();
         let callers = caller.map_or(Callers::Undecided, |it| state.streak.note_request(it));
-        match callers {
-            Callers::Several => self.end_visit(&mut state),
-            Callers::One if state.visit.is_none() && state.channel.is_some() && !state.is_locating => {
+        match (&callers, &state.watcher) {
+            (Callers::Several, _) => self.end_visit(&mut state),
+            (Callers::One, Some((watcher, _))) if state.visit.is_none() && !state.is_locating => {
+                watcher.unpark();
                 state.visit = Some(Visit::new(this_thread()));
-                self.changed.notify_all();
             }
-            Callers::One | Callers::Undecided => {}
+            (Callers::One | Callers::Undecided, _) => {}
         }
         let (Some(visit), number) = (&mut state.visit, self.number.load(SeqCst)) else { return };
         (visit.requests, visit.idle_ticks) = (visit.requests + 1, 0);
         if visit.reader != this_thread() {
-            return self.changed.wait_while(&mut state, |_| self.is_under_way(number));
+            return self.visit_has_ended.wait_while(&mut state, |_| self.is_under_way(number));
         }
         let now = Instant::now();
-        let may_have_left = visit.chase.note_request(now) && !visit.core.is_some_and(|it| it.is_bound) && !tries("nolook");
+        let may_have_left =
+            visit.chase.note_request(now) && !visit.core.is_some_and(|it| it.is_bound);
         if visit.chase.is_resting(now) {
-            let channel = state.channel.clone().expect("a visit is watched");
+            let (_, channel) = state.watcher.clone().expect("a visit is watched");
             drop(state);
             while !channel.has_requests() && now.elapsed() < SPIN {}
-        } else if let Some(caller) = caller.filter(|_| callers == Callers::One)
+            return;
+        }
+        if let Some(caller) = caller.filter(|_| callers == Callers::One)
             && (visit.located.replace(caller) != Some(caller) || may_have_left)
         {
             state.is_locating = true;
             let core = MutexGuard::unlocked(&mut state, || Core::of(caller));
             state.is_locating = false;
-            if let Some(core) = core {
-                self.follow(state, core);
-            }
+            state.visit.iter_mut().zip(core).for_each(|(visit, core)| visit.note_core(now, core));
         }
+        self.follow(state);
     }
 
-    /// This thread is no reader, is about to answer a request, and will answer more.
-    ///
-    /// It waits until the visit has shown that nothing else keeps the core busy.
+    /// This thread is no reader, is about to answer a request, and will answer more. It follows once the visit has
+    /// shown that nothing else keeps the core busy.
     pub fn accompany(&self) {
-        let mut state = self.state.lock();
-        let Some(Visit { core: Some(core), companions, requests: WORTHWHILE_VISIT.., .. }) =
-            &mut state.visit
-        else {
-            return;
-        };
-        if tries("noclient") && std::thread::current().name() != Some("twins") || tries("notwins") && !core.is_bound { return; }
-        let (number, core, thread) = (self.number.load(SeqCst), *core, this_thread());
-        let was_at = companions.extract_if(.., |it| it.thread == thread).next().and_then(|it| it.core);
-        companions.push(Companion { thread, core: Some(core), has_answered: true });
-        // The core may be busy, so this thread holds no lock while it moves.
-        drop(state);
-        if was_at != Some(core) {
-            core.enter_as_companion();
-            self.release_if_late(number);
+        let state = self.state.lock();
+        if state.visit.as_ref().is_some_and(|it| it.requests >= WORTHWHILE_VISIT) {
+            self.follow(state);
         }
     }
 
-    /// Sends a reply so that its caller wakes on the same core, if this thread has moved to that.
-    pub fn reply(&self, send: impl FnOnce()) {
-        match MOVED.get() {
-            Some((number, Core { is_bound: false, .. })) if self.is_under_way(number) && !tries("evade") => {
-                scheduler::as_if_idle(send);
-                self.release_if_late(number);
-            }
-            _ => {
-                if is_only_worker() {
-                    self.accompany();
-                }
-                send()
-            }
+    /// Of a runtime's threads only the client's follows. In a pool the next answer would come from another.
+    pub fn before_reply(&self) {
+        if tokio::task::try_id().is_some() && Handle::current().metrics().num_workers() == 1 {
+            self.accompany();
         }
     }
 
     /// Allows visits and watches them, until [`Self::close`].
     pub fn watch(&self, channel: Arc<Channel>) {
-        let mut state = self.state.lock();
-        state.channel = (self.readers > 1 && scheduler::is_adjustable()).then(|| channel.clone());
-        while !state.is_closed {
+        if self.readers == 1 || !scheduler::is_adjustable() {
+            return;
+        }
+        self.state.lock().watcher = Some((thread::current(), channel.clone()));
+        loop {
+            let mut state = self.lock_or_free_all();
+            let is_closed = state.is_closed;
             match &mut state.visit {
-                None => self.changed.wait(&mut state),
+                None if is_closed => return state.watcher = None,
+                None => {
+                    drop(state);
+                    thread::park();
+                }
                 Some(Visit { idle_ticks: IDLE_TICKS.., .. }) => self.end_visit(&mut state),
-                Some(Visit { idle_ticks: 1.., .. }) if channel.has_requests() => self.end_visit(&mut state),
+                Some(Visit { idle_ticks: 1.., .. }) if channel.has_requests() => {
+                    self.end_visit(&mut state)
+                }
                 Some(visit) => {
                     visit.tick();
-                    self.changed.wait_for(&mut state, TICK);
+                    drop(state);
+                    thread::sleep(TICK);
                 }
             }
         }
-        state.channel = None;
-        self.end_visit(&mut state);
     }
 
     pub fn close(&self) {
-        self.state.lock().is_closed = true;
-        self.changed.notify_all();
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.watcher.iter().for_each(|(watcher, _)| watcher.unpark());
     }
 
-    /// The visit's reader has found its caller on `core`.
-    fn follow(&self, mut state: MutexGuard<'_, State>, core: Core) {
-        let Some(visit) = state.visit.as_mut().filter(|it| it.core != Some(core)) else { return };
-        let core = (visit.chase.note_departure(Instant::now()) || tries("norest")).then_some(core);
-        let number = self.number.load(SeqCst);
-        visit.core = core;
-        MOVED.set(core.map(|it| (number, it)));
+    /// Takes this thread to the caller's core, unless it is there. That core may be busy, so this thread holds no
+    /// lock while it moves.
+    fn follow(&self, mut state: MutexGuard<'_, State>) {
+        thread_local!(static HAS_TRAVELLED: Cell<bool> = const { Cell::new(false) });
+        let Some(Visit { core: Some(core), followers, .. }) = &mut state.visit else { return };
+        let (number, core, thread) = (self.number.load(SeqCst), *core, this_thread());
+        let before = followers.extract_if(.., |it| it.thread == thread).next();
+        followers.push(Follower { thread, core: Some(core), has_worked: true });
         drop(state);
-        match core {
-            Some(core) => core.enter(),
-            None => scheduler::release(this_thread()),
+        if before.and_then(|it| it.core) == Some(core) {
+            return;
         }
-        metrics::counter!("shoal_mount_departures_total", "followed" => if core.is_some() { "yes" } else { "no" }).increment(1);
-        self.release_if_late(number);
+        if !HAS_TRAVELLED.replace(true) {
+            self.travellers.lock().push(thread);
+        }
+        core.enter();
+        if !self.is_under_way(number) {
+            scheduler::release(thread);
+        }
+    }
+
+    /// A follower may have lost its core with the lock in hand.
+    fn lock_or_free_all(&self) -> MutexGuard<'_, State> {
+        let mut tries = 0;
+        loop {
+            if let Some(mut state) = self.state.try_lock() {
+                if tries >= LOCK_TRIES {
+                    self.end_visit(&mut state);
+                }
+                return state;
+            }
+            tries += 1;
+            if tries % LOCK_TRIES == 0 {
+                self.travellers.lock().iter().copied().for_each(scheduler::release);
+            }
+            thread::sleep(TICK / LOCK_TRIES);
+        }
     }
 
     fn end_visit(&self, state: &mut State) {
         let Some(visit) = state.visit.take() else { return };
         self.number.fetch_add(1, SeqCst);
         state.streak.note_visit(visit.requests);
-        let companions = visit.companions.iter().map(|it| it.thread);
-        companions.chain([visit.reader]).for_each(scheduler::release);
-        self.changed.notify_all();
-    }
-
-    fn release_if_late(&self, number: u64) {
-        if !self.is_under_way(number) {
-            scheduler::release(this_thread());
-        }
+        visit.followers.iter().for_each(|it| scheduler::release(it.thread));
+        self.visit_has_ended.notify_all();
     }
 
     fn is_under_way(&self, number: u64) -> bool {
@@ -222,30 +233,35 @@ impl Affinity {
 
 impl Visit {
     fn new(reader: Pid) -> Self {
-        let (located, core, chase, companions, requests, idle_ticks) = Default::default();
-        Self { reader, located, core, chase, companions, requests, idle_ticks }
+        let (located, core, chase, followers, requests, idle_ticks) = Default::default();
+        Self { reader, located, core, chase, followers, requests, idle_ticks }
     }
 
-    /// A companion is released at each tick, since it may have been about to move at the one before.
+    fn note_core(&mut self, now: Instant, core: Core) {
+        if self.core != Some(core) {
+            self.core = self.chase.note_departure(now).then_some(core);
+        }
+        if self.core.is_none() {
+            self.followers.iter_mut().for_each(Follower::release);
+        }
+    }
+
+    /// An idle follower is released at each tick, since it may have been about to move at the one before.
     fn tick(&mut self) {
         (self.located, self.idle_ticks) = (None, self.idle_ticks + 1);
-        for companion in &mut self.companions {
-            if !std::mem::take(&mut companion.has_answered) {
-                companion.core = None;
-                scheduler::release(companion.thread);
+        for follower in &mut self.followers {
+            if !std::mem::take(&mut follower.has_worked) {
+                follower.release();
             }
         }
     }
 }
 
-/// Whether this thread is all of a runtime, as the client's is. In a pool the next answer comes from another thread.
-fn is_only_worker() -> bool {
-    tokio::task::try_id().is_some() && tokio::runtime::Handle::current().metrics().num_workers() == 1
-}
-
-pub fn tries(what: &str) -> bool {
-    static ALL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SHOAL_TRY").unwrap_or_default());
-    ALL.contains(what)
+impl Follower {
+    fn release(&mut self) {
+        self.core = None;
+        scheduler::release(self.thread);
+    }
 }
 
 fn this_thread() -> Pid {

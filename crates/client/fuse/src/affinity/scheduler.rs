@@ -25,23 +25,16 @@ impl Core {
         daemons_cores()?.is_set(number).then(|| Self { number, is_bound: cores.count() == 1 })
     }
 
-    /// Moves this thread there. As a batch thread it lets the caller go to sleep first, and only then do the
-    /// caller's registers show.
+    /// Moves this thread there. Either policy lets the caller go to sleep first, and only then do the caller's
+    /// registers show.
+    ///
+    /// The scheduler wakes a thread on an idle core if it can, and takes a core with only `SCHED_IDLE` threads for
+    /// idle. So a reply leaves an unbound caller where it is.
     pub fn enter(self) {
-        self.enter_with(libc::SCHED_BATCH);
-    }
-
-    /// The same for a thread that may be waiting for the core while another replies, which [`as_if_idle`] must
-    /// not count.
-    pub fn enter_as_companion(self) {
-        self.enter_with(if self.is_bound { libc::SCHED_BATCH } else { libc::SCHED_IDLE });
-    }
-
-    fn enter_with(self, policy: i32) {
         let mut only = CpuSet::new();
         only.set(self.number);
         let _stays_put = sched_setaffinity(None, &only);
-        set_policy(None, policy);
+        set_policy(None, if self.is_bound { libc::SCHED_BATCH } else { libc::SCHED_IDLE });
     }
 }
 
@@ -49,14 +42,6 @@ impl Core {
 pub fn is_adjustable() -> bool {
     has_usual_policy(getpid())
         && capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_NICE))
-}
-
-/// The scheduler wakes a thread on an idle core if it can, and takes a core with only `SCHED_IDLE` threads for idle.
-/// So a caller that `wake` wakes stays on this thread's core.
-pub fn as_if_idle(wake: impl FnOnce()) {
-    set_policy(None, libc::SCHED_IDLE);
-    wake();
-    set_policy(None, libc::SCHED_BATCH);
 }
 
 /// Undoes [`Core::enter`].

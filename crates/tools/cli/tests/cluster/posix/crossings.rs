@@ -47,6 +47,36 @@ fn the_daemon_follows_a_lone_caller_to_its_core_and_leaves_when_the_calls_end() 
     eventually("it has left", PATIENCE, || confined_threads(&cluster).is_empty());
 }
 
+#[test]
+fn all_who_answer_a_lone_caller_follow_it_and_the_callers_own_cores_stay_as_they_are() {
+    let cluster = cluster!(mounts: 1);
+    let (own, is_seen, began) =
+        (sched_getaffinity(None).unwrap(), AtomicBool::new(false), Instant::now());
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    let look_up_until_seen = || {
+        let mut names = (0..).take_while(|_| !is_seen.load(SeqCst) && began.elapsed() < PATIENCE);
+        assert!(
+            names.all(|name| (0..50).all(|_| !cluster.mount(0).join(name.to_string()).exists()))
+        );
+    };
+    for (cores, followers) in [(core, 2), (own, 1)] {
+        is_seen.store(false, SeqCst);
+        thread::scope(|threads| {
+            threads.spawn(|| {
+                sched_setaffinity(None, &cores).unwrap();
+                look_up_until_seen();
+                assert!(sched_getaffinity(None).unwrap() == cores);
+            });
+            eventually("they have come", PATIENCE, || {
+                confined_threads(&cluster).len() >= followers
+            });
+            is_seen.store(true, SeqCst);
+        });
+        eventually("they have left", PATIENCE, || confined_threads(&cluster).is_empty());
+    }
+}
+
 /// `execve` closes descriptors under a lock that most of its thread's files in `/proc` wait for.
 #[test]
 fn a_lone_caller_may_exec_with_files_open_and_leaves_no_thread_on_its_core() {
@@ -97,6 +127,23 @@ fn a_directory_that_many_paths_lead_through_shows_each_change_at_once() {
         assert!((0..100).all(|_| !here.join("absent").exists()));
         fs::create_dir(there.join(links.to_string())).unwrap();
         assert_eq!(here.metadata().unwrap().nlink(), links);
+    }
+}
+
+/// Only with the directory's attributes cached can a step be answered without a look at its thread's stack.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thread_that_keeps_walking_through_a_directory_gets_the_lock_on_its_attributes() {
+    let cluster = cluster!(mounts: 2);
+    let (observer, [here, there]) = (cluster.client().await, on_both(&cluster, "dir"));
+    fs::create_dir(&there).unwrap();
+    let (before, began) = (Counts::take(&observer).await, Instant::now());
+    for name in 0.. {
+        assert!((0..500).all(|_| !here.join("absent").exists()));
+        fs::write(there.join(name.to_string()), "").unwrap();
+        if Counts::take(&observer).await.since(&before).0.contains_key("recall") {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "no create has had to recall it");
     }
 }
 
