@@ -92,9 +92,9 @@ impl Dispatcher {
             times.record(began.elapsed());
             match reply {
                 Some(reply) => {
- affinity.before_reply();
- reply.send(outcome)
- }
+                    affinity.before_reply();
+                    reply.send(outcome)
+                }
                 None => outcome.into_iter().for_each(|answer| R::discard(&vfs, answer)),
             }
         });

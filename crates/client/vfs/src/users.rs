@@ -11,6 +11,8 @@ use shoal_client::{Budget, Charge, ListingMemory};
 use shoal_proto::{Errno, FileId, HashMap};
 use tokio::sync::{MutexGuard, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::allowance::Allowance;
+
 /// Open files and directories.
 const HANDLES: usize = 1 << 17;
 /// Locked ranges. All users of a mount together can then fill only a quarter of a shard's table.
@@ -50,6 +52,7 @@ pub struct User {
     connections: Budget,
     handles: Budget,
     locks: Budget,
+    guesses: Allowance,
     removals: Semaphore,
     moving: tokio::sync::Mutex<()>,
     /// The user's own memory and then, unless the user is trusted, that of all users.
@@ -104,6 +107,7 @@ impl Users {
             connections: unless_trusted(Budget::new(USER_CONNECTIONS)),
             handles: unless_trusted(self.all_handles.share(HANDLES)),
             locks: unless_trusted(self.all_locks.share(LOCKS)),
+            guesses: Allowance::default(),
             removals: Semaphore::new(REMOVALS),
             moving: tokio::sync::Mutex::default(),
             writing: memory(WRITING_BYTES, &self.all_writing),
@@ -167,6 +171,10 @@ impl User {
 
     pub(crate) fn listing_memory(&self) -> &ListingMemory {
         &self.listings
+    }
+
+    pub(crate) fn guesses(&self) -> &Allowance {
+        &self.guesses
     }
 
     pub(crate) fn lock_budget(&self) -> Budget {

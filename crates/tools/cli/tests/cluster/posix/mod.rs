@@ -1,6 +1,7 @@
 //! What unmodified programs see on a mount.
 
 mod acls;
+mod ahead;
 mod calls;
 mod coherence;
 mod containers;
