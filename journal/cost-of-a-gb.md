@@ -1,6 +1,6 @@
 # Seeks and CPU for a GB
 
-**In force in part.** The work on seeks and on CPU stands. The change under "The mount's reads, cured" was [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+**In force.** The change under "The mount's reads, cured" was [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went), and [is back](streams.md).
 
 ## Spinning disks
 

@@ -1,6 +1,6 @@
 # An object server as fast as its disk
 
-**In force.**
+**In force,** but a server [has four network threads again](streams.md).
 
 ## The problem
 

@@ -1,4 +1,4 @@
-//! The memory in which the cache keeps its bytes.
+//! The memory in which the cache keeps its small pieces.
 //!
 //! The heap will not do. It sorts buffers by size, so a few small pieces that stay hot keep the pages of
 //! many evicted ones from the large pieces that follow.

@@ -32,6 +32,8 @@ const FETCHES_AT_ONCE: usize = 32;
 const BRIDGED_BYTES: u32 = 2 * BLOCK_BYTES;
 /// Read-ahead of up to this size passes the window by, so that a small file waits behind no restart.
 const SMALL_FETCH_BYTES: usize = 1 << 20;
+/// A larger piece stays in the buffer that it came in, since the allocator gives such a buffer pages of its own.
+const MOST_MOVED_BYTES: usize = 512 << 10;
 /// Fetches of objects that cannot be read hold their room for a minute. Others wait only this long.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 
@@ -270,8 +272,9 @@ async fn deliver(
     let fetched = objects.get(capability, object, range, called).await?;
     assert_eq!(fetched.len(), pieces.len(), "{object:?} was not fetched by its data fragments");
     for (piece, bytes) in pieces.into_iter().zip(fetched) {
-        let kept = (caching == Caching::Cached).then(|| arena.copy(&bytes)).flatten();
-        let _ = piece.send(kept.unwrap_or(bytes));
+        let is_moved = caching == Caching::Cached && bytes.len() <= MOST_MOVED_BYTES;
+        let moved = is_moved.then(|| arena.copy(&bytes)).flatten();
+        let _ = piece.send(moved.unwrap_or(bytes));
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use metrics::Histogram;
+use shoal_client::{Budget, Charge};
 use shoal_proto::Errno;
 use shoal_vfs::{Thread, Vfs};
 use tokio::runtime::Handle;
@@ -30,12 +31,21 @@ pub struct Dispatcher {
     runtime: Handle,
     affinity: Arc<Affinity>,
     times: Histogram,
+    /// The readers that may stay with a request. The others take the requests for which those may be waiting.
+    spare_readers: Budget,
 }
 
 impl Dispatcher {
     pub fn new(vfs: &Slot, runtime: &Handle, affinity: &Arc<Affinity>) -> Self {
         let times = metrics::histogram!("shoal_request_seconds", "kind" => "fuse");
-        Self { vfs: vfs.clone(), runtime: runtime.clone(), affinity: affinity.clone(), times }
+        let spare_readers = Budget::new((affinity.readers() - 1) / 2);
+        Self {
+            vfs: vfs.clone(),
+            runtime: runtime.clone(),
+            affinity: affinity.clone(),
+            times,
+            spare_readers,
+        }
     }
 
     pub fn vfs(&self) -> &Arc<Vfs> {
@@ -82,9 +92,34 @@ impl Dispatcher {
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
         R::Answer: Send,
     {
+        self.run(self.answer(thread, reply, work));
+    }
+
+    /// The right to [`Self::serve_in_place`].
+    pub fn spare_reader(&self) -> Option<Charge> {
+        self.spare_readers.charge(1)
+    }
+
+    /// As [`Self::serve_thread`], but this reader stays with `work` to its end. So that may borrow from the request.
+    pub fn serve_in_place<R: Reply, F: Future<Output = Result<R::Answer, Errno>>>(
+        &self,
+        _reader: Charge,
+        thread: Thread,
+        reply: R,
+        work: impl FnOnce(Arc<Vfs>) -> F,
+    ) {
+        self.runtime.block_on(self.answer(thread, reply, work));
+    }
+
+    fn answer<R: Reply, F: Future<Output = Result<R::Answer, Errno>>, W: FnOnce(Arc<Vfs>) -> F>(
+        &self,
+        thread: Thread,
+        reply: R,
+        work: W,
+    ) -> impl Future<Output = ()> + use<R, F, W> {
         let (began, vfs) = (Instant::now(), self.vfs().clone());
         let (affinity, times) = (self.affinity.clone(), self.times.clone());
-        self.run(async move {
+        async move {
             let mut reply = Some(reply);
             let let_go =
                 || reply.take().into_iter().for_each(|it| it.send(Err(Errno::Interrupted)));
@@ -97,6 +132,6 @@ impl Dispatcher {
                 }
                 None => outcome.into_iter().for_each(|answer| R::discard(&vfs, answer)),
             }
-        });
+        }
     }
 }

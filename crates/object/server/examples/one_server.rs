@@ -74,6 +74,12 @@ async fn measure(args: &Args) -> anyhow::Result<()> {
     }
 
     let server = Server::start(&path, &load).await?;
+    // A server takes no fragment until its first heartbeat has found the managers away.
+    let (began, first) = (Instant::now(), load.connect());
+    while let Err(error) = load.put(&first, 0).await {
+        ensure!(began.elapsed() < Duration::from_secs(30), error);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     let (began, cpu_before) = (Instant::now(), server.cpu_seconds()?);
     let writers = (0..CONNECTIONS).map(|first| {
         let (load, remote, &Args { fragments, depth, .. }) = (load.clone(), load.connect(), args);
@@ -92,6 +98,18 @@ async fn measure(args: &Args) -> anyhow::Result<()> {
         cpu / gigabytes,
         server.peak_mib()?
     );
+
+    let (began, cpu_before) = (Instant::now(), server.cpu_seconds()?);
+    let readers = (0..CONNECTIONS).map(|first| {
+        let (load, remote, &Args { fragments, depth, .. }) = (load.clone(), load.connect(), args);
+        tokio::spawn(async move {
+            let numbers = stream::iter((first..fragments).step_by(CONNECTIONS as usize)).map(Ok);
+            numbers.try_for_each_concurrent(depth, |number| load.check(&remote, number)).await
+        })
+    });
+    try_join_all(readers).await?.into_iter().collect::<anyhow::Result<()>>()?;
+    let (seconds, cpu) = (began.elapsed().as_secs_f64(), server.cpu_seconds()? - cpu_before);
+    println!("read {:.3} GB/s, {:.3} CPU-s/GB", gigabytes / seconds, cpu / gigabytes);
 
     drop(server);
     if args.cold {
@@ -206,7 +224,7 @@ impl Load {
 
     async fn check(&self, server: &Remote<Request, Reply>, number: u64) -> anyhow::Result<()> {
         let (part, capability) = self.part(number);
-        let get = Request::Get { capability, part, blocks: 0..part.object.blocks() };
+        let get = Request::Read { capability, part, blocks: 0..part.object.blocks() };
         let (reply, bytes) = server.call(&get, Bytes::new()).await?;
         ensure!(reply.is_ok() && bytes == self.contents, "fragment {number}: {reply:?}");
         Ok(())

@@ -27,6 +27,7 @@ mod shared_pages;
 mod sizes;
 mod splices;
 mod stopping;
+mod streams;
 pub mod suites;
 mod times;
 mod turns;
