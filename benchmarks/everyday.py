@@ -200,14 +200,15 @@ def measure(shoal: Path, folder: Path, name: str, caller: str) -> str:
     made = folder / "mnt/0" / f"{name}.{random.getrandbits(32)}"
     if name == "remove":
         fill(made, CHANGES)
-    before = {
+    launchers: dict[str, list[str]] = {
         "free": [],
-        "bound": ["taskset", "-c", max(os.sched_getaffinity(0))],
+        "bound": ["taskset", "-c", str(max(os.sched_getaffinity(0)))],
         "preloaded": ["env", f"LD_PRELOAD={shoal.with_name('libshoal_preload.so')}"],
-    }[caller]
+    }
     with mounted(shoal, folder) as daemon:
         began = cost(daemon)
-        seconds, count = map(float, run(*before, sys.executable, __file__, "--task", name, folder, made.name).split())
+        told = run(*launchers[caller], sys.executable, __file__, "--task", name, folder, made.name)
+        seconds, count = map(float, told.split())
         cpu, sleeps = ((now - then) / count for now, then in zip(cost(daemon), began))
     if name in ("write", "cp"):
         check_large(made)
