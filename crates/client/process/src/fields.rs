@@ -60,6 +60,7 @@ pub struct ThreadStat {
     pub is_kernel_thread: bool,
     /// It has run no `execve` since it was made.
     pub is_forked: bool,
+    pub is_runnable: bool,
     pub processor_time: Duration,
     pub last_core: usize,
 }
@@ -81,6 +82,7 @@ impl ThreadStat {
             is_ending: flags.contains(StatFlags::PF_EXITING),
             is_kernel_thread: flags.contains(StatFlags::PF_KTHREAD),
             is_forked: flags.contains(StatFlags::PF_FORKNOEXEC),
+            is_runnable: fields.starts_with(" R"),
             processor_time: Duration::from_secs(field(12)? + field(13)?)
                 / ticks_per_second() as u32,
             last_core: field(37)? as usize,

@@ -13,6 +13,7 @@
 //! some kernels waits in turn for the answers to its closes.
 
 mod chase;
+mod crowding;
 mod scheduler;
 mod streak;
 
@@ -27,6 +28,7 @@ use rustix::thread::{Pid, gettid};
 use tokio::runtime::Handle;
 
 use self::chase::Chase;
+use self::crowding::Crowding;
 use self::scheduler::Core;
 pub use self::scheduler::release_new_thread;
 use self::streak::{Callers, Streak, WORTHWHILE_VISIT};
@@ -56,6 +58,7 @@ pub struct Affinity {
 #[derive(Default)]
 struct State {
     streak: Streak,
+    crowding: Crowding,
     visit: Option<Visit>,
     /// A reader is looking up a caller's core, perhaps for a visit that has ended. No visit begins meanwhile.
     is_locating: bool,
@@ -66,6 +69,8 @@ struct State {
 
 struct Visit {
     reader: Pid,
+    /// Other programs want the core too. Only the reader follows then, and it never polls.
+    is_crowded: bool,
     /// The caller whose core has been looked up in this tick.
     located: Option<u32>,
     core: Option<Core>,
@@ -100,7 +105,8 @@ impl Affinity {
             (Callers::Several, _) => self.end_visit(&mut state),
             (Callers::One, Some((watcher, _))) if state.visit.is_none() && !state.is_locating => {
                 watcher.unpark();
-                state.visit = Some(Visit::new(this_thread()));
+                let is_crowded = state.crowding.is_crowded(Instant::now());
+                state.visit = Some(Visit::new(this_thread(), is_crowded));
             }
             (Callers::One | Callers::Undecided, _) => {}
         }
@@ -110,8 +116,9 @@ impl Affinity {
             return self.visit_has_ended.wait_while(&mut state, |_| self.is_under_way(number));
         }
         let now = Instant::now();
-        let may_have_left =
-            visit.chase.note_request(now) && !visit.core.is_some_and(|it| it.is_bound);
+        let may_have_left = visit.chase.note_request(now)
+            && !visit.is_crowded
+            && !visit.core.is_some_and(|it| it.is_bound);
         if visit.chase.is_resting(now) {
             let (_, channel) = state.watcher.clone().expect("a visit is watched");
             drop(state);
@@ -133,7 +140,8 @@ impl Affinity {
     /// shown that nothing else keeps the core busy.
     pub fn accompany(&self) {
         let state = self.state.lock();
-        if state.visit.as_ref().is_some_and(|it| it.requests >= WORTHWHILE_VISIT) {
+        if state.visit.as_ref().is_some_and(|it| it.requests >= WORTHWHILE_VISIT && !it.is_crowded)
+        {
             self.follow(state);
         }
     }
@@ -153,15 +161,19 @@ impl Affinity {
         self.state.lock().watcher = Some((thread::current(), channel.clone()));
         loop {
             let mut state = self.lock_or_free_all();
-            let is_closed = state.is_closed;
+            let (is_closed, now) = (state.is_closed, Instant::now());
+            let is_crowded = state.crowding.is_crowded(now);
             match &mut state.visit {
                 None if is_closed => return state.watcher = None,
                 None => {
                     drop(state);
                     thread::park();
                 }
-                Some(Visit { idle_ticks: IDLE_TICKS.., .. }) => self.end_visit(&mut state),
-                Some(Visit { idle_ticks: 1.., .. }) if channel.has_requests() => {
+                Some(visit) if visit.is_held_up(&channel) => {
+                    state.crowding.note_hold_up(now);
+                    self.end_visit(&mut state);
+                }
+                Some(visit) if visit.idle_ticks >= IDLE_TICKS || visit.is_crowded != is_crowded => {
                     self.end_visit(&mut state)
                 }
                 Some(visit) => {
@@ -183,8 +195,11 @@ impl Affinity {
     /// lock while it moves.
     fn follow(&self, mut state: MutexGuard<'_, State>) {
         thread_local!(static HAS_TRAVELLED: Cell<bool> = const { Cell::new(false) });
-        let Some(Visit { core: Some(core), followers, .. }) = &mut state.visit else { return };
+        let Some(Visit { core: Some(core), followers, is_crowded, .. }) = &mut state.visit else {
+            return;
+        };
         let (number, core, thread) = (self.number.load(SeqCst), *core, this_thread());
+        let is_crowded = *is_crowded;
         let before = followers.extract_if(.., |it| it.thread == thread).next();
         followers.push(Follower { thread, core: Some(core), has_worked: true });
         drop(state);
@@ -194,7 +209,7 @@ impl Affinity {
         if !HAS_TRAVELLED.replace(true) {
             self.travellers.lock().push(thread);
         }
-        core.enter();
+        core.enter(is_crowded);
         if !self.is_under_way(number) {
             scheduler::release(thread);
         }
@@ -206,6 +221,7 @@ impl Affinity {
         loop {
             if let Some(mut state) = self.state.try_lock() {
                 if tries >= LOCK_TRIES {
+                    state.crowding.note_hold_up(Instant::now());
                     self.end_visit(&mut state);
                 }
                 return state;
@@ -232,18 +248,29 @@ impl Affinity {
 }
 
 impl Visit {
-    fn new(reader: Pid) -> Self {
+    fn new(reader: Pid, is_crowded: bool) -> Self {
         let (located, core, chase, followers, requests, idle_ticks) = Default::default();
-        Self { reader, located, core, chase, followers, requests, idle_ticks }
+        Self { reader, is_crowded, located, core, chase, followers, requests, idle_ticks }
     }
 
     fn note_core(&mut self, now: Instant, core: Core) {
         if self.core != Some(core) {
-            self.core = self.chase.note_departure(now).then_some(core);
+            self.core = (self.is_crowded || self.chase.note_departure(now)).then_some(core);
         }
         if self.core.is_none() {
             self.followers.iter_mut().for_each(Follower::release);
         }
+    }
+
+    /// The reader wants the core also while the caller computes, so for the reader only a waiting request tells.
+    fn is_held_up(&self, channel: &Channel) -> bool {
+        let starves = |it: &Follower| {
+            it.core.is_some()
+                && !it.has_worked
+                && it.thread != self.reader
+                && shoal_process::wants_a_core(it.thread.as_raw_pid() as u32)
+        };
+        self.idle_ticks > 0 && channel.has_requests() || self.followers.iter().any(starves)
     }
 
     /// An idle follower is released at each tick, since it may have been about to move at the one before.

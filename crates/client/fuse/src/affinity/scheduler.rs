@@ -29,12 +29,15 @@ impl Core {
     /// registers show.
     ///
     /// The scheduler wakes a thread on an idle core if it can, and takes a core with only `SCHED_IDLE` threads for
-    /// idle. So a reply leaves an unbound caller where it is.
-    pub fn enter(self) {
+    /// idle. So a reply leaves an unbound caller where it is. On a core that `is_crowded` such a thread would starve.
+    pub fn enter(self, is_crowded: bool) {
         let mut only = CpuSet::new();
         only.set(self.number);
         let _stays_put = sched_setaffinity(None, &only);
-        set_policy(None, if self.is_bound { libc::SCHED_BATCH } else { libc::SCHED_IDLE });
+        set_policy(
+            None,
+            if self.is_bound || is_crowded { libc::SCHED_BATCH } else { libc::SCHED_IDLE },
+        );
     }
 }
 

@@ -48,7 +48,7 @@ fn the_daemon_follows_a_lone_caller_to_its_core_and_leaves_when_the_calls_end() 
 }
 
 #[test]
-fn all_who_answer_a_lone_caller_follow_it_and_the_callers_own_cores_stay_as_they_are() {
+fn no_thread_that_has_answered_a_lone_caller_stays_confined_and_the_caller_keeps_its_own_cores() {
     let cluster = cluster!(mounts: 1);
     let (own, is_seen, began) =
         (sched_getaffinity(None).unwrap(), AtomicBool::new(false), Instant::now());
@@ -60,7 +60,7 @@ fn all_who_answer_a_lone_caller_follow_it_and_the_callers_own_cores_stay_as_they
             names.all(|name| (0..50).all(|_| !cluster.mount(0).join(name.to_string()).exists()))
         );
     };
-    for (cores, followers) in [(core, 2), (own, 1)] {
+    for cores in [core, own] {
         is_seen.store(false, SeqCst);
         thread::scope(|threads| {
             threads.spawn(|| {
@@ -68,9 +68,7 @@ fn all_who_answer_a_lone_caller_follow_it_and_the_callers_own_cores_stay_as_they
                 look_up_until_seen();
                 assert!(sched_getaffinity(None).unwrap() == cores);
             });
-            eventually("they have come", PATIENCE, || {
-                confined_threads(&cluster).len() >= followers
-            });
+            eventually("it has come", PATIENCE, || !confined_threads(&cluster).is_empty());
             is_seen.store(true, SeqCst);
         });
         eventually("they have left", PATIENCE, || confined_threads(&cluster).is_empty());
