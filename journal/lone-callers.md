@@ -20,6 +20,7 @@ The scheduler wakes a thread on an idle core if it can. A core that runs only `S
 - **A slow request brings a look at the caller's core,** where only a tick of 2 ms did.
 - **If six moves in a row are futile, the reader stays where it is for 50 ms, and polls for the next request** for up to 100 µs. That spares one of the two wake-ups, whatever the scheduler does.
 - **The watcher frees a follower that has not worked for a tick,** and waits for no lock that a follower may hold. A thread of that policy can wait a second for a busy core.
+- **If a follower waits a whole tick for the core, the core counts as crowded,** for 32 ms at first and for up to 2 s. Then only the reader follows, as a batch thread, and never polls.
 
 ## Each change by itself
 
@@ -46,8 +47,13 @@ To tell which holds on a machine, run `benchmarks/everyday.py` with `TASKS=small
 | option | outcome |
 |---|---|
 | The twins' and the client's threads stay `SCHED_IDLE`, and the reader changes policy for each reply as before | A warm open, read and close took 490 µs, against 402 before and 202 as built. The reader, as a batch thread, kept the core from counting as idle. |
+| `SCHED_IDLE` followers on any core | At a load of 120 on 24 cores they starved: a cold `stat` took 1,471 µs against 526 before, and a warm open, read and close 1,107 against 531. With the test for a crowded core, a later run gave 1,524 against 1,467, and 355 against 615. But in that run the build without the test took only 1,711 and 350, so the cure is not proven. |
 | The study's trial of the same policy | It had been slower on four cores that also ran the servers. Such a core draws other threads' wake-ups. One stream of large writes on eight crowded cores may lose a tenth by that. |
 | [A reader sends a lone message itself](crossings.md#fewer-wake-ups) | Not brought back. It spares one of a cold call's three wake-ups in the client. With the client's thread on the caller's core two go, and no connection changes. |
 | Binding the caller | Not built. Its cores are its own to choose, and its children would inherit ours. |
 
+A preloaded program's calls on the socket are not followed. So its cold numbered reads took 699 µs, where a plain program's took 405, in one run.
+
 **A cold call and a lone change gained only a tenth.** Some 500 µs of each are a round trip through the servers' threads, and a change's sync.
+
+For each small file, rsync into a directory at the mount's root makes 40 FUSE requests, of which 25 are the kernel's lookups and checks. They lead to 11 requests of the servers, and six of those are changes that rsync waits for in turn. None of that was cut.
