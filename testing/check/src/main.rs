@@ -154,6 +154,15 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Every node is on two networks, and each is cut in turn.
+    Networks {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        #[command(flatten)]
+        limits: Limits,
+    },
     /// Six clients work on the same bytes of open files, while servers stop and clients are evicted.
     #[command(mut_arg("count", |it| it.default_value("18")))]
     OverlappingWrites {
@@ -368,6 +377,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))
+        }
+        Check::Networks { stage, seed, limits } => {
+            stage.play(|dir| scenario::networks(dir, seed, limits.slack))
         }
         Check::OverlappingWrites { stage, series } => {
             stage.play(|dir| scenario::overlapping_writes(dir, &series))

@@ -2,6 +2,7 @@
 
 pub mod file;
 mod keys;
+mod network;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 pub use file::Error;
 pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret, random_bytes};
+pub use network::Network;
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 use shoal_proto::map::Role;
@@ -53,6 +55,12 @@ pub struct NodeConfig {
     pub advertise: Option<String>,
     /// The local address to connect from, if the kernel is not to choose.
     pub source: Option<IpAddr>,
+    /// The networks over which this machine spreads its connections. With none, it uses the addresses that servers advertise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub networks: Vec<Network>,
+    /// Those that it uses only while the others fail, the best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fallback_networks: Vec<Network>,
     pub data_dir: PathBuf,
     /// Where the host notes how far the disk has come, which must not go back with `data_dir`. Unless
     /// it is set, that is `marks` beside this file, or `/var/lib/shoal/marks` if this is under `/etc`.
@@ -170,6 +178,12 @@ pub struct ClientConfig {
     pub key_file: PathBuf,
     /// The local address to connect from, if the kernel is not to choose.
     pub source: Option<IpAddr>,
+    /// The networks over which this machine spreads its connections. With none, it uses the addresses that servers advertise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub networks: Vec<Network>,
+    /// Those that it uses only while the others fail, the best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fallback_networks: Vec<Network>,
     #[serde(default)]
     pub route: RoutePolicy,
     /// Where a mount serves Prometheus metrics, if anywhere.

@@ -133,7 +133,8 @@ impl Endpoint {
     pub fn for_node(config: &NodeConfig) -> Result<Self, shoal_config::Error> {
         let keys = Keys::Server(config.id, config.keys()?);
         let keyring = Keyring::new(keys, Some(config.key_file.clone()));
-        let endpoint = Self::new(Env::system(config.source), config.cluster, keyring);
+        let env = Env::on_networks(config.source, &config.networks, &config.fallback_networks);
+        let endpoint = Self::new(env, config.cluster, keyring);
         Ok(Self { requires_tls: config.tls, ..endpoint })
     }
 
@@ -144,7 +145,8 @@ impl Endpoint {
 
     pub fn for_client(config: &ClientConfig) -> Result<Self, shoal_config::Error> {
         let keyring = Keyring::new(Keys::Client(config.keys()?), Some(config.key_file.clone()));
-        Ok(Self::new(Env::system(config.source), config.cluster, keyring))
+        let env = Env::on_networks(config.source, &config.networks, &config.fallback_networks);
+        Ok(Self::new(env, config.cluster, keyring))
     }
 
     pub fn server(env: Env, cluster: ClusterId, id: NodeId, keys: ServerKeys) -> Self {

@@ -21,6 +21,7 @@ mod liveness;
 mod memory;
 mod outbox;
 mod pledge;
+mod rails;
 mod seats;
 mod system;
 #[cfg(test)]

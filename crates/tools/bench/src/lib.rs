@@ -25,12 +25,19 @@ mod tally;
 
 use std::path::PathBuf;
 
+use shoal_proto::flow::JOB_VARIABLES;
+
 pub use crate::crew::{Crew, MOST_THREADS};
 pub use crate::generator::{GeneratorLoad, Side};
 pub use crate::tally::Percentiles;
 
-/// Names the job that a process's load is accounted to.
-const JOB_VARIABLE: &str = "SLURM_JOB_ID";
+/// Names the job that a process's load is accounted to, whatever the other variables say.
+const JOB_VARIABLE: &str = JOB_VARIABLES[0];
+
+/// The batch job that this process is in.
+fn own_job() -> Option<String> {
+    JOB_VARIABLES.into_iter().find_map(|name| std::env::var(name).ok())
+}
 
 /// Why a benchmark could not be run. A wrong answer is a result, not one of these.
 #[derive(Debug, thiserror::Error)]

@@ -65,7 +65,8 @@ impl Reach {
 fn as_server(config: &ClientConfig) -> anyhow::Result<Endpoint> {
     let keys = ServerKeys::load(&config.key_file.with_file_name("server.key"))
         .context("this takes the servers' key, so run it as root on a server")?;
-    Ok(Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys))
+    let env = Env::on_networks(config.source, &config.networks, &config.fallback_networks);
+    Ok(Endpoint::server(env, config.cluster, OPERATOR, keys))
 }
 
 /// A client's configuration, if this user may read its key.

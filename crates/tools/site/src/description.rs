@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::Deserialize;
-use shoal_config::NodeConfig;
+use shoal_config::{Network, NodeConfig};
 use shoal_proto::ReplicaCount;
 use shoal_proto::group::losses_to_survive;
 use shoal_proto::map::Role;
@@ -28,6 +28,10 @@ pub struct Description {
     #[serde(default)]
     pub job_metrics: bool,
     pub mount_metrics_port: Option<u16>,
+    #[serde(default)]
+    pub networks: Vec<Network>,
+    #[serde(default)]
+    pub fallback_networks: Vec<Network>,
     manager: Vec<Section>,
     meta: Vec<Section>,
     object: Vec<Section>,

@@ -148,7 +148,14 @@ impl Site {
         written(dir, |dir| fs::create_dir_all(dir))?;
         self.keys.client().save(&dir.join(CLIENT_KEY))?;
         let metrics = self.description.mount_metrics_port.map(on_all_interfaces);
-        let config = ClientConfig { metrics, ..self.roster.client(CLIENT_KEY.into()) };
+        let (networks, fallback_networks) =
+            (self.description.networks.clone(), self.description.fallback_networks.clone());
+        let config = ClientConfig {
+            metrics,
+            networks,
+            fallback_networks,
+            ..self.roster.client(CLIENT_KEY.into())
+        };
         config.save(&dir.join("client.toml"))
     }
 
@@ -177,6 +184,9 @@ impl Site {
         let (member, listen) = (self.register.member(server), on_all_interfaces(server.port));
         let metrics = Some(on_all_interfaces(server.metrics_port));
         let plain = self.roster.node(member, listen, server.disk.clone(), SERVER_KEY.into());
+        let (networks, fallback_networks) =
+            (self.description.networks.clone(), self.description.fallback_networks.clone());
+        let plain = NodeConfig { networks, fallback_networks, ..plain };
         NodeConfig {
             squash_root,
             tls,

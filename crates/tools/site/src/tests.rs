@@ -15,6 +15,21 @@ fn config(out: &Path, host: &str, name: &str) -> NodeConfig {
 }
 
 #[test]
+fn servers_and_clients_get_the_networks() {
+    let dir = TempDir::new().unwrap();
+    let example = EXAMPLE.replace("# networks =", "networks =").replace("# fallback_", "fallback_");
+    let out = init_with(&dir, &example).unwrap();
+    let client = ClientConfig::load(&out.join("client/client.toml")).unwrap();
+    let (server, networks) =
+        (config(&out, "oss3", "object-oss3.1"), [client.networks, client.fallback_networks]);
+    assert_eq!([server.networks, server.fallback_networks], networks);
+    assert_eq!(
+        Vec::from_iter(networks.concat().into_iter().map(String::from)),
+        ["-ib0", "-ib1", "advertised"]
+    );
+}
+
+#[test]
 fn each_host_gets_its_servers_and_clients_get_no_server_key() {
     let dir = TempDir::new().unwrap();
     let out = init_with(&dir, EXAMPLE).unwrap();

@@ -61,13 +61,17 @@ impl Cut {
         Self::with_rule(rule, victim, &[], Direction::Both)
     }
 
+    /// Silences the whole subnet that has `member`.
+    pub fn of_network(member: IpAddr, bits: u32) -> Result<Self, Error> {
+        Self::with_rules(&format!(" ip daddr {member}/{bits} drop;"))
+    }
+
     fn with_rule(
         rule: &str,
         victim: IpAddr,
         others: &[IpAddr],
         direction: Direction,
     ) -> Result<Self, Error> {
-        let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
         let others = match others {
             [] => format!("!= {victim}"),
             some => format!(
@@ -75,14 +79,20 @@ impl Cut {
                 some.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(", ")
             ),
         };
-        let mut rules = String::from("type filter hook input priority 0;");
+        let mut rules = String::new();
         if direction != Direction::Outward {
             rules += &format!(" ip daddr {victim} ip saddr {others} {rule};");
         }
         if direction != Direction::Inward {
             rules += &format!(" ip saddr {victim} ip daddr {others} {rule};");
         }
-        run(Command::new("nft").arg(format!("table ip {table} {{ chain input {{ {rules} }}; }}")))?;
+        Self::with_rules(&rules)
+    }
+
+    fn with_rules(rules: &str) -> Result<Self, Error> {
+        let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
+        let chain = format!("chain input {{ type filter hook input priority 0;{rules} }}");
+        run(Command::new("nft").arg(format!("table ip {table} {{ {chain}; }}")))?;
         Ok(Self(table))
     }
 

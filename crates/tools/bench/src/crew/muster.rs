@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::wire::{Hello, Wire};
 use super::{Assignment, Plan, Role, Shape};
-use crate::{Error, JOB_VARIABLE};
+use crate::{Error, JOB_VARIABLE, own_job};
 
 /// How long the parts of a run wait for each other.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -90,7 +90,7 @@ async fn spawn(assignment: Assignment, preload: Option<&Path>) -> io::Result<Chi
     }
     // The library's clients and the mounts of all parts are one job, and a run beside it is another.
     let Shape { clients, ranks } = assignment.shape;
-    let job = std::env::var(JOB_VARIABLE).unwrap_or(format!("bench-{clients}x{ranks}"));
+    let job = own_job().unwrap_or(format!("bench-{clients}x{ranks}"));
     let prefix = if assignment.role == Role::Analysis { "analysis-" } else { "" };
     command.env(JOB_VARIABLE, format!("{prefix}{job}"));
     let mut child = command.kill_on_drop(true).spawn()?;

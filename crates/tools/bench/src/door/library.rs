@@ -16,7 +16,7 @@ use shoal_proto::{Attr, Caller, Rights};
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
 use crate::op::Kind;
-use crate::{Error, JOB_VARIABLE};
+use crate::{Error, own_job};
 
 /// Clones are the same client.
 #[derive(Clone)]
@@ -29,7 +29,7 @@ pub struct Library {
 impl Library {
     pub async fn connect(config: &Path) -> Result<Self, Error> {
         let client = Client::connect(&ClientConfig::load(config)?).await?;
-        let job = std::env::var(JOB_VARIABLE).unwrap_or_default().into();
+        let job = own_job().unwrap_or_default().into();
         Ok(Self {
             client,
             caching: Caching::Cached,

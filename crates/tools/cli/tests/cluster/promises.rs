@@ -103,6 +103,11 @@ fn no_call_waits_for_managers_that_died_with_a_map_half_given_out() {
 }
 
 #[test]
+fn two_networks_share_the_load_and_no_call_fails_while_either_is_cut() {
+    check("networks --slack 4");
+}
+
+#[test]
 fn work_goes_on_while_a_link_or_a_disk_half_works() {
     check("partial-faults --count 4");
 }

@@ -46,7 +46,7 @@ pub fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
     cluster.up();
 }
 
-async fn expect_service(client: &Client, path: &str) {
+pub async fn expect_service(client: &Client, path: &str) {
     write_new(client, path, &[7; LARGE]).await;
     assert!(read(client, path).await == [7; LARGE]);
 }

@@ -5,6 +5,7 @@ mod jobs;
 mod levels;
 mod managers;
 mod monitoring;
+mod networks;
 mod old_disks;
 mod pools;
 mod removal;
