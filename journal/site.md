@@ -1,6 +1,6 @@
 # Fitting a site: jobs, networks, kernels and NFS
 
-**In force in part.** What it says of kernels and of Ganesha's cache stands. Several networks, the jobs of PBS, LSF and Flux, and the option `fsid` were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went).
+**In force in part.** What it says of kernels and of Ganesha's cache stands. Several networks, the jobs of PBS, LSF and Flux, and the option `fsid` were [taken out before release 0.5](after-release-0.4.md#what-stayed-and-what-went), and are back in 0.6, where [connections are spread over the networks](several-networks.md).
 
 All times are from a debug build on 32 cores with a load of 250 to 350, so they are rough.
 
