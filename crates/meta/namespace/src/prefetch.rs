@@ -32,9 +32,13 @@ impl<'a> Prefetch<'a> {
 
     /// The entry, if the name is at hand and has one.
     pub fn entry(&mut self, dir: FileId, name: &Name) -> Option<Entry> {
+        self.name(dir, name).then(|| View(self.store).entry(dir, name))?
+    }
+
+    fn name(&mut self, dir: FileId, name: &Name) -> bool {
         let is_at_hand = NAMES.prefetch(self.store, &(dir, name.clone()), self.waiter);
         self.has_all &= is_at_hand;
-        is_at_hand.then(|| View(self.store).entry(dir, name))?
+        is_at_hand
     }
 
     /// The old rows that applying `record` reads. A new file's are recent, so its create and its commit ask for none.
@@ -51,7 +55,7 @@ impl<'a> Prefetch<'a> {
 
     fn for_step(&mut self, step: &Step) {
         match *step {
-            Step::Bind { dir, ref name, from: Some(_), .. } => _ = self.entry(dir, name),
+            Step::Bind { dir, ref name, from: Some(_), .. } => _ = self.name(dir, name),
             Step::Link(file)
             | Step::Unlink(file)
             | Step::Replaced(file)

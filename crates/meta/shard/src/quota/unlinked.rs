@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_namespace::Charge;
 use shoal_proto::map::Fences;
 use shoal_proto::quota::{Account, Amount};
-use shoal_proto::{FileId, HashMap, SessionId};
+use shoal_proto::{FileId, HashMap, HashSet, SessionId};
 
 /// It decides only whether a change that does not fit waits or is refused. No limit rests on it.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub struct Unlinked {
     /// Who has told this leader that it has one of those open.
     holders: BTreeMap<FileId, BTreeSet<SessionId>>,
     /// Those that have no holder, and their sum, by their accounts.
-    unheld: BTreeMap<[Account; 3], (Amount, BTreeSet<FileId>)>,
+    unheld: BTreeMap<[Account; 3], (Amount, HashSet<FileId>)>,
     /// The accounts that have lately got more of those.
     fallen: BTreeSet<[Account; 3]>,
 }
