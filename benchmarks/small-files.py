@@ -85,7 +85,7 @@ def thin() -> Json:
         memory += [peak_mib("meta")] * (nth % 10 == 9)
     time.sleep(GRACE_S + 2 * FLUSH_S)
     nodes = metas()
-    live_mib = 3 * rounds * RANKS // 10 * BYTES // len(nodes) >> 20
+    live_mib = min(3, len(nodes)) * rounds * RANKS // 10 * BYTES // len(nodes) >> 20
     return {"live_mib": live_mib, "disk_mib": [disk_mib(node) for node in nodes], "peak_memory_mib": memory}
 
 
