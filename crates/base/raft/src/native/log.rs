@@ -152,16 +152,23 @@ impl SharedLog {
     }
 
     /// Frees old files, moving the little that they still hold, if they are many or room is wanted.
-    pub fn purge(&self) {
+    ///
+    /// The engine writes again what is live in the oldest 70% of the files. So while more than the newest 30% may be
+    /// `uncut`, the log grows to twice its size first, on a disk that is large enough.
+    pub fn purge(&self, uncut_bytes: u64) {
         let files = &*self.files;
         let (_purging, bytes) = (files.purging.lock(), files.engine().get_used_size() as u64);
         if files.folder.greatest_need() == Need::Nothing {
             files.strays.lock().drain(..).for_each(|path| _ = fs::remove_file(path));
         }
+        let mut most = log_bytes(&files.folder);
+        if 10 * uncut_bytes > 3 * bytes {
+            most += most.min(files.folder.room.total_bytes() / 32);
+        }
         // The engine frees nothing until it has moved all that it means to, which may be most of the log.
         let outcome = if !files.folder.room.can_lend(bytes) {
             files.drop_dead_files()
-        } else if bytes > log_bytes(&files.folder) || files.folder.room.is_wanted() {
+        } else if bytes > most || files.folder.room.is_wanted() {
             files.engine().purge_expired_files().map(drop)
         } else {
             Ok(())

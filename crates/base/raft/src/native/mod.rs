@@ -148,7 +148,7 @@ impl NativeDisk {
             SharedLog::open(folder, surge.clone(), mark.clone())
         })?;
         // A table cannot be opened on a disk with nothing free.
-        log.purge();
+        log.purge(0);
         let table = open_or_replace(&folder, Part::Table, |folder| {
             let _watchdog = condemn_if_spinning(folder.clone());
             SharedTable::open(folder, surge.clone())

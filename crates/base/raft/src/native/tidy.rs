@@ -15,6 +15,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// log's size, and the part of it that a restart has to apply again.
 const FLUSH_PERIOD: Duration = Duration::from_secs(20);
 const FLUSH_LOG_BYTES: u64 = 128 << 20;
+/// So long after a flush has begun, the groups have cut their logs behind it.
+const CUT_DELAY: Duration = Duration::from_secs(3);
 /// While room is wanted the log is freed this often, and the table flushed for that.
 const SCARCE_PERIOD: Duration = Duration::from_secs(1);
 /// A fault that a whole scrub and so long a run have not met again has passed.
@@ -29,6 +31,8 @@ const SCRUB_SLICE: Duration = Duration::from_millis(50);
 /// until the disk is closed. In a surge it does less, and leaves the disk to the log.
 pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed) = (clock.now(), Logged::default());
+    // A flush may miss what the overlays hold, so only the next is sure to have all that was logged before it.
+    let (mut flushed_before, mut cut) = (flushed, flushed);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
     let (started_at, mut tidied) = (clock.now(), Logged::default());
     let (mut is_scrubbed, mut is_cleared) = (false, false);
@@ -46,12 +50,15 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
             tidied = logged;
             let is_scarce = disk.folder.room.is_wanted();
             let is_due = now >= flushed_at + if is_scarce { SCARCE_PERIOD } else { FLUSH_PERIOD };
+            if now >= flushed_at + CUT_DELAY {
+                cut = flushed_before;
+            }
             if is_due || logged.since(flushed) >= FLUSH_LOG_BYTES {
                 disk.table.start_flush();
-                (flushed_at, flushed) = (now, logged);
+                (flushed_at, flushed_before, flushed) = (now, flushed, logged);
             }
             if is_due || !is_scarce {
-                disk.log.purge();
+                disk.log.purge(logged.since(cut));
             }
         }
         if is_scrubbed && !is_cleared && now >= started_at + SUSPICION_PERIOD {
