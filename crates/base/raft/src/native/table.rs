@@ -396,8 +396,8 @@ impl View {
 
     fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Self {
         let (shared, overlay) = (self.shared.clone(), copy(&mut self.overlay));
-        let reading = shared.values.begin_reading();
-        let pin = Some((Pin::new(shared.clone(), |shared| shared.db.snapshot()), reading));
+        let pin =
+            Some(shared.values.pin(|| Pin::new(shared.clone(), |shared| shared.db.snapshot())));
         let reads = Self::read_options(pin.as_ref());
         Self { shared, overlay, reads, pin, ..*self }
     }

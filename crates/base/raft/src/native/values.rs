@@ -9,13 +9,13 @@
 //! - A file gains references only while it has a [`Claim`], and is never claimed again.
 //! - A file is deleted only after each [`Reading`] has ended that can have seen a reference to it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -33,14 +33,20 @@ pub struct Values {
     dir: File,
     /// A spill of this size takes no more.
     file_bytes: u64,
+    /// The files that are made after this start are numbered on from a random one.
+    first: u64,
+    made: AtomicU64,
     /// One that is held only here has ended.
     claims: Mutex<Vec<Arc<Claim>>>,
     spill: Mutex<Option<Spill>>,
     /// Files that have been read, as far as descriptors allow.
     opened: RwLock<HashMap<ValueFile, Arc<File>>>,
-    reading: RwLock<Reading>,
-    /// Files that no row refers to, each lot with the last reading that can have seen such a row.
-    retired: Mutex<VecDeque<(Weak<()>, BTreeSet<ValueFile>)>>,
+    /// What all brief readings share, until a file is retired.
+    brief: RwLock<Reading>,
+    /// Every reading that has not ended, and some that have.
+    readings: Mutex<Vec<Weak<AtomicU64>>>,
+    /// Files that no row refers to, each with the readings that can have seen one that did.
+    retired: Mutex<HashMap<ValueFile, Vec<Weak<AtomicU64>>>>,
 }
 
 /// While it is held, the file may be given references that RocksDB does not have yet.
@@ -49,9 +55,10 @@ pub struct Claim {
     is_name_synced: AtomicBool,
 }
 
-/// While it is held, no file is deleted that a row has referred to since it began.
-#[derive(Clone, Default)]
-pub struct Reading(Arc<()>);
+/// While it is held, no file is deleted that a row has referred to since it began. It sees none but the files from
+/// before the start, and the first so many that were made since.
+#[derive(Clone)]
+pub struct Reading(Arc<AtomicU64>);
 
 struct Spill {
     claim: Arc<Claim>,
@@ -61,9 +68,23 @@ struct Spill {
 
 impl Values {
     pub fn open(path: &Path, file_bytes: u64) -> io::Result<Self> {
-        let (claims, spill, opened, reading, retired) = Default::default();
-        let (path, dir) = (path.into(), File::open(path)?);
-        Ok(Self { path, dir, file_bytes, claims, spill, opened, reading, retired })
+        let (made, claims, spill, opened, retired) = Default::default();
+        let (path, dir, first) = (path.into(), File::open(path)?, fastrand::u64(..));
+        let brief = Reading(AtomicU64::new(u64::MAX).into());
+        let (readings, brief) = (vec![Arc::downgrade(&brief.0)].into(), brief.into());
+        Ok(Self {
+            path,
+            dir,
+            file_bytes,
+            first,
+            made,
+            claims,
+            spill,
+            opened,
+            brief,
+            readings,
+            retired,
+        })
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -76,7 +97,7 @@ impl Values {
 
     /// It comes before the file is made, so a file that is there and has no claim will never have one.
     fn claim(&self) -> Arc<Claim> {
-        let file = ValueFile(fastrand::u64(..));
+        let file = ValueFile(self.first.wrapping_add(self.made.fetch_add(1, SeqCst)));
         let claim = Arc::new(Claim { file, is_name_synced: false.into() });
         self.claims.lock().push(claim.clone());
         claim
@@ -144,7 +165,22 @@ impl Values {
 
     /// Comes before the row with a reference is read, and is held until [`Self::read`] has returned.
     pub fn begin_reading(&self) -> Reading {
-        self.reading.read().clone()
+        self.brief.read().clone()
+    }
+
+    /// A snapshot, and the reading to hold with it. That may last for hours, and keeps no file that is made meanwhile.
+    pub fn pin<T>(&self, take: impl FnOnce() -> T) -> (T, Reading) {
+        let reading = self.list_reading();
+        let snapshot = take();
+        reading.0.store(self.made.load(SeqCst), SeqCst);
+        (snapshot, reading)
+    }
+
+    fn list_reading(&self) -> Reading {
+        let (reading, mut readings) = (Arc::new(AtomicU64::new(u64::MAX)), self.readings.lock());
+        readings.retain(|it| it.strong_count() > 0);
+        readings.push(Arc::downgrade(&reading));
+        Reading(reading)
     }
 
     /// The error names the file. Its kind is [`ErrorKind::InvalidData`] if the file lacks the bytes, or is missing.
@@ -196,7 +232,7 @@ impl Values {
         self.end_claims();
         let mut files = self.files()?;
         let mut others = BTreeSet::from_iter(self.claims.lock().iter().map(|it| it.file));
-        others.extend(self.retired.lock().iter().flat_map(|(_, files)| files));
+        others.extend(self.retired.lock().keys());
         files.retain(|(file, _)| !others.contains(file));
         Ok(files)
     }
@@ -214,15 +250,27 @@ impl Values {
 
     /// No row refers to these files, and none will after a crash.
     pub fn retire(&self, files: BTreeSet<ValueFile>) {
-        let Reading(last) = std::mem::take(&mut *self.reading.write());
-        self.retired.lock().push_back((Arc::downgrade(&last), files));
+        // A reading that begins after this cannot see them.
+        let mut brief = self.brief.write();
+        let readings = Vec::from_iter(self.readings.lock().iter().filter_map(Weak::upgrade));
+        *brief = self.list_reading();
+        let made = self.made.load(SeqCst);
+        let awaited = |file: ValueFile| {
+            let nth = file.0.wrapping_sub(self.first);
+            let can_see = |reading: &&Arc<AtomicU64>| !(reading.load(SeqCst)..made).contains(&nth);
+            (file, readings.iter().filter(can_see).map(Arc::downgrade).collect())
+        };
+        self.retired.lock().extend(files.into_iter().map(awaited));
     }
 
     /// Deletes the retired files that nobody can be reading.
     pub fn delete_retired(&self) {
         self.end_claims();
-        let next = || self.retired.lock().pop_front_if(|(last, _)| last.strong_count() == 0);
-        for file in std::iter::from_fn(next).flat_map(|(_, files)| files) {
+        let is_unread = |_: &_, readings: &mut Vec<Weak<AtomicU64>>| {
+            readings.iter().all(|it| it.strong_count() == 0)
+        };
+        let unread = Vec::from_iter(self.retired.lock().extract_if(is_unread));
+        for (file, _) in unread {
             let _closed = self.opened.write().remove(&file);
             // If this fails, the next sweep finds the file again.
             let _ = fs::remove_file(self.path_of(file));

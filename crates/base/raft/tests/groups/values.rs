@@ -288,8 +288,12 @@ fn a_checkpoint_that_dies_whole_is_freed_with_no_copy_but_not_under_a_snapshot()
     let snapshot = replica.table.whole_snapshot();
     replica.delete(0..3000);
     replica.outgrow_log(root);
-    // Longer than the time between two sweeps.
-    sleep(Duration::from_secs(7));
+    let seen = files(root, "table", "values");
+    // It keeps nothing of a later checkpoint, whose end shows that a sweep has run.
+    replica.write(3000..6000);
+    replica.delete(3000..6000);
+    replica.outgrow_log(root);
+    eventually(|| (files(root, "table", "values") == seen).then_some(()));
     assert_eq!(stored(&*snapshot), (0..3000).collect());
     drop(snapshot);
     eventually(|| {
