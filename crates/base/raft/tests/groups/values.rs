@@ -182,10 +182,10 @@ fn a_files_bytes_are_written_once_and_outlast_the_log_and_a_restart() {
     assert_eq!(stored(&*replica.table), (0..4000).collect());
     replica.save();
     assert!(used_bytes(root) < 4000 * FILE_BYTES as u64 * 12 / 10, "{}", used_bytes(root));
+    assert!(spills(root).is_empty() && files(root, "table", "blob").is_empty());
     replica.outgrow_log(root);
     let replica = replica.restart(root, Level::SIX);
     assert_eq!(stored(&*replica.table), (0..4000).collect());
-    assert!(spills(root).is_empty() && files(root, "table", "blob").is_empty());
 }
 
 #[test]
@@ -245,12 +245,13 @@ fn values_that_are_not_saved_outlast_a_log_that_moves_their_entries() {
     };
     let entry = replica.entry(0..10);
     replica.sync(Discard::Nothing, vec![entry.clone()]);
+    let linked = files(root, "table", "values").remove(0);
     move_entries();
     replica.apply(&entry);
     move_entries();
+    assert!(linked.exists() && spills(root).is_empty());
     drop(other);
     assert_eq!(stored(&*replica.restart(root, Level::SIX).table), (0..10).collect());
-    assert!(spills(root).is_empty());
 }
 
 #[test]
