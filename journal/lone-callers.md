@@ -46,8 +46,8 @@ To tell which holds on a machine, run `benchmarks/everyday.py` with `TASKS=small
 
 | option | outcome |
 |---|---|
-| The twins' and the client's threads stay `SCHED_IDLE`, and the reader changes policy for each reply as before | A warm open, read and close took 490 µs, against 402 before and 202 as built. The reader, as a batch thread, kept the core from counting as idle. |
-| `SCHED_IDLE` followers on any core | At a load of 120 on 24 cores they starved: a cold `stat` took 1,471 µs against 526 before, and a warm open, read and close 1,107 against 531. With the test for a crowded core, a later run gave 1,524 against 1,467, and 355 against 615. But in that run the build without the test took only 1,711 and 350, so the cure is not proven. |
+| The twins' and the client's threads stay `SCHED_IDLE`, and the reader changes policy for each reply as before (21de008b) | A warm open, read and close took 490 µs, against 402 before and 202 as built. The reader, as a batch thread, kept the core from counting as idle. |
+| `SCHED_IDLE` followers on any core | At a load of 120 on 24 cores they starved: a cold `stat` took 1,471 µs against 526 before, and a warm open, read and close 1,107 against 531. Beside 12 spinning programs on eight cores, a cold `stat` took 2,111 (2,630) before, 2,572 (3,279) so, and 1,613 (2,223) with the test for a crowded core, in a debug build. |
 | The study's trial of the same policy | It had been slower on four cores that also ran the servers. Such a core draws other threads' wake-ups. One stream of large writes on eight crowded cores may lose a tenth by that. |
 | [A reader sends a lone message itself](crossings.md#fewer-wake-ups) | Not brought back. It spares one of a cold call's three wake-ups in the client. With the client's thread on the caller's core two go, and no connection changes. |
 | Binding the caller | Not built. Its cores are its own to choose, and its children would inherit ours. |

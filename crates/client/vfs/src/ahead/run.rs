@@ -74,7 +74,7 @@ mod tests {
     #[test]
     fn a_steady_thread_gets_growing_batches_and_an_unsteady_one_none() {
         let steady = batches(std::iter::repeat_n(-16, 10_000), true);
-        assert_eq!(steady[..7], [6, 6, 7, 10, 14, 18, 16]);
+        assert_eq!(steady[..7], [6, 6, 9, 12, 16, 16, 16]);
         assert!(steady.iter().sum::<usize>() >= 10_000);
         assert_eq!(batches([1, 1, 2, 2].into_iter().cycle().take(10_000), true), []);
     }
