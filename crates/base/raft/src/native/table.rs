@@ -637,6 +637,12 @@ impl Store for GroupTable {
         let cached = || shared.db.get_opt(&stored_key, &self.cached_reads);
         match written.map_or_else(cached, |it| Ok(it.map(Vec::from))) {
             Ok(Some(stored)) if is_reference(key, Some(&stored)) => {
+                let cached =
+                    Reference::decode(&stored).and_then(|it| shared.values.read_if_cached(&it));
+                if let Some(value) = cached {
+                    prefetcher.keep(Key::from_slice(key), Some(value.into()));
+                    return true;
+                }
                 prefetcher.fetch(key, waiter, move || {
                     let value = shared.resolve(&stored_key[PREFIX_BYTES..], stored.into());
                     drop(reading);

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use rustix::io::{ReadWriteFlags, preadv2};
 use shoal_proto::HashMap;
 
 use super::folder::restart;
@@ -195,6 +196,17 @@ impl Values {
             };
             io::Error::new(kind, format!("{} at {offset}: {error}", self.path_of(file).display()))
         })
+    }
+
+    /// As [`Self::read`], if the kernel has the bytes in memory and they are sound. It never waits for the disk.
+    pub fn read_if_cached(&self, reference: &Reference<'_>) -> Option<Vec<u8>> {
+        let file = self.opened.read().get(&reference.run.file)?.clone();
+        let value = reference.assemble(|run| {
+            let (len, pieces) = (run.len(), &mut [IoSliceMut::new(run)]);
+            let read = preadv2(&file, pieces, reference.run.offset, ReadWriteFlags::NOWAIT);
+            (read == Ok(len)).then_some(()).ok_or(())
+        });
+        value.ok()?
     }
 
     fn handle(&self, file: ValueFile) -> io::Result<Arc<File>> {
