@@ -86,4 +86,4 @@ Why some operations waited for minutes while the median took a tenth of a second
 1. **For mounts, leave a slow relay.** Moving leaders would have helped only the libraries. For netCDF-4 the relay alone made the tail.
 2. **Send fewer packets, and cross fewer threads.** Outside Shoal a server spends as much as in it. Its threads wait for a core two to five times as long as they run, on machines that are a quarter to a third idle.
 3. **Take the creates out of their row.** A mount's last create and last close come together.
-4. **Find out what starves some reads under overload,** before the next run.
+4. **Find out what starves some reads under overload,** before the next run. [The way of a read](reads.md) has the answer.
