@@ -30,7 +30,7 @@ A first guess blamed the readers' flight from their direct connections to their 
 
 ## What a read costs
 
-`benchmarks/analysis-cost.py` gives four servers their full-scale share. CPU is in µs of all metadata servers for each operation, with idling. Each pair ran in turn on the same eight cores. The rows add up.
+`benchmarks/analysis-cost.py` gives four servers their full-scale share. CPU is in µs of all metadata servers for each operation, with idling. Each pair ran in turn on the same eight cores. Each row has the changes above it too.
 
 | change | CPU | release 0.5 | threads run for each operation (0.5: 1.2 to 1.4) |
 |---|---|---|---|
@@ -57,7 +57,7 @@ The first three rows ran on tmpfs. The last ran on a disk, and also has [the byt
 | The same, but no turn ends early | 4 | 46 (38 to 50) | 1.31 (1.06 to 1.54) |
 | The same, with `Control` and the relay's reminders on an express thread (01a960f2) | 16 | 48 (25 to 75) | 1.49 (0.90 to 2.19) |
 
-The last row lost. The likely cause is that the deletion's recalls and releases then woke a thread each. The fourth row shows no gain from ending turns early. That stays, as the model has no thread that waits for a core in mid-turn, and real servers have.
+The last row lost. The likely cause is that the deletion's recalls and releases then woke a thread each. The fourth row shows no gain from ending turns early. That stays for real servers, whose threads wait for a core several times as long as they run.
 
 ## Not built
 
