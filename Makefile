@@ -107,7 +107,7 @@ KERNEL ?= linux-image-amd64
 # The longest come first.
 KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
-	posix::stopping posix::powers held_by_its empty_chown names::outsiders hidden_ring a_long_read_through a_32_bit_program_gets
+	posix::crowds::a_ posix::crowds::no_ posix::stopping posix::powers held_by_its empty_chown names::outsiders hidden_ring a_long_read_through a_32_bit_program_gets
 # The loads of promises::remapped_files write more than the emulated memory holds, which is also their disk.
 test-kernel: test-tools $(ROCKSDB)
 	$(call install-packages,$(EMULATOR_PACKAGES))

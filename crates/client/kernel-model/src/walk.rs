@@ -48,7 +48,6 @@ pub struct Call<'a> {
     /// Where its paths start.
     pub start: &'a Arc<Inode>,
     pub shortcuts: Option<&'a Shortcuts>,
-    pub is_first_try: bool,
 }
 
 impl Call<'_> {

@@ -6,13 +6,17 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
+
+use crate::types::Handle;
 
 /// For how long the next request is waited for. On a busy node its thread may first need a core.
 const LONGEST_GAP: Duration = Duration::from_millis(8);
 const LONGEST_WAIT: Duration = Duration::from_millis(32);
+/// A file that stays open for longer after its create is not about to be closed.
+const SHORT_LIFE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Gathering {
@@ -45,6 +49,39 @@ impl Gathering {
         }
         self.state.lock().deadline = None;
         self.left.notify_waiters();
+    }
+}
+
+/// The first closes of files that a crowd has just made. Under `flock` each would also commit the others' files in
+/// the midst of their writes, as a lock may guard any file.
+#[derive(Default)]
+pub struct Closes {
+    awaited: Mutex<Vec<(Handle, Instant)>>,
+    gathering: Gathering,
+}
+
+impl Closes {
+    pub fn expect(&self, handle: Handle) {
+        self.awaited().push((handle, Instant::now() + SHORT_LIFE));
+    }
+
+    /// Returns when the close is to send its commit, if it has one.
+    pub async fn join(&self, handle: Handle, has_commit: impl FnOnce() -> bool) {
+        let is_followed = {
+            let mut awaited = self.awaited();
+            let Some(at) = awaited.iter().position(|it| it.0 == handle) else { return };
+            awaited.swap_remove(at);
+            !awaited.is_empty()
+        };
+        if !is_followed || has_commit() {
+            Box::pin(self.gathering.join(is_followed)).await;
+        }
+    }
+
+    fn awaited(&self) -> MutexGuard<'_, Vec<(Handle, Instant)>> {
+        let (mut awaited, now) = (self.awaited.lock(), Instant::now());
+        awaited.retain(|it| now < it.1);
+        awaited
     }
 }
 

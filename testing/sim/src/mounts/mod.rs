@@ -2,6 +2,7 @@
 //!
 //! Every story is told twice: once with the hints that `/proc` gives, and once with every hint "unknown".
 
+mod crowds;
 mod locks;
 mod names;
 mod pages;

@@ -180,7 +180,9 @@ fn a_link_that_keeps_losing_its_source_comes_to_an_end() {
 #[test]
 fn an_open_that_may_create_is_never_stale_though_two_lasting_symlinks_come_in_its_way() {
     const DELAY: Duration = Duration::from_millis(500);
-    tell_of(0..1, |cluster| {
+    // Each lookup must just beat a symlink, which depends on the seed's network.
+    let was_stale = Cell::new(false);
+    tell_of(0..12, |cluster| {
         let ([opener, rival], (replies, mut replied)) = (users(cluster), mpsc::channel(8));
         rival.begin(async move |client| {
             let root = shoal_proto::Caller::root();
@@ -202,8 +204,9 @@ fn an_open_that_may_create_is_never_stale_though_two_lasting_symlinks_come_in_it
             let opened = mount.open("name", libc::O_CREAT | libc::O_NOFOLLOW, 0o644).await;
             matches!(opened, Err(Errno::Stale))
         });
-        known_bug::always("create-meets-symlink", || {
-            (!is_stale).then_some(()).ok_or("the open gave ESTALE".into())
-        });
+        was_stale.set(was_stale.get() || is_stale);
+    });
+    known_bug::always("create-meets-symlink", || {
+        (!was_stale.get()).then_some(()).ok_or("the open gave ESTALE".into())
     });
 }

@@ -26,8 +26,8 @@ const NEW_FILE: Ino = Ino(2);
 
 pub fn run() {
     match try_mount() {
-        Ok(first_tries) => {
-            stack::FIRST_TRIES.get_or_init(|| first_tries);
+        Ok(tries) => {
+            stack::TRIES.get_or_init(|| tries);
             tracing::info!("on this kernel the creates in a directory go side by side");
         }
         Err(reason) => {
@@ -36,7 +36,7 @@ pub fn run() {
     }
 }
 
-fn try_mount() -> io::Result<Vec<String>> {
+fn try_mount() -> io::Result<(Vec<String>, String)> {
     let record = Arc::<Mutex<Record>>::default();
     let (session, root, device) =
         connection::private(Specimen(record.clone()), &["default_permissions"])?;
@@ -46,21 +46,22 @@ fn try_mount() -> io::Result<Vec<String>> {
     watchdog.wait().and(tried)
 }
 
-fn try_calls(root: &OwnedFd, record: &Mutex<Record>) -> io::Result<Vec<String>> {
+fn try_calls(root: &OwnedFd, record: &Mutex<Record>) -> io::Result<(Vec<String>, String)> {
     let flags = OFlags::CREATE | OFlags::WRONLY | OFlags::CLOEXEC;
     let refusal = openat(root, "new", flags, Mode::empty()).err();
     require(
         refusal == Some(rustix::io::Errno::DQUOT),
         "an `open` skips the check of its new file",
     )?;
-    let mut tries = record.lock().tries.clone();
-    let is_last_unlike = tries.pop().is_some_and(|last| !tries.contains(&last));
-    let first_tries = tries.into_iter().collect::<Option<_>>().filter(|_| is_last_unlike);
+    let tries = record.lock().tries.iter().cloned().collect::<Option<Vec<_>>>();
+    let tries = tries.and_then(|mut first| first.pop().map(|last| (first, last)));
 
     let watcher = inotify::init(inotify::CreateFlags::CLOEXEC)?;
     inotify::add_watch(&watcher, descriptors::path_of(root.as_fd()), inotify::WatchFlags::CREATE)?;
     require(record.lock().has_seen_watch, "its stacks do not show `inotify_add_watch`")?;
-    first_tries.ok_or_else(|| io::Error::other("its stacks do not show which try an `open` is on"))
+    tries
+        .filter(|(first, last)| !first.contains(last))
+        .ok_or_else(|| io::Error::other("its stacks do not show which try an `open` is on"))
 }
 
 #[derive(Default)]

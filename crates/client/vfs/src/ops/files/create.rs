@@ -6,6 +6,7 @@ use shoal_client::{Charge, Create, File, OpenFlags};
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, LentId, Name};
 
 use super::{Files, Origin};
+use crate::lookups::{OldFile, RecentLookups};
 use crate::ports::Purpose;
 use crate::request::Request;
 use crate::types::{Dentry, InodeReply, OpenReply, Stat, Thread, open_flags};
@@ -51,6 +52,7 @@ impl Files {
                     files.creates.join(is_followed).await;
                     let origin = Origin::Early(handle);
                     let outcome = files.make_early(&wanted, id, charge, origin).await;
+                    outcome.iter().for_each(|_| files.closes.expect(handle));
                     early.answer(outcome, || _ = inode.open_twin(thread.id, flags));
                 });
                 metrics::counter!("shoal_early_creates_total").increment(1);
@@ -63,7 +65,7 @@ impl Files {
             }
         }
         let file = match request.lookups.has_guessed {
-            true => self.make(&wanted, None).await.map_err(|it| sb.lookups.refuse(thread.id, it)),
+            true => self.make(&wanted, None).await,
             false => {
                 let how = OpenFlags { create: Some(create), ..open_flags(flags) };
                 self.fence.change(thread, self.open_at(&request, &dentry, how)).await
@@ -109,19 +111,27 @@ impl Files {
     async fn make(&self, wanted: &Wanted, id: Option<LentId>) -> Result<File, Errno> {
         let Wanted { thread, caller, dir, name, create, flags } = wanted;
         let (client, how) = (&self.sb.client, open_flags(*flags));
-        match self
-            .fence
-            .change(*thread, client.create_as(caller, (*dir, name), id, *create, how))
-            .await
-        {
-            Err(errno) if !create.exclusive && errno != Errno::TimedOut => {
-                // The second try looks the name up under the directory's lock.
-                if errno == Errno::Exists && id.is_some() {
-                    let _cached = Box::pin(client.walk(caller, *dir, name, Some(how.rights))).await;
-                }
-                Err(Errno::Stale)
-            }
-            made => made,
+        let create_as = client.create_as(caller, (*dir, name), id, *create, how);
+        let (is_final, errno) = match self.fence.change(*thread, create_as).await {
+            Err(errno) if create.exclusive => (errno != Errno::Stale, errno),
+            Err(errno) => (errno == Errno::TimedOut, errno),
+            made => return made,
+        };
+        if is_final {
+            return Err(errno);
         }
+        let mut lookups = RecentLookups::default();
+        if errno == Errno::Exists && id.is_some() {
+            let censuses = client.censuses();
+            if let Ok((_, Some(attr))) =
+                Box::pin(client.walk(caller, *dir, name, Some(how.rights))).await
+            {
+                lookups.old_file =
+                    Some(Box::new(OldFile { dir: *dir, name: name.clone(), attr, censuses }));
+            }
+        }
+        lookups.was_stale = true;
+        self.sb.lookups.record(thread.id, lookups);
+        Err(Errno::Stale)
     }
 }

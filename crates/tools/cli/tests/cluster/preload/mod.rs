@@ -162,6 +162,8 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
     for (number, rank) in ranks.iter_mut().enumerate() {
         assert_eq!(rank.create(&path(format!("first{number}"))), 0);
     }
+    // As before a checkpoint, the leases lapse. So no rank is through its path before the others have begun.
+    tokio::time::sleep(shoal_proto::timeouts::LEASE).await;
     // The second is counted later, so the difference is never too large.
     let count = async || {
         let received = Counts::take(&observer).await.0.remove("create").unwrap_or(0);
@@ -186,7 +188,9 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
         async move { outcome.await.grant.unwrap().locks.contains(&LockKey::Name(dir, hash)) }
     });
     assert_eq!(join_all(lookups).await, [true; 20]);
+    cluster.pause("mount0");
     ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(number.to_string())));
+    cluster.resume("mount0");
     let all_succeed = spawn_blocking(move || ranks.iter_mut().all(|rank| rank.errno() == 0));
     let mut most = 0;
     while !all_succeed.is_finished() {
@@ -200,18 +204,18 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
     let cluster = cluster!(mounts: 1);
-    // A trial counts if the deaf client's lease has held a create back for long enough to be seen.
-    let mut most = None;
-    for trial in 0..10 {
-        let starvation = Starvation::watch(&cluster);
-        most = most_in_flight(&cluster, &preloaded(), &trial.to_string()).await;
-        if most > Some(0) {
-            break;
+    for (name, launcher) in [("plain", Launcher::default()), ("preloaded", preloaded())] {
+        let mut most = None;
+        for trial in 0..10 {
+            let starvation = Starvation::watch(&cluster);
+            most = most_in_flight(&cluster, &launcher, &format!("{name}.{trial}")).await;
+            if most >= Some(20) {
+                break;
+            }
+            starvation.must_explain(&format!("{most:?} were in flight"));
         }
-        starvation.must_explain(&format!("{most:?} were in flight"));
+        assert_eq!(most, Some(20), "{name}");
     }
-    let most = most.filter(|it| *it > 0).expect("no trial has seen a create");
-    assert_eq!(most, 20);
 }
 
 #[test]

@@ -75,31 +75,45 @@ impl Scene {
         eventually("creates are answered early", Duration::from_secs(60), has_come);
     }
 
-    /// Has a few threads make files in `dir`, and begins `call` while their creates are held back. `call` is given
-    /// the path of one that has been answered early. Returns its outcome, and that file.
-    fn while_pending<T: Send>(
-        &self,
-        dir: &Path,
-        call: impl FnOnce(&Path) -> T + Send,
-    ) -> (T, File) {
-        self.far.set_round_trip(5 * ROUND_TRIP);
-        let (before, paths) =
-            (self.far.early_creates(), [0, 1, 2].map(|it| dir.join(it.to_string())));
-        thread::scope(|threads| {
-            let start = |path| threads.spawn(move || File::create_new(path).unwrap());
-            // The first two make a crowd, or else the second and third do.
-            let [_, _, create] = [&paths[0], &paths[1], &paths[2]].map(|it| {
+    /// Begins `call` while the create of `dir/new` has been answered early and is held back. Returns its outcome, and
+    /// that file.
+    fn while_pending<T: Send>(&self, dir: &Path, call: impl Fn(&Path) -> T + Sync) -> (T, File) {
+        let new = &dir.join("new");
+        let rises_above = |count| {
+            let has_risen = |_| {
+                thread::sleep(ROUND_TRIP / 4);
+                self.far.early_creates() > count
+            };
+            (0..80).any(has_risen)
+        };
+        // A busy machine may keep the threads apart, or let a lease lapse.
+        for trial in 0..10 {
+            self.far.set_round_trip(3 * ROUND_TRIP);
+            let outcome = thread::scope(|threads| {
+                let before = self.far.early_creates();
+                for rank in 0..3 {
+                    threads.spawn(move || {
+                        File::create_new(dir.join(format!("{trial}.{rank}"))).unwrap()
+                    });
+                }
+                rises_above(before).then_some(())?;
+                let hold = self.far.hold();
                 thread::sleep(ROUND_TRIP);
-                start(it)
+                let before = self.far.early_creates();
+                let create = threads.spawn(|| File::create_new(new).unwrap());
+                rises_above(before).then_some(())?;
+                let call = threads.spawn(|| call(new));
+                thread::sleep(3 * ROUND_TRIP);
+                drop(hold);
+                Some((call.join().unwrap(), create.join().unwrap()))
             });
-            self.await_early_creates(before + 2);
-            let hold = self.far.hold();
-            let call = threads.spawn(|| call(&paths[2]));
-            thread::sleep(5 * ROUND_TRIP);
             self.far.set_round_trip(Duration::ZERO);
-            drop(hold);
-            (call.join().unwrap(), create.join().unwrap())
-        })
+            match outcome {
+                Some(outcome) => return outcome,
+                None => _ = fs::remove_file(new),
+            }
+        }
+        panic!("no create was answered early");
     }
 }
 
@@ -220,7 +234,7 @@ fn a_call_on_a_name_or_a_directory_waits_for_the_creates_that_the_kernel_has_let
     };
     let (number, file) = scene.while_pending(&dir("stat"), |it| it.metadata().unwrap().ino());
     assert_eq!(number, file.metadata().unwrap().ino());
-    assert_eq!(fs::read_link(path_of(&file)).unwrap(), scene.here.join("stat/2"));
+    assert_eq!(fs::read_link(path_of(&file)).unwrap(), scene.here.join("stat/new"));
 
     let moved = scene.here.join("rename/moved");
     let ((), file) = scene.while_pending(&dir("rename"), |it| fs::rename(it, &moved).unwrap());
@@ -229,9 +243,10 @@ fn a_call_on_a_name_or_a_directory_waits_for_the_creates_that_the_kernel_has_let
     let ((), mut file) = scene.while_pending(&dir("unlink"), |it| fs::remove_file(it).unwrap());
     assert_eq!((file.write(b"x").unwrap(), file.metadata().unwrap().nlink()), (1, 0));
 
-    let listed = dir("list");
-    let listing = fs::read_dir(&listed).unwrap();
-    assert_eq!(scene.while_pending(&listed, |_| listing.count()).0, 3);
+    let list = |it: &Path| {
+        fs::read_dir(it.parent().unwrap()).unwrap().any(|name| name.unwrap().path() == it)
+    };
+    assert!(scene.while_pending(&dir("list"), list).0);
 
     let remove = |it: &Path| errno(fs::remove_dir(it.parent().unwrap()));
     assert_eq!(scene.while_pending(&dir("rmdir"), remove).0, libc::ENOTEMPTY);

@@ -59,6 +59,10 @@ async fn a_crowd_like_a_mounts_sends_what_a_real_one_does() {
                 ["lookup", "getattr"].iter().filter_map(|it| requests.remove(*it)).sum();
             assert!(questions <= most, "{program}: {questions} questions");
         }
+        // An unlock also commits the files of the ranks that are late.
+        if program == Program::Netcdf4 {
+            real.entry("commit".into()).and_modify(|it| *it = (*it).min(RANKS as u64));
+        }
         assert_eq!(like, real, "{program}");
         assert_eq!([real["create"], real["commit"]], [RANKS as u64; 2]);
     }

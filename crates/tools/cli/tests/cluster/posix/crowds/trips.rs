@@ -100,10 +100,10 @@ fn save_as(program: Program, Place { path, .. }: &Place) {
 }
 
 #[test]
-fn a_nodes_ranks_save_new_files_in_four_round_trips() {
+fn a_nodes_ranks_save_new_files_in_four_round_trips_and_by_netcdf4_in_five() {
     let stage = Stage::new();
     for (program, ranks) in Program::ALL.into_iter().flat_map(|it| [(it, RANKS), (it, 128)]) {
-        let most = if program == Program::Netcdf4 { 12 } else { 4 };
+        let most = if program == Program::Netcdf4 { 5 } else { 4 };
         stage.expect((&program.to_string(), ranks, most), nothing, |it| save_as(program, it));
     }
 }
@@ -117,8 +117,29 @@ fn ranks_save_side_by_side_by_relative_paths_over_old_files_and_in_two_opens() {
         File::from(file).write_all(&BYTES).unwrap();
     });
     stage.expect(("overwrite", RANKS, 5), write, |it| write(&it.path));
+    stage.expect(
+        ("overwrite empty", RANKS, 5),
+        |it| _ = File::create(it).unwrap(),
+        |it| write(&it.path),
+    );
     stage.expect(("reopen", RANKS, 6), nothing, |Place { path, .. }| {
         write(path);
         File::options().append(true).create(true).open(path).unwrap().write_all(&BYTES).unwrap();
+    });
+}
+
+/// The kernel makes these one at a time in a directory.
+#[test]
+fn each_rename_mkdir_and_unlink_of_a_crowd_takes_one_round_trip() {
+    let (stage, most) = (Stage::new(), RANKS as u32 + 3);
+    let replace = |Place { path, .. }: &Place| {
+        write(&path.with_extension("tmp"));
+        fs::rename(path.with_extension("tmp"), path).unwrap();
+    };
+    stage.expect(("rename", RANKS, most + 2), nothing, replace);
+    stage.expect(("rename over", RANKS, most + 2), write, replace);
+    stage.expect(("mkdir", RANKS, most), nothing, |it| fs::create_dir(&it.path).unwrap());
+    stage.expect(("unlink", RANKS, most), write, |Place { dir, path }| {
+        rustix::fs::unlinkat(dir, path.file_name().unwrap(), rustix::fs::AtFlags::empty()).unwrap()
     });
 }
