@@ -1,6 +1,6 @@
 # The benchmark that a user gets, and a mount's checkpoint
 
-**In force.**
+**In force,** but a mount no longer has only one create in flight in a directory, or looks names up ahead for creates: see [creates side by side](creates-side-by-side.md).
 
 **The problem.** The headline was met by library clients. With 240 real mounts among them the slowest create took 2.8 to 3.9 s
 (from the customer's measurements of c160246), and nobody knew what 19,200 mounts would do, as no test site can mount that many.

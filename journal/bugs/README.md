@@ -200,6 +200,7 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state |
 |---|---|---|
+| [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | fixed in 0.6 |
 | [each-lock-looks-at-every-holder](each-lock-looks-at-every-holder.md) | new | fixed in 0.6 |
 | [late-rename](late-rename.md) | list | fixed in 0.6; a killed program is let go |
 | [rename-lands-after-eviction](rename-lands-after-eviction.md) | list | fixed in 0.6; likewise |
