@@ -39,7 +39,7 @@ Round trips to the last close of one real mount's 21 ranks, by `posix::crowds::t
 
 | calls | one by one, in the study | side by side | what brought the last step |
 |---|---|---|---|
-| exclusive, Fortran, stdio | 23 to 26 | 3 to 4, and no more for 128 ranks | Early answers (cf815316). That includes asking for the mode and the split |
+| exclusive, Fortran, stdio | 23 to 26 | 2 to 4, and no more for 128 ranks | Early answers (cf815316). That includes asking for the mode and the split |
 | paths relative to the directory | 44, without the close | 2 to 3 | The queue is seen by the last check of a walk, not by a lookup |
 | over files of another node | 23 to 27, to the last open | 4 to 5 | A refused create looks the old file up, outside the lock |
 | the same, if those are empty and just made | 26 | 25, then 4 to 9 | No cache lock is granted on such a file, so the second try uses what the first has found |
@@ -52,4 +52,4 @@ With 50 ms added, in a new directory, and with mount and ranks on four busy core
 
 **Gathering closes** was built for netCDF-4. Its 21 ranks sent 40 commits, as the first unlock committed the other files in the midst of their writes. With it they sent 21 and 22. Waiting for a fixed time would have slowed a lone rank, so a request waits only while the daemon sees another coming.
 
-**A wrong guess of ours.** We took the check of the directory's mode under its lock for free, as the walk has just fetched that mode. But a lease runs from its request, so with a round trip of over a second each rank fetched it again, one after another. That is just when a checkpoint is slow. The check now goes by what its own call has fetched.
+**A wrong guess of ours.** We took the check of the directory's mode under its lock for free, as the walk has just fetched that mode. But a lease runs from its request, so with a round trip of over a second each rank would fetch it again, one after another, and just when a checkpoint is slow. We found that by reading. The check now goes by what its own call has fetched.

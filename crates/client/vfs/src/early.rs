@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use shoal_proto::{Errno, FileId, Name};
 use tokio::sync::Notify;
 
+use crate::open::OpenInode;
 use crate::types::{Handle, Stat};
 
 /// Each is here until its caller's check has succeeded, or its handle is released.
@@ -25,6 +26,8 @@ pub struct EarlyCreate {
     pub name: Name,
     pub thread: u32,
     pub handle: Handle,
+    /// It keeps the twin that the reply has named. The kernel may open that after the create has failed.
+    inode: Arc<OpenInode>,
     state: Mutex<State>,
     changed: Notify,
 }
@@ -52,13 +55,14 @@ enum Whereabouts {
 impl EarlyCreates {
     pub fn begin(
         &self,
-        file: FileId,
+        (file, inode): (FileId, Arc<OpenInode>),
         (dir, name): (FileId, Name),
         thread: u32,
         handle: Handle,
     ) -> Arc<EarlyCreate> {
         let (state, changed) = Default::default();
-        let create = Arc::new(EarlyCreate { file, dir, name, thread, handle, state, changed });
+        let create =
+            Arc::new(EarlyCreate { file, dir, name, thread, handle, inode, state, changed });
         self.0.lock().push(create.clone());
         create
     }
@@ -106,11 +110,11 @@ impl EarlyCreates {
 }
 
 impl EarlyCreate {
-    /// `open_twin` is called if the kernel has opened the twin by now.
-    pub fn answer(&self, outcome: Result<Stat, Errno>, open_twin: impl FnOnce()) {
+    /// With success the handle has been filled, for an open with these `flags`.
+    pub fn answer(&self, outcome: Result<Stat, Errno>, flags: i32) {
         let mut state = self.state.lock();
         if state.has_opened_twin {
-            open_twin();
+            self.inode.open_twin(self.thread, flags);
         }
         state.outcome = Some(outcome);
         drop(state);

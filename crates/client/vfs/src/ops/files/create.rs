@@ -45,7 +45,8 @@ impl Files {
                 let ino = inodes.show(Entry { file: id.file, kind: Kind::File }, dentry);
                 inodes.begin_caching(ino, 0);
                 let (handle, twin) = (sb.files.reserve(), inode.twin().map(|it| it.id()));
-                let early = sb.early.begin(id.file, (dir, wanted.name.clone()), thread.id, handle);
+                let early =
+                    sb.early.begin((id.file, inode), (dir, wanted.name.clone()), thread.id, handle);
                 drop(inodes);
                 let (files, is_followed) = (self.clone(), request.has_queue(dir));
                 tokio::spawn(async move {
@@ -53,7 +54,7 @@ impl Files {
                     let origin = Origin::Early(handle);
                     let outcome = files.make_early(&wanted, id, charge, origin).await;
                     outcome.iter().for_each(|_| files.closes.expect(handle));
-                    early.answer(outcome, || _ = inode.open_twin(thread.id, flags));
+                    early.answer(outcome, flags);
                 });
                 metrics::counter!("shoal_early_creates_total").increment(1);
                 let (uid, gid, mode) = (thread.uid, thread.gid, mode & !umask);
