@@ -7,7 +7,7 @@
 mod cache;
 mod write;
 
-pub use cache::{CacheLocks, Effects, Round, Scope};
+pub use cache::{CacheLocks, Effects, LockList, Round, Scope};
 pub use write::{Demand, DemandId, EndedWriters, Obstacle, Purpose, WriteEffects, WriteLocks};
 
 /// How many locks of each kind a server's shard has room for.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_proto::meta::*;
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::*;
+use shoal_shard::Thresholds;
 
 use crate::world::*;
 
@@ -69,6 +70,28 @@ fn after_a_handover_only_what_conflicts_waits_for_the_old_leases_even_after_a_se
         world.pass(LEASE / 5);
         assert_eq!(world.poll(&conflicting).unwrap().result, Ok(Answer::Done));
     }
+}
+
+#[test]
+fn a_handover_of_too_many_locks_to_list_still_lets_creates_go_on_where_they_were_under_way() {
+    let mut world = World::new(1, 1);
+    world.fail_over_with(ShardId(0), Thresholds { lock_room: 400, ..Thresholds::SHIPPED });
+    world.pass(2 * LEASE);
+    let [read, busy] = ["read", "busy"].map(|text| world.mkdir(ROOT, text));
+    world.mkdir(busy, "first");
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    (0..100).for_each(|number| assert_eq!(world.lookup(read, &number.to_string()), None));
+    assert_eq!(world.lookup(busy, "absent"), None);
+    world.session = others;
+    world.hand_over(ShardId(0), 1);
+    let [free, listed, unlisted] = [(busy, "second"), (busy, "absent"), (read, "7")]
+        .map(|(dir, text)| world.begin(create(dir, text, Kind::File)));
+    world.pass(LEASE / 10);
+    assert!(world.poll(&free).is_some());
+    world.pass(LEASE * 9 / 10);
+    assert!(world.poll(&listed).is_none() && world.poll(&unlisted).is_none());
+    world.pass(LEASE / 5);
+    assert!(world.poll(&listed).is_some() && world.poll(&unlisted).is_some());
 }
 
 #[test]

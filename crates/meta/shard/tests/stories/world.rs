@@ -333,8 +333,11 @@ impl World {
 
     /// The shard gets a leader that has room for only so many operations.
     pub fn fail_over_with_room(&mut self, id: ShardId, most_ops: usize) {
-        let (shards, thresholds) =
-            (self.servers.len() as u16, Thresholds { most_ops, ..Thresholds::SHIPPED });
+        self.fail_over_with(id, Thresholds { most_ops, ..Thresholds::SHIPPED });
+    }
+
+    pub fn fail_over_with(&mut self, id: ShardId, thresholds: Thresholds) {
+        let shards = self.servers.len() as u16;
         self.servers[usize::from(id.0)].shard =
             Shard::new(Config { thresholds, ..config(id, shards, 0) });
         self.fail_over(id);
