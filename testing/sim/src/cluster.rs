@@ -67,7 +67,8 @@ impl Cluster {
         let rng = &mut world.rng.fork();
         let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
         let objects = if crate::PACK_SEEDS.contains(&seed) { 3..=11 } else { 3..=6 };
-        let has_five_metas = crate::FIVE_REPLICA_SEEDS.contains(&seed);
+        let has_five_metas = crate::FIVE_REPLICA_SEEDS.contains(&seed)
+            || (crate::FIRST_SLOW_SEED_OF_FIVE..crate::SLOW_SEEDS.end).contains(&seed);
         let replicas = match has_five_metas && (seed < crate::FIRST_SEED_TO_RECOUNT || rng.bool()) {
             true => ReplicaCount::Five,
             false => ReplicaCount::Three,
@@ -113,6 +114,7 @@ impl Cluster {
             },
             strain: match seed {
                 _ if crate::WIDENING_SEEDS.contains(&seed) => Some(Strain::draw_for_widening(rng)),
+                _ if crate::SLOW_SEEDS.contains(&seed) => Some(Strain::draw_for_slow_servers(rng)),
                 _ if Habit::of(seed).is_some() => Some(Strain::draw_for_job(rng)),
                 _ if crate::SHARED_FILE_SEEDS.contains(&seed) => {
                     rng.bool().then(|| Strain::draw_for_job(rng))

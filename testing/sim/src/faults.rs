@@ -54,6 +54,8 @@ pub enum Fault {
     /// One is so full that it has no room for a snapshot. Afterwards it has room for one table of
     /// each group, and never for two.
     CrampedDisk,
+    /// A metadata server runs for only a tenth of the time, in short turns.
+    SlowServer,
     /// The managers, the metadata servers, both, or object servers run on empty disks for a while.
     /// This and the next three are drawn by `slips`.
     BareRole,
@@ -107,6 +109,7 @@ enum Undo {
     Resume(Host),
     Join(Host, Host),
     SpeedUp(Host),
+    Unthrottle(Host),
     Free(Host),
     AllowOneCopy(Host),
 }
@@ -153,6 +156,10 @@ impl Nemesis {
         self.repertoire.extend([Fault::DoubleLoss; 4]);
     }
 
+    pub fn add_slow_servers(&mut self) {
+        self.repertoire.extend(vec![Fault::SlowServer; self.repertoire.len()]);
+    }
+
     pub fn add_recounts(&mut self) {
         self.repertoire.extend([Fault::Recount; 4]);
     }
@@ -174,6 +181,7 @@ impl Nemesis {
                 match undo {
                     Undo::Start(host) => cluster.start(host),
                     Undo::Resume(host) => cluster.world.set_paused(host, false),
+                    Undo::Unthrottle(host) => cluster.world.set_throttle(host, None),
                     Undo::Join(from, to) => cluster.world.network.set_cut(from, to, false),
                     Undo::Free(host) => cluster.servers[&host].drive.set_full(false),
                     Undo::AllowOneCopy(host) => {
@@ -211,6 +219,7 @@ impl Nemesis {
             _ if matches!(fault, Fault::Island | Fault::FullDisks | Fault::CrampedDisk) => {
                 cluster.hosts_of(Some(Role::Meta))
             }
+            _ if fault == Fault::SlowServer => cluster.hosts_of(Some(Role::Meta)),
             0 => cluster.hosts_of(Some(Role::Manager)),
             _ if fault == Fault::LostTable => cluster.hosts_of(Some(Role::Meta)),
             1 => cluster.hosts_of(Some(Role::Object)),
@@ -245,6 +254,10 @@ impl Nemesis {
             Fault::Pause => {
                 cluster.world.set_paused(victim, true);
                 self.undos.push((until, Undo::Resume(victim)));
+            }
+            Fault::SlowServer => {
+                cluster.world.set_throttle(victim, Some(rng.u64(20..400)));
+                self.undos.push((until, Undo::Unthrottle(victim)));
             }
             Fault::Isolation => self.cut(cluster, outward.chain(inward), until),
             Fault::OneWayIsolation if rng.bool() => self.cut(cluster, outward, until),

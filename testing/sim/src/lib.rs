@@ -130,6 +130,10 @@ pub const LENDING_SEEDS: Range<u64> = 2_900_000..2_950_000;
 pub const BACKUP_SEEDS: Range<u64> = 2_950_000..3_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
+/// In these of those, servers are slow in spells, and lose their leads to the least sign of it.
+pub const SLOW_SEEDS: Range<u64> = 3_800_000..4_000_000;
+/// From this one of those on, shards have five replicas.
+pub const FIRST_SLOW_SEED_OF_FIVE: u64 = 3_900_000;
 /// In these, clients also work on the same bytes of files that they keep open.
 pub const SHARED_FILE_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// From this one of those on, they take and end a lock where they would sync.
@@ -300,6 +304,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         if FULL_DISK_SEEDS.contains(&seed) {
             nemesis.add_full_disks();
+        }
+        if SLOW_SEEDS.contains(&seed) {
+            nemesis.add_slow_servers();
         }
         if FIVE_REPLICA_SEEDS.contains(&seed) {
             if seed < FIRST_SEED_TO_RECOUNT {

@@ -59,6 +59,17 @@ impl Strain {
         Self { thresholds }
     }
 
+    /// Such that a leader is slow as soon as it is behind with a few requests.
+    pub fn draw_for_slow_servers(rng: &mut Rng) -> Self {
+        let thresholds = Thresholds {
+            burst_requests: 1,
+            slow_after: Duration::from_millis(rng.u64(1..100)),
+            handover_time: Duration::ZERO,
+            ..Self::draw_for_job(rng).thresholds
+        };
+        Self { thresholds }
+    }
+
     /// Such that a directory of a few names takes several steps to its full width.
     pub fn draw_for_widening(rng: &mut Rng) -> Self {
         let thresholds = Thresholds {

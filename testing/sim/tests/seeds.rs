@@ -3,9 +3,10 @@
 use parking_lot::Mutex;
 use shoal_sim::{
     BACKUP_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
-    FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault, JOB_SEEDS, LENDING_SEEDS, OLD_LEASE_SEEDS,
-    PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary, WIDENING_SEEDS,
+    FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK,
+    FIRST_SLOW_SEED_OF_FIVE, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault,
+    JOB_SEEDS, LENDING_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS,
+    SLOW_SEEDS, Summary, WIDENING_SEEDS,
 };
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
@@ -38,6 +39,15 @@ fn every_promise_is_kept_while_the_count_of_replicas_changes() {
 fn a_backup_that_is_taken_amid_faults_is_a_sound_tree_and_a_repair_does_no_harm() {
     let total = pass(BACKUP_SEEDS.start..BACKUP_SEEDS.start + 24);
     assert!(total.changes > 1000 && total.checkpointed > 1000, "it did too little: {total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_while_leads_leave_slow_servers() {
+    for first in [SLOW_SEEDS.start, FIRST_SLOW_SEED_OF_FIVE] {
+        let total = pass(first..first + 12);
+        let granted = total.marks.iter().find(|(mark, _)| mark.0 == "a leader granted a bid");
+        assert!(granted.is_some_and(|(_, runs)| *runs >= 6), "it did too little: {total:?}");
+    }
 }
 
 #[test]
@@ -168,6 +178,8 @@ fn the_main_families_keep_every_promise_and_reach_every_mark() {
     let required_by_stories = [
         // Only two seeds in 500 reach this one. Its story is in `launches`.
         "a reader went back to the owner of a hot fragment",
+        // A test of its own requires it of the seeds with slow servers.
+        "a leader granted a bid",
         // These families take no shard back. The story is in `backups::damage::closure`.
         "a closed shard turned a request away",
         "a shard reopened after a vouch or a restore",

@@ -47,6 +47,9 @@ pub trait Disk: Send + Sync {
     /// The log is taking a surge, with room to spare, so work that nobody waits for should follow later.
     fn is_in_surge(&self) -> bool;
 
+    /// Says whether the requests of a burst wait. If so, the log is in a surge however slowly it grows.
+    fn set_in_burst(&self, is_so: bool);
+
     /// Runs work that may wait for the disk, and so must not be on a group's thread.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 

@@ -189,6 +189,11 @@ impl<M: Machine> Replicas<M> {
             .for_each(|handle| handle.worker.mailbox.lock().is_stood_down = true);
     }
 
+    /// Has a follower ask its leader to hand over, as soon as it could go on at once. This is to be repeated.
+    pub fn bid(&self, group: GroupId) {
+        self.post(group, |mailbox| mailbox.is_bidding = true);
+    }
+
     /// Repeats the heartbeats of replicas that are late. Returns how soon to call again, which should be
     /// from a thread that does little else.
     pub fn stand_in(&self) -> Duration {

@@ -141,6 +141,13 @@ pub(crate) enum Body {
         to: NodeId,
         formation: Option<u64>,
     },
+    /// A follower asks the leader of this term to hand over to it. From level 6.
+    Bid {
+        term: u64,
+    },
+    /// The leader has left office for the bidder, and its log ends here. The bidder may stand as soon as its own
+    /// does, as after a [`Kind::TakeOver`]. From level 6.
+    Yield(Position),
 }
 
 /// Asks any member for a piece of its table, for a log that has lost its own.

@@ -118,7 +118,8 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     let mut shards = Vec::new();
     for (shard, seats) in cluster.numbered() {
         let group = fresh.shard(shard);
-        let heir = Some(seats.members[0]).filter(|heir| !map.stood_down.contains(heir));
+        let heir = Some(seats.members[0])
+            .filter(|heir| !map.stood_down.contains(heir) && !fresh.is_lead_kept(shard));
         let mut troubles = doctor.examine(&group, &seats.members, heir);
         if troubles.is_empty() && (seats.moving.is_some() || shards.len() >= cluster.born()) {
             troubles.push("is being placed".to_owned());

@@ -63,6 +63,11 @@ impl<'a> Survey<'a> {
         self.leaders().filter_map(|leader| leader.retention)
     }
 
+    /// Whether a member has taken the shard's lead from a slow server, and keeps it for now.
+    pub fn is_lead_kept(&self, shard: ShardId) -> bool {
+        self.replicas(shard).any(|(_, replica)| replica.keeps_lead)
+    }
+
     pub fn has_told_of_backup(&self, shard: ShardId) -> bool {
         self.replicas(shard).any(|(_, replica)| replica.retention.is_some())
     }

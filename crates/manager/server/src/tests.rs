@@ -190,6 +190,7 @@ impl World {
                 damaged_at: None,
                 is_closed: None,
                 is_forgetful: false,
+                keeps_lead: false,
             })
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());

@@ -30,6 +30,12 @@ impl Back {
         self.unanswered.len()
     }
 
+    /// How many of the unanswered requests are commits, up to `most`.
+    pub fn commits(&self, most: usize) -> usize {
+        let origins = self.unanswered.values().filter_map(|(origins, ..)| origins.first());
+        origins.filter(|it| it.class == Class::Bulk).take(most).count()
+    }
+
     pub fn note(
         &mut self,
         now: Time,

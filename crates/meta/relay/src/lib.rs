@@ -148,6 +148,11 @@ impl Relay {
         self.driver.turn(|router, _| router.backlogs().collect())
     }
 
+    /// How many commits wait at this server's shards, up to `most`.
+    pub fn commits_at_shards(&self, most: usize) -> usize {
+        self.driver.turn(|router, _| router.commits_at_shards(most))
+    }
+
     /// How many sessions are connected.
     pub fn clients(&self) -> usize {
         self.driver.turn(|router, _| router.wires.clients())

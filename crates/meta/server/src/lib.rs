@@ -7,10 +7,13 @@
 //! ```
 
 mod blame;
+mod burst;
 mod host;
 mod manager_agent;
 mod meter;
 mod monitor;
+mod planner;
+mod progress;
 mod server_disk;
 mod witness;
 
@@ -79,8 +82,9 @@ pub async fn serve(
     let testifying = witness.run(&endpoint, &gossip, &server_disk);
     let prober = manager_agent.prober().clone();
     let measuring = monitor.run(endpoint.env(), &prober, &replicas, &server_disk);
+    let watching = progress::watch(&host, &gossip, &replicas, server_disk.thresholds());
     let peers = host.peers.serve(&listener, &replicas);
     let reporting = manager_agent.run(&monitor, &intake, &witness);
-    tokio::join!(biased; peers, reporting, measuring, calls, maps, testifying);
+    tokio::join!(biased; peers, reporting, watching, measuring, calls, maps, testifying);
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! The sizes at which a metadata server changes its ways.
 
+use std::time::Duration;
+
 /// Servers run with [`Thresholds::SHIPPED`]. A simulation shrinks them, to reach with dozens of
 /// clients what a server reaches with thousands. No answer may depend on them.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,13 @@ pub struct Thresholds {
     /// So many of a relay's sessions may ask one question at once. More wait for company, and share a
     /// request. A small job thus never waits.
     pub lone_askers: usize,
+    /// So many creates and commits that wait at one server are a burst.
+    pub burst_requests: usize,
+    /// A leader that has been behind its peers for so long is slow. Among even servers, one may be
+    /// for half a second.
+    pub slow_after: Duration,
+    /// What a handover in mid-burst is taken to cost the shard.
+    pub handover_time: Duration,
 }
 
 impl Thresholds {
@@ -50,6 +59,9 @@ impl Thresholds {
         bulk_window_bytes: 4 << 20,
         credit_window_bytes: 8 * shoal_proto::flow::CREDIT_QUANTUM,
         lone_askers: 8,
+        burst_requests: 32,
+        slow_after: Duration::from_millis(700),
+        handover_time: Duration::from_millis(200),
     };
 
     /// How many new names so many sessions must want within one window, for a split to pay.

@@ -164,7 +164,6 @@ impl World {
     }
 
     /// Stops a host for nine tenths of each period.
-    #[cfg(test)]
     pub fn set_throttle(&mut self, host: Host, period: Option<Millis>) {
         self.machines[host.0].throttle = period;
     }

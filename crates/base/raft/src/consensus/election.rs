@@ -132,7 +132,7 @@ impl Consensus {
         }
     }
 
-    fn may_stand(&self) -> bool {
+    pub(super) fn may_stand(&self) -> bool {
         let has_synced_snapshot = self.raft.raft_log.applied >= self.raft.store().base().index;
         self.raft.promotable()
             && self.is_whole()

@@ -22,6 +22,7 @@ impl Consensus {
             return;
         }
         self.everyone_has = everyone_has;
+        self.bidding.is_fed = self.last().index >= heartbeat.quorum_has;
         self.note_commits(now, &heartbeat);
         self.lag.note(now, &heartbeat, self.last().index);
         let applied = self.is_whole().then_some(self.reach());

@@ -3,6 +3,7 @@
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
 //! `election`, `leases`, `leader`, `succession`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
 
+mod bids;
 mod catch_up;
 mod consistency;
 mod election;
@@ -38,6 +39,7 @@ use raft::eraftpb::{
 use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::{LEADER_TURN, Store};
 
+use self::bids::Bidding;
 use self::catch_up::{Horizon, TAKE_SNAPSHOT};
 use self::consistency::Consistency;
 use self::lag::Lag;
@@ -145,6 +147,7 @@ pub struct Consensus {
     intake: Intake,
     lag: Lag,
     yielding: Yielding,
+    bidding: Bidding,
     consistency: Consistency,
 }
 
@@ -209,6 +212,7 @@ impl Consensus {
             intake: Intake::default(),
             lag: Lag::default(),
             yielding: Yielding::new(changes_in),
+            bidding: Bidding::default(),
             consistency: Consistency::new(now),
         }
     }
@@ -226,6 +230,7 @@ impl Consensus {
     pub fn place(&mut self, placement: Placement) {
         self.placement = Some(placement);
         self.next_question = Time::default();
+        self.bidding.win = None;
     }
 
     pub fn store(&mut self) -> &mut dyn Store {
@@ -274,6 +279,8 @@ impl Consensus {
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
             Body::Digest(position, digest) => self.handle_digest(from, position, digest),
             Body::Resignation(resignation) => self.handle_resignation(now, from, resignation),
+            Body::Bid { term } => self.handle_bid(now, from, term),
+            Body::Yield(last) => self.handle_yield(now, from, last),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
             Body::Raft(raft) => self.handle_raft(now, from, raft),
             Body::Piece(piece) => self.handle_piece(now, from, piece),
@@ -326,6 +333,7 @@ impl Consensus {
         self.tick_witness(now);
         self.tick_standing(now);
         self.tick_election(now);
+        self.tick_bidding(now);
         self.tick_leader(now);
         self.tick_yielding(now);
         if now >= self.next_housekeeping {
@@ -581,6 +589,8 @@ impl Consensus {
             term: Term(self.raft.term),
             leader: self.leader(),
             is_leading: self.is_confirmed(now),
+            may_bid: self.may_bid(now),
+            keeps_lead: self.keeps_lead(now),
             membership: self.applied.membership.clone(),
             caught_up: self.caught_up(),
             differing: self.differing(),

@@ -25,6 +25,7 @@ impl Consensus {
     /// Has the successor stand for election as soon as it holds every entry.
     pub fn transfer(&mut self, now: Time, successor: NodeId) {
         self.step(now, successor, super::message(MessageType::MsgTransferLeader, 0));
+        self.tell_bidder(successor);
     }
 
     /// Who should take over, if this leader is stood down by its node's word or by a quorum's. It is the
@@ -94,11 +95,10 @@ impl Consensus {
             // A mistaken vouch has undone a move. A change that changes nothing outdates it.
             Some(Step::Change(Change::Promote(self.me)))
         } else {
-            // A successor may lack the snapshot, and have to send the table again from its start.
-            let is_sending = (leadership.followers.values())
-                .any(|it| it.snapshot.is_some() && it.is_answering(now));
+            let stays = leadership.is_sending_snapshot(now) || self.keeps_lead(now);
             let steady = leadership.followers_where(|follower| {
-                !is_sending
+                !stays
+                    && follower.excuse.is_none()
                     && !follower.is_short_of_space
                     && !follower.is_stood_down
                     && follower
@@ -118,11 +118,13 @@ impl Consensus {
                 self.append([Entry { entry_type, data, ..Entry::default() }].into_iter());
                 self.raft.pending_conf_index = self.raft.raft_log.last_index();
             }
-            Step::HandOver(successor) => {
-                let leadership = self.leadership.as_mut().expect("checked above");
-                leadership.left_office = Some(now);
-                leadership.successor = Some(successor);
-            }
+            Step::HandOver(successor) => self.hand_over(now, successor),
         }
+    }
+
+    /// Leaves office. From now on this leader answers no read and grants no lease.
+    pub(super) fn hand_over(&mut self, now: Time, successor: NodeId) {
+        let leadership = self.leadership.as_mut().expect("only a leader hands over");
+        (leadership.left_office, leadership.successor) = (Some(now), Some(successor));
     }
 }

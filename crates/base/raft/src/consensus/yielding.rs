@@ -68,7 +68,10 @@ impl Yielding {
 
 impl Consensus {
     pub(super) fn tick_yielding(&mut self, now: Time) {
-        let is_needed = self.leadership.is_some() || !self.is_whole() || !self.questions.is_empty();
+        let is_needed = self.leadership.is_some()
+            || self.wishes_to_lead(now)
+            || !self.is_whole()
+            || !self.questions.is_empty();
         self.yielding.is_on = !is_needed
             && now < self.yielding.led_at + timing::UNEASE
             && !self.raft.store().has_reshaping_after(self.applied.position.index)

@@ -38,6 +38,7 @@ pub struct Mailbox {
     pub hearsay: Option<Membership>,
     pub vouch: Option<Vouch>,
     pub is_stood_down: bool,
+    pub is_bidding: bool,
     pub is_stopped: bool,
     pub status: Option<Status>,
     pub heartbeat_repeater: HeartbeatRepeater,
@@ -164,6 +165,9 @@ impl<M: Machine> Worker<M> {
         let vouch = mailbox.vouch.take();
         if std::mem::take(&mut mailbox.is_stood_down) {
             replica.stand_down();
+        }
+        if std::mem::take(&mut mailbox.is_bidding) {
+            replica.bid(self.platform.env().now());
         }
         drop(mailbox);
 

@@ -248,6 +248,10 @@ impl Disk for NativeDisk {
         !self.is_short_of_space() && self.surge.is_on(Instant::now())
     }
 
+    fn set_in_burst(&self, is_so: bool) {
+        self.surge.set_in_burst(is_so);
+    }
+
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         spawn("background".into(), work);
     }

@@ -59,8 +59,6 @@ impl Surge {
         }
     }
 
-    /// See [`Disk::set_in_burst`](crate::disk::Disk).
-    #[allow(dead_code)]
     pub fn set_in_burst(&self, is_so: bool) {
         self.meter.lock().is_in_burst = is_so;
     }

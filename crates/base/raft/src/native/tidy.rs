@@ -36,6 +36,7 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
     let (started_at, mut tidied) = (clock.now(), Logged::default());
     let (mut is_scrubbed, mut is_cleared) = (false, false);
+    let mut compactions = Compactions::default();
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
@@ -46,6 +47,7 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
         disk.folder.room.check();
         disk.folder.review_what_is_aside();
         let (now, logged) = (clock.now(), disk.surge.logged());
+        compactions.steer(&disk);
         if !disk.puts_off(tidied) {
             tidied = logged;
             let is_scarce = disk.folder.room.is_wanted();
@@ -75,5 +77,40 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
                 }
             }
         }
+    }
+}
+
+/// Keeps RocksDB from starting compactions in a surge, by taking away their threads. Its option for that would
+/// cost several syncs at each change. A compaction that has begun goes on.
+#[derive(Default)]
+struct Compactions {
+    /// When there last was no surge. One that has used up its slack holds them no more.
+    calm: Logged,
+    are_held: bool,
+}
+
+impl Compactions {
+    /// What RocksDB gives them of its four background jobs.
+    const THREADS: i32 = 3;
+
+    fn steer(&mut self, disk: &NativeDisk) {
+        if !disk.is_in_surge() {
+            self.calm = disk.surge.logged();
+        }
+        self.hold(!disk.folder.room.is_wanted() && disk.puts_off(self.calm));
+    }
+
+    fn hold(&mut self, is_so: bool) {
+        if std::mem::replace(&mut self.are_held, is_so) != is_so {
+            let mut process = rocksdb::Env::new().expect("the default environment is always there");
+            process.set_low_priority_background_threads(if is_so { 0 } else { Self::THREADS });
+        }
+    }
+}
+
+/// The threads are the process's, and its next table needs them.
+impl Drop for Compactions {
+    fn drop(&mut self) {
+        self.hold(false);
     }
 }

@@ -183,6 +183,11 @@ impl Cluster {
         }
     }
 
+    pub fn bid(&mut self, node: usize) {
+        let now = self.clock(node);
+        self.nodes[node].replica.iter_mut().for_each(|it| it.bid(now));
+    }
+
     pub fn is_up(&self, node: usize) -> bool {
         self.nodes[node].replica.is_some()
     }
