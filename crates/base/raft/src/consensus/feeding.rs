@@ -128,7 +128,7 @@ impl Consensus {
         }
     }
 
-    /// The followers that a quorum can do without: those that are behind, and else the placement's last.
+    /// The followers that a quorum can do without: those that are stood down or behind, and else the placement's last.
     /// So on even servers each is fed by as many leaders.
     fn spare(&self, now: Time) -> Vec<NodeId> {
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
@@ -142,7 +142,8 @@ impl Consensus {
         };
         let mut sound = Vec::from_iter(placement.members.iter().copied().filter(is_sound));
         let committed = self.raft.raft_log.committed;
-        sound.sort_by_key(|node| committed.saturating_sub(self.matched(*node)).max(EVEN_ENTRIES));
+        let behind = |node| committed.saturating_sub(self.matched(node)).max(EVEN_ENTRIES);
+        sound.sort_by_key(|&node| (self.is_stood_down(node), behind(node)));
         let needed = if is_filling { sound.len() } else { quorum(voters.len()) - 1 };
         sound.split_off(needed.min(sound.len()))
     }
