@@ -31,7 +31,6 @@ struct Contents {
     is_backlogged: bool,
     snapshots: Snapshots,
     is_in_surge: bool,
-    is_in_burst: bool,
     spare_log_bytes: usize,
     syncer: Option<Waker>,
     progress: Progress,
@@ -287,13 +286,11 @@ impl Disk for MemoryDisk {
     }
 
     fn is_in_surge(&self) -> bool {
-        let contents = self.0.lock();
-        contents.is_in_surge || contents.is_in_burst && !contents.is_short_of_space
+        self.0.lock().is_in_surge
     }
 
-    fn set_in_burst(&self, is_so: bool) {
-        self.0.lock().is_in_burst = is_so;
-    }
+    /// Its surges are those that a test [sets](MemoryDisk::set_in_surge).
+    fn set_in_burst(&self, _: bool) {}
 
     fn is_short_of_space(&self) -> bool {
         self.is_full() || self.0.lock().is_short_of_space
