@@ -1,6 +1,6 @@
 # Work that is put off falls due by size, not by the clock
 
-**In force.**
+**In force.** A surge is now also [told by the requests that wait](bids.md#no-cliff).
 
 **The problem.** In a surge, followers did not apply, overlays were not saved, and the table was not flushed: each for 6 s. In a longer checkpoint all servers then did 6 s of work at once, beside the new.
 At full scale four sound servers gave up their shards in mid-checkpoint, and the studies of release 0.3 guessed that this was why.
