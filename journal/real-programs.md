@@ -1,7 +1,7 @@
 # Real programs cost what the benchmark does
 
 **In force in part.** A truncation that locks, opens from the cache and lookups that miss together stand. Three gains have gone, so the tables no longer hold.
-Delegations [serve only `flock`, and come with no create](bugs/silent-delegate-holds-free-locks.md), so each of SQLite's locks and HDF5's lock is a request again. A create without `O_EXCL` is [looked up first](bugs/create-truncates-a-renamed-file.md) again.
+Delegations [serve only `flock`](bugs/silent-delegate-holds-free-locks.md), so each of SQLite's locks is a request again. A creator's has [another form](flock-with-a-create.md), and a truncation brings none. A create without `O_EXCL` is [looked up first](bugs/create-truncates-a-renamed-file.md) again.
 
 ## The problem
 

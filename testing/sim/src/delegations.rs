@@ -1,5 +1,7 @@
 //! Clients that decide their own file locks, and the faults that come while they do.
 
+mod creators;
+
 use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::ops::Range;
@@ -47,15 +49,25 @@ fn try_lock(cluster: &mut Cluster, user: &User, lock: FileLock) -> Result<(), Er
     })
 }
 
+#[track_caller]
+fn assert_prompt(cluster: &mut Cluster, user: &User, lock: FileLock, outcome: Result<(), Errno>) {
+    let began = cluster.world.now();
+    assert_eq!(try_lock(cluster, user, lock), outcome);
+    assert!(cluster.world.now() - began < 5000, "it has waited for an eviction");
+}
+
+/// Not as the file's creator.
 fn hold(cluster: &mut Cluster, user: &User, lock: FileLock) -> Rc<File> {
     user.run(cluster, async move |client| {
+        let (root, flags) = (Caller::root(), OpenFlags::WRITE.create(0o644));
+        client.paths(&root).open("/file", flags).await.unwrap().close().await.unwrap();
         let file = open(client, "/file").await;
         file.try_lock(lock).await.and(Ok(file)).unwrap()
     })
 }
 
 #[test]
-fn making_or_emptying_a_file_brings_its_write_lock_and_a_flock_takes_one_request() {
+fn making_or_emptying_a_file_brings_its_write_lock_and_only_emptying_leaves_a_flock_a_request() {
     tell(|cluster, writer, reader| {
         for round in 0..3u8 {
             writer.run(cluster, async move |client| {
@@ -66,10 +78,10 @@ fn making_or_emptying_a_file_brings_its_write_lock_and_a_flock_takes_one_request
             });
         }
         let verbs = ["create", "open", "setattr", "write", "lock", "commit"];
-        assert_eq!(requests(cluster, reader, verbs), [1, 2, 2, 0, 3, 3]);
+        assert_eq!(requests(cluster, reader, verbs), [1, 2, 2, 0, 2, 3]);
         // The commit has returned the delegation, so nobody needs the writer.
         cluster.world.set_paused(writer.host, true);
-        assert_eq!(try_lock(cluster, reader, FLOCK), Ok(()));
+        assert_prompt(cluster, reader, FLOCK, Ok(()));
     });
 }
 
@@ -216,20 +228,21 @@ fn a_silent_client_counts_as_holding_only_what_it_let_go_in_its_last_second() {
 }
 
 #[test]
-fn a_silent_client_keeps_nobody_from_locking_a_file_that_it_has_only_made_or_emptied() {
+fn a_silent_client_keeps_nobody_from_locking_a_file_that_it_has_only_emptied_or_made_to_write() {
     for exists in [false, true] {
         tell(|cluster, writer, rival| {
             if exists {
                 rival.run(cluster, async |client| drop(open(client, "/file").await));
             }
-            let _open = writer.run(cluster, async |client| {
+            let _open = writer.run(cluster, async move |client| {
                 let flags = OpenFlags { truncate: true, ..OpenFlags::READ_WRITE.create(0o644) };
                 let first = client.paths(&Caller::root()).open("/first", flags).await.unwrap();
                 first.try_lock(FLOCK).await.and(first.close().await).unwrap();
+                let flags = if exists { flags } else { OpenFlags::WRITE.create(0o644) };
                 client.paths(&Caller::root()).open("/file", flags).await.unwrap()
             });
             cluster.world.set_paused(writer.host, true);
-            assert_eq!(try_lock(cluster, rival, FLOCK), Ok(()));
+            assert_prompt(cluster, rival, FLOCK, Ok(()));
         });
     }
 }

@@ -172,6 +172,8 @@ fn a_census_spares_an_idle_handles_file_as_soon_as_its_client_has_a_new_session(
 #[test]
 fn a_lock_that_was_asked_for_in_a_session_that_had_ended_is_taken_in_the_next() {
     tell(|cluster, victim, other| {
+        // Its creator would ask nobody.
+        other.run(cluster, async |client| drop(open(client, "/locked").await));
         let file = victim.run(cluster, async |client| open(client, "/locked").await);
         let (held, rest) = (file.clone(), cluster.hosts_of(None));
         cluster.part(&[victim.host], &rest);

@@ -486,6 +486,8 @@ fn a_read_of_a_locked_file_waits_for_a_paused_writer() {
 #[test]
 fn a_paused_writer_holds_up_no_lock_on_its_file_and_no_reader_without_a_lock() {
     tell(|cluster, writer, other| {
+        // A `flock` does wait for a file's creator.
+        other.run(cluster, async |client| drop(open(client, "/file").await));
         let sizes = beside_a_paused_writer(cluster, (writer, other), async |client| {
             let read = open_to_read(client).await.read(0, 9).await.unwrap();
             let mount = ModelMount::new(client.clone(), Caller::root());

@@ -145,6 +145,10 @@ pub const REPORT_TIMEOUT: Duration = scale(DOWN_AFTER, 2, 3);
 pub const LINK_PROBE_PERIOD: Duration = scale(CONNECTION_TIMEOUT, 5, 6);
 /// For how long a shard takes changes on the managers' word, or on a session's, from when it asked for that.
 pub const FENCE_LEASE: Duration = scale(DOWN_AFTER, 9, 10);
+/// How long after a create its shard gives nobody else a `flock` of the file, even if the creator's session has ended.
+pub const CREATOR_GRACE: Duration = scale(EVICTION_TIMEOUT, 1, 3);
+/// How long the creator counts on that, from the *sending* of its create. It outlasts a checkpoint's queues.
+pub const CREATOR_LEASE: Duration = scale(CREATOR_GRACE, 9, 10);
 /// A server whose work waits longer, while its peers' does not, is stood down. It has then cost as
 /// much as a dead one has when the elections begin.
 pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;

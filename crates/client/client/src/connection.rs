@@ -208,11 +208,7 @@ impl Connection {
         let grant = grant.map(|grant| (grant, sent));
         self.with_cache(|cache, now| {
             // A lock may guard files on a shard that has not heard of its last holder's eviction.
-            if let Ok(
-                Answer::Barrier(it)
-                | Answer::Delegated(it)
-                | Answer::Emptied { delegated: Some(it), .. },
-            ) = result
+            if let Ok(Answer::Barrier(it) | Answer::Delegated(it)) = result
                 && self.session.raise_barrier(it)
             {
                 cache.distrust(now);

@@ -2,7 +2,7 @@
 //!
 //! Invariant: no other session has a lock or a delegation that conflicts with the strongest lock that a delegation
 //! covers. All of a file's delegations are of one family, so an exclusive one is the only one. `file_locks` keeps
-//! that, and ends a delegation with its session's locks.
+//! that, and ends a delegation with its session's locks. A creator's is [in its inode](crate::Writers::delegate) instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 

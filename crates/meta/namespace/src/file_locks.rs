@@ -138,7 +138,7 @@ impl FileLocks {
                 own.generation < delegation.generation
                     || delegation == Delegation { is_exclusive: true, ..own }
             })
-            // A creator is not told whether it has got one, so it always does.
+            // A creator's has a row only in the entries of release 0.4's mounts.
             && (delegation == Delegation::CREATOR
                 || self.by_owner.len() + self.delegations.count() < SHARD_LOCKS)
     }
@@ -147,13 +147,14 @@ impl FileLocks {
         self.delegations.grant(store, new);
     }
 
-    /// Whether [`Self::undelegate`] may follow with these locks.
+    /// Whether these locks may be set as a delegation ends.
     pub fn check_handed_back(
         &self,
         (file, session, generation): (FileId, SessionId, Generation),
         locks: &[FileLock],
     ) -> Result<(), Errno> {
-        let delegation = self.delegations.ended_by(file, session, generation);
+        let creators = (generation == Generation::CREATOR).then_some(Delegation::CREATOR);
+        let delegation = self.delegations.ended_by(file, session, generation).or(creators);
         if delegation.is_some_and(|it| locks.iter().any(|lock| !it.covers(*lock))) {
             return Err(Errno::Invalid);
         }
@@ -161,21 +162,15 @@ impl FileLocks {
         has_room.then_some(()).ok_or(Errno::NoLocks)
     }
 
-    /// Ends a delegation, and returns whether there was one. Only then are its `locks` set: a late copy
-    /// must not bring back what has been unlocked since.
+    /// Ends a delegation that has a row, and returns whether there was one.
     pub fn undelegate(
         &mut self,
         store: &mut dyn Store,
         (file, session, generation): (FileId, SessionId, Generation),
-        locks: &[FileLock],
-        budget: &mut Budget,
     ) -> bool {
         let is_held = self.delegations.ended_by(file, session, generation).is_some();
         if is_held {
             self.delegations.remove(store, file, session);
-            locks
-                .iter()
-                .for_each(|&lock| self.set(store, file, HeldLock { session, lock }, budget));
         }
         is_held
     }

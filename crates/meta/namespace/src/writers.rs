@@ -23,6 +23,7 @@ pub struct Registration {
 
 /// What an inode says of its writers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Writers {
     /// Nearly every file has this one writer in its life, who so costs no row.
     pub creator: Option<SessionId>,
@@ -30,7 +31,13 @@ pub struct Writers {
     pub others: u32,
     /// That of the latest registration.
     pub last_token: FencingToken,
+    /// From level 6 on. The creator, while it has [its delegation](shoal_proto::lock::Delegation::CREATOR).
+    /// That outlasts its registration, and its session too until somebody wants a `flock`.
+    #[serde(skip)]
+    pub delegate: Option<SessionId>,
 }
+
+shoal_proto::optional_fields!(Writers { delegate });
 
 /// What the log has done to a registration. Either way the session's earlier write locks are void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

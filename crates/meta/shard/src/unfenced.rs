@@ -13,8 +13,8 @@ use shoal_namespace::Namespace;
 use shoal_proto::lock::{Challenge, Recall};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Change, FromShard};
-use shoal_proto::timeouts::{DOWN_AFTER, FENCE_LEASE, RESEND_PERIOD};
-use shoal_proto::{SessionId, Time};
+use shoal_proto::timeouts::{CREATOR_GRACE, DOWN_AFTER, FENCE_LEASE, RESEND_PERIOD};
+use shoal_proto::{HashMap, SessionId, Time};
 
 use crate::Output;
 use crate::change::Task;
@@ -31,6 +31,10 @@ pub struct Unfenced {
     /// Until then a session that has ended is owed its locks.
     locks_from: Time,
     sweep_at: Time,
+    /// Until when each creator is owed the `flock`s of its new files, and until when any other may be.
+    creators: HashMap<SessionId, Time>,
+    earlier_creators_until: Time,
+    sweep_creators_at: Time,
 }
 
 #[derive(Default)]
@@ -49,7 +53,8 @@ impl Unfenced {
             |may_be_owed| if may_be_owed { vacant_since + DOWN_AFTER } else { Time::default() };
         let (inherited_until, locks_from) =
             (wait_if(namespace.has_locks()), wait_if(namespace.barrier() > 0));
-        Self { inherited_until, locks_from, ..Self::default() }
+        let earlier_creators_until = vacant_since + CREATOR_GRACE;
+        Self { inherited_until, locks_from, earlier_creators_until, ..Self::default() }
     }
 
     /// The caller must make sure that the fences which it has logged by now do not end the session.
@@ -61,6 +66,15 @@ impl Unfenced {
     /// it has ended.
     pub fn keep_delegations(&mut self, now: Time, session: SessionId) {
         self.sessions.entry(session).or_default().delegations_until = now + DOWN_AFTER;
+    }
+
+    /// The same for a create, and a [`CREATOR_GRACE`]. It holds up only those who want that file.
+    pub fn keep_creations(&mut self, now: Time, session: SessionId) {
+        self.creators.insert(session, now + CREATOR_GRACE);
+    }
+
+    pub fn owes_creator(&self, now: Time, session: SessionId) -> bool {
+        now < *self.creators.get(&session).unwrap_or(&self.earlier_creators_until)
     }
 
     /// After new fences have applied.
@@ -85,6 +99,10 @@ impl Unfenced {
 
     /// Has the changes that wait look again, and so repeat their challenges.
     pub fn pass_time(&mut self, now: Time, waits: &mut Waits) {
+        if self.sweep_creators_at <= now {
+            self.sweep_creators_at = now + CREATOR_GRACE;
+            self.creators.retain(|_, until| now < *until);
+        }
         if self.sweep_at <= now {
             self.sweep_at = now + RESEND_PERIOD;
             self.sessions.retain(|_, it| {

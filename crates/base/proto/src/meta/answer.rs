@@ -102,7 +102,7 @@ pub enum Answer {
         lock: Option<(FencingToken, WriteLock)>,
         /// As in `Locked`.
         has_mappers: bool,
-        /// The barrier of the delegation, if that is granted.
+        /// Retired.
         delegated: Option<u64>,
     },
     Deletions {

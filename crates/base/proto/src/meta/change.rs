@@ -106,7 +106,7 @@ pub struct NewNode {
     pub device: u32,
     /// What a symlink points to.
     pub target: Bytes,
-    /// From level 4 on. The session gets [`Delegation::CREATOR`] of a regular file.
+    /// From level 6 on. The session gets [`Delegation::CREATOR`] of a regular file.
     #[serde(skip)]
     pub is_delegated: bool,
     /// From level 5 on. No link may name the file of a [`Change::CreateUnnamed`].
@@ -182,7 +182,7 @@ crate::optional_fields!(SetAttr { rewrite, is_immutable });
 pub struct Rewrite {
     /// To register as a writer with.
     pub generation: Generation,
-    /// That of an exclusive delegation.
+    /// Retired, and ignored.
     pub delegation: Option<Generation>,
 }
 

@@ -9,9 +9,17 @@ use shoal_proto::{FileId, HashMap};
 /// Nor does any file wait longer, since a `stat` of it must ask us first.
 const MOST_TICKS: u32 = 5;
 
+/// What the shards are to be told, with the generations that end.
+#[derive(Default)]
+pub struct Ended {
+    pub writers: HashMap<FileId, Generation>,
+    /// Those that came with a create, and were not used.
+    pub delegations: HashMap<FileId, Generation>,
+}
+
 #[derive(Default)]
 pub struct Closed {
-    files: HashMap<FileId, Generation>,
+    ended: Ended,
     /// Since the last tick.
     has_grown: bool,
     ticks_waited: u32,
@@ -19,29 +27,33 @@ pub struct Closed {
 
 impl Closed {
     pub fn is_empty(&self) -> bool {
-        self.files.is_empty()
+        self.ended.writers.is_empty() && self.ended.delegations.is_empty()
     }
 
     pub fn insert(&mut self, file: FileId, ended: Generation) {
-        self.files.insert(file, ended);
+        self.ended.writers.insert(file, ended);
         self.has_grown = true;
     }
 
+    pub fn insert_delegation(&mut self, file: FileId, ended: Generation) {
+        self.ended.delegations.insert(file, ended);
+    }
+
     pub fn forget(&mut self, file: FileId) {
-        self.files.remove(&file);
+        self.ended.writers.remove(&file);
     }
 
     /// Returns those to deregister now.
-    pub fn tick(&mut self) -> HashMap<FileId, Generation> {
+    pub fn tick(&mut self) -> Ended {
         self.ticks_waited += 1;
         if std::mem::take(&mut self.has_grown) && self.ticks_waited < MOST_TICKS {
-            return HashMap::default();
+            return Ended::default();
         }
         self.take()
     }
 
-    pub fn take(&mut self) -> HashMap<FileId, Generation> {
-        std::mem::take(self).files
+    pub fn take(&mut self) -> Ended {
+        std::mem::take(self).ended
     }
 }
 
@@ -54,7 +66,7 @@ mod tests {
         let (mut closed, mut files) = (Closed::default(), (1..).map(FileId));
         closes.map(|count| {
             (0..count).zip(&mut files).for_each(|(_, it)| closed.insert(it, Generation::CREATOR));
-            closed.tick().len()
+            closed.tick().writers.len()
         })
     }
 

@@ -29,9 +29,8 @@ pub struct Authority {
 
 struct Held {
     delegation: Delegation,
-    used_at: Time,
-    /// Whether any lock has been taken under it.
-    is_used: bool,
+    /// The time of the last lock call under it.
+    used_at: Option<Time>,
     /// Until then the shard passes none of its locks on, even if the session has ended unawares.
     kept_until: Time,
     /// Its return may have been sent, so nothing more is decided under it.
@@ -45,8 +44,6 @@ pub enum Route {
     Shard,
     /// Asks for a delegation, or else the lock.
     Ask,
-    /// Asks to have this one made exclusive.
-    Upgrade(Generation),
     HandBack,
 }
 
@@ -56,10 +53,12 @@ impl Authority {
         match &self.held {
             Some(held) if held.is_leaving || locks > MOST_LOCKS => Route::HandBack,
             Some(_) if lock.mode == LockMode::Unlocked => Route::Local,
-            Some(held) if held.delegation.family != lock.family => Route::HandBack,
-            Some(held) if held.delegation.mode() == lock.mode => Route::Local,
-            Some(held) if held.delegation.is_exclusive => Route::HandBack,
-            Some(held) => Route::Upgrade(held.delegation.generation),
+            Some(Held { delegation: it, .. })
+                if (it.family, it.mode()) == (lock.family, lock.mode) =>
+            {
+                Route::Local
+            }
+            Some(_) => Route::HandBack,
             None if lock.family == LockFamily::Flock
                 && lock.mode != LockMode::Unlocked
                 && locks == 0
@@ -76,7 +75,7 @@ impl Authority {
     }
 
     pub fn is_used(&self) -> bool {
-        self.held.as_ref().is_some_and(|it| it.is_used)
+        self.idle_at().is_some()
     }
 
     /// Whether a recall of this generation may be of a delegation that the session counts on, or is about to.
@@ -89,12 +88,9 @@ impl Authority {
         self.asked = Some(generation);
     }
 
-    /// To a request that was `sent` then. Returns whether the delegation is new.
-    pub fn on_granted(&mut self, now: Time, sent: Time, delegation: Delegation) -> bool {
-        let (is_used, kept_until) = (self.is_used(), sent + FENCE_LEASE);
+    pub fn on_granted(&mut self, delegation: Delegation, kept_until: Time) {
         self.asked = None;
-        let held = Held { delegation, used_at: now, is_used, kept_until, is_leaving: false };
-        self.held.replace(held).is_none()
+        self.held = Some(Held { delegation, used_at: None, kept_until, is_leaving: false });
     }
 
     pub fn on_refused(&mut self, now: Time) {
@@ -110,12 +106,14 @@ impl Authority {
         self.held.iter_mut().for_each(|it| it.kept_until = it.kept_until.max(sent + FENCE_LEASE));
     }
 
-    pub fn on_use(&mut self, now: Time) {
-        self.held.iter_mut().for_each(|it| (it.used_at, it.is_used) = (now, true));
+    /// Returns the delegation, if this is its first use.
+    pub fn on_use(&mut self, now: Time) -> Option<Delegation> {
+        let held = self.held.as_mut()?;
+        held.used_at.replace(now).is_none().then_some(held.delegation)
     }
 
     pub fn idle_at(&self) -> Option<Time> {
-        self.held.as_ref().map(|it| it.used_at + IDLE)
+        Some(self.held.as_ref()?.used_at? + IDLE)
     }
 
     /// Returns the generation to hand back, if there is a delegation.

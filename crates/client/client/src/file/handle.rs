@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::driver::OpenInode;
 use super::loss::{Loss, LossCount};
 use super::pattern::Pattern;
-use super::table::Binding;
+use super::table::{Binding, Origin};
 use crate::Client;
 use crate::budget::Budget;
 use crate::connection::unpack;
@@ -317,8 +317,13 @@ impl File {
             return Box::pin(self.reopen(old)).await;
         }
         let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
-        let binding =
-            Binding::new(session_state.files.clone(), caller.clone(), &attr, opened, false);
+        let binding = Binding::new(
+            session_state.files.clone(),
+            caller.clone(),
+            &attr,
+            opened,
+            Origin::Opened,
+        );
         if watch.has_seen_later_than(&attr) {
             self.ask_writers().await?;
         }

@@ -36,10 +36,18 @@ impl File {
     /// until the handle through which it was last taken is closed. To unlock what an eviction has
     /// taken gives `EIO`, once.
     pub async fn try_lock(&self, lock: FileLock) -> Result<(), Errno> {
-        self.try_take_lock(lock).await.map(drop)
+        loop {
+            match self.try_take_lock(lock).await {
+                Err(Errno::WouldBlock)
+                    if lock.family == LockFamily::Flock
+                        && self.test_lock(lock).await?.is_none() => {}
+                result => return result.map(drop),
+            }
+        }
     }
 
-    /// As [`Self::try_lock`], for a call that may yet fail.
+    /// As [`Self::try_lock`], for a call that may yet fail. It is also refused for a lock that is
+    /// [ending](FileLock::ENDING), which nobody may have taken. So a program is told only after [`Self::test_lock`].
     pub async fn try_take_lock(&self, lock: FileLock) -> Result<LockGrant, Errno> {
         if lock.first > lock.last {
             return Err(Errno::Invalid);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Delegation, FileLock, Generation, HeldLock, LockMode, Releases};
 use shoal_proto::meta::{Answer, Change, Query};
-use shoal_proto::timeouts::LEASE;
+use shoal_proto::timeouts::{FENCE_LEASE, LEASE};
 use shoal_proto::{Caller, Errno, FileId, Time, mark};
 use tokio::sync::{Notify, RwLock, RwLockWriteGuard};
 use tokio::time::{sleep, timeout};
@@ -58,7 +58,7 @@ impl Locker {
             match self.route(lock) {
                 Route::Local => return self.set_here(asker, turn, lock).await,
                 Route::Shard => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
-                Route::Ask | Route::Upgrade(_) | Route::HandBack => drop(share),
+                Route::Ask | Route::HandBack => drop(share),
             }
             if let Some(outcome) = Box::pin(self.negotiate(asker, turn, lock)).await.transpose() {
                 return outcome;
@@ -75,7 +75,7 @@ impl Locker {
     }
 
     async fn set_here(
-        &self,
+        self: &Arc<Self>,
         asker: Asker<'_>,
         turn: &Turn<'_>,
         lock: FileLock,
@@ -92,7 +92,9 @@ impl Locker {
             }
         }
         let mut authority = self.authority.lock();
-        authority.on_use(self.connection.now());
+        if let Some(delegation) = authority.on_use(self.connection.now()) {
+            self.connection.runtime.spawn(self.clone().return_when_idle(delegation));
+        }
         if self.held.conflict(lock).is_some() {
             return Err(Errno::WouldBlock);
         }
@@ -132,15 +134,12 @@ impl Locker {
         lock: FileLock,
     ) -> Result<Option<()>, Errno> {
         let alone = self.transition.write().await;
-        let (generation, or_else) = match self.route(lock) {
+        match self.route(lock) {
             Route::Local | Route::Shard => return Ok(None),
             Route::HandBack => return self.hand_back_for_call(&alone).await,
-            Route::Upgrade(_) if self.held.conflict(lock).is_some() => {
-                return Err(Errno::WouldBlock);
-            }
-            Route::Upgrade(generation) => (generation, None),
-            Route::Ask => (self.connection.new_generation(), Some(lock)),
-        };
+            Route::Ask => {}
+        }
+        let (generation, or_else) = (self.connection.new_generation(), Some(lock));
         let delegation = Delegation::for_lock(generation, lock);
         self.authority.lock().on_asking(generation);
         let sent = self.connection.now();
@@ -148,15 +147,12 @@ impl Locker {
             self.change(asker.caller, Change::Delegate { file: self.file, delegation, or_else });
         let answer = answer.await;
         if let Ok(Answer::Delegated(_)) = answer {
-            self.on_granted(sent, delegation);
+            self.on_granted(delegation, sent + FENCE_LEASE);
             // Before any recall, or nodes that contend could pass the delegation round without using it.
             return self.set_here(asker, turn, lock).await.map(Some);
         }
         self.authority.lock().on_refused(self.connection.now());
-        match or_else {
-            Some(lock) => answer.map(|_| record(asker, turn, lock)).map(Some),
-            None => self.hand_back_for_call(&alone).await,
-        }
+        answer.map(|_| record(asker, turn, lock)).map(Some)
     }
 
     /// If the session has ended, the call goes on the shard's way, which tells of that.
@@ -209,11 +205,8 @@ fn record(asker: Asker<'_>, turn: &Turn<'_>, FileLock { mode, pid, first, last, 
 
 /// The beginning and the end of a delegation.
 impl Locker {
-    /// To a request that was `sent` then.
-    fn on_granted(self: &Arc<Self>, sent: Time, delegation: Delegation) {
-        if self.authority.lock().on_granted(self.connection.now(), sent, delegation) {
-            self.connection.runtime.spawn(self.clone().return_when_idle(delegation.generation));
-        }
+    pub fn on_granted(&self, delegation: Delegation, kept_until: Time) {
+        self.authority.lock().on_granted(delegation, kept_until);
     }
 
     /// Lets a commit return the delegation, if no lock is held under it but through the handle that is `closing`.
@@ -260,6 +253,13 @@ impl Locker {
         if is_due() { Box::pin(self.hand_back(&alone, true)).await } else { Ok(()) }
     }
 
+    /// Ends a delegation under which no lock was ever taken, and leaves it to the caller to tell the shard.
+    pub fn end_unused(&self) -> Option<Generation> {
+        let _alone = self.transition.try_write().ok()?;
+        let mut authority = self.authority.lock();
+        if authority.is_used() { None } else { authority.end() }
+    }
+
     /// For when no lock is left under the delegation. The shard is told if `must_tell`.
     pub fn end_delegation(&self, must_tell: bool) {
         let Some(generation) = self.authority.lock().end() else { return };
@@ -286,17 +286,14 @@ impl Locker {
     }
 
     /// A lock on all of the file keeps others out as the delegation does, so it keeps the delegation.
-    async fn return_when_idle(self: Arc<Self>, generation: Generation) {
+    async fn return_when_idle(self: Arc<Self>, delegation: Delegation) {
         loop {
             let changed = self.changed.notified();
-            let (delegation, idle_at) = {
+            let idle_at = {
                 let authority = self.authority.lock();
-                (
-                    authority.delegation().filter(|it| it.generation == generation),
-                    authority.idle_at(),
-                )
+                authority.idle_at().filter(|_| authority.delegation() == Some(delegation))
             };
-            let (Some(delegation), Some(idle_at)) = (delegation, idle_at) else { return };
+            let Some(idle_at) = idle_at else { return };
             let now = self.connection.now();
             if self.held.has_whole_file(delegation.mode()) {
                 changed.await;

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
+use shoal_proto::lock::{Delegation, Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::{Opened, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{COMMIT_PERIOD, LEASE};
-use shoal_proto::{Access, Attr, Caller, FileId, HashMap, HashSet, ShardId};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, HashSet, ShardId, Time};
 use tokio::time::{sleep, timeout};
 
-use super::closed::Closed;
+use super::closed::{Closed, Ended};
 use super::driver::{Common, OpenInode, ShardLink};
 use super::held::HandleId;
 use super::loss::Losses;
@@ -72,6 +72,15 @@ impl Drop for Expected<'_> {
 struct Row {
     inode: Arc<OpenInode>,
     handles: usize,
+}
+
+/// How a handle has come by its file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Opened,
+    Created,
+    /// By a create that has brought [`Delegation::CREATOR`], which its shard keeps until then whatever happens.
+    Delegated(Time),
 }
 
 /// A handle's place in one session's table, which it leaves when dropped.
@@ -258,8 +267,11 @@ impl OpenFiles {
     /// Before the session is ended on purpose. Or the shards would take its saved files for ones that have lost writes.
     pub async fn deregister_saved(&self) {
         let mut saved = self.table.lock().closed.take();
-        saved.extend(self.written().iter().filter_map(|it| Some((it.file, it.leave_if_saved()?))));
-        let shards = BTreeSet::from_iter(saved.keys().map(|it| it.shard()));
+        for open in self.written() {
+            saved.writers.extend(open.leave_if_saved().map(|it| (open.file, it)));
+            saved.delegations.extend(open.locks.end_unused().map(|it| (open.file, it)));
+        }
+        let shards = BTreeSet::from_iter(saved.writers.keys().map(|it| it.shard()));
         self.deregister(saved);
         // A release has no answer, so a question follows it.
         let (connection, root) = (&self.common.connection, Caller::root());
@@ -268,12 +280,21 @@ impl OpenFiles {
     }
 
     /// If this is lost, the next to want one of the files has the shard ask.
-    fn deregister(&self, closed: HashMap<FileId, Generation>) {
+    fn deregister(&self, Ended { writers, delegations }: Ended) {
+        self.release_all(writers, Releases::Files);
+        self.release_all(delegations, Releases::Delegations);
+    }
+
+    fn release_all(
+        &self,
+        ended: HashMap<FileId, Generation>,
+        message: fn(Vec<(FileId, Generation)>) -> Releases,
+    ) {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        closed.into_iter().for_each(|it| by_shard.entry(it.0.shard()).or_default().push(it));
+        ended.into_iter().for_each(|it| by_shard.entry(it.0.shard()).or_default().push(it));
         for (shard, files) in by_shard {
             for files in files.chunks(PAGE_ITEMS) {
-                self.common.connection.session.release(shard, Releases::Files(files.to_vec()));
+                self.common.connection.session.release(shard, message(files.to_vec()));
             }
         }
     }
@@ -299,8 +320,9 @@ impl Binding {
         caller: Caller,
         attr: &Attr,
         opened: Opened,
-        is_new: bool,
+        origin: Origin,
     ) -> Self {
+        let is_new = origin != Origin::Opened;
         let (common, file) = (&files.common, attr.file);
         let permit = Permit::new(common.connection.session.id(), caller, opened.capability);
         let mut table = files.table.lock();
@@ -320,6 +342,14 @@ impl Binding {
         });
         row.handles += 1;
         let inode = row.inode.clone();
+        match origin {
+            Origin::Delegated(until) if is_locked => {
+                inode.locks.on_granted(Delegation::CREATOR, until)
+            }
+            // A recall may have overtaken the reply.
+            Origin::Delegated(_) => files.return_delegation(file, Generation::CREATOR),
+            Origin::Opened | Origin::Created => {}
+        }
         inode.data.refresh(attr, opened.head);
         inode.data.refresh(&latest, None);
         if permit.may_write() {
@@ -372,6 +402,12 @@ impl Drop for Binding {
         row.handles -= 1;
         if row.handles == 0 {
             table.rows.remove(&file);
+            // Only while a tick is sure to come.
+            if !table.closed.is_empty()
+                && let Some(unused) = self.inode.locks.end_unused()
+            {
+                table.closed.insert_delegation(file, unused);
+            }
             self.inode.locks.end_delegation(true);
         }
     }

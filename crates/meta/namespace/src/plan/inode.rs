@@ -46,12 +46,7 @@ impl Planner<'_> {
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
-        if let Some(Rewrite { delegation, .. }) = set.rewrite {
-            require(
-                set.size == Some(0) && delegation != Some(Generation::CREATOR),
-                Errno::Invalid,
-            )?;
-        }
+        require(set.rewrite.is_none() || set.size == Some(0), Errno::Invalid)?;
 
         let update = Update {
             access: self.changed_access(&node, set)?,
@@ -80,11 +75,8 @@ impl Planner<'_> {
             }
             self.steps.push((shard, Step::Update(file, update)));
         }
-        if let Some(Rewrite { generation, delegation }) = set.rewrite {
+        if let Some(Rewrite { generation, .. }) = set.rewrite {
             self.here(Step::Register(Registration { file, session, generation }))?;
-            if let Some(generation) = delegation {
-                self.delegate(session, file, Delegation::of_empty_file(generation), None)?;
-            }
         }
         Ok(Outcome::Done)
     }
@@ -197,14 +189,16 @@ impl Planner<'_> {
             require(content::fits_its_segments(view, inode, commit), Errno::Busy)?;
         }
         let author = inode.map_or(Author::Outsider, |inode| self.author(inode.attr.access.gid));
-        if let Some(generation) = commit.returns {
+        // The commit itself ends a creator's, as it stores the inode anyway.
+        let mut returns = commit.returns;
+        if let Some(generation) = returns.take_if(|it| *it != Generation::CREATOR) {
             self.undelegate(session, shown.file, generation, &[])?;
         }
         self.here(Step::Commit {
             file: shown.file,
             session,
             token,
-            commit: Commit { returns: None, ..commit.clone() },
+            commit: Commit { returns, ..commit.clone() },
             author,
             is_last: is_last && commit.writes(),
         })

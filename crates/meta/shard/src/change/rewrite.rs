@@ -1,7 +1,7 @@
 //! Gives a session that empties a file what the creator of a new one gets, so that overwriting costs as little.
 
 use shoal_namespace::{Registration, Step};
-use shoal_proto::lock::{Delegation, LockKey};
+use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Rewrite};
 use shoal_proto::{Attr, SessionId, mark};
 use smallvec::SmallVec;
@@ -16,7 +16,7 @@ impl Turn<'_, '_> {
             self.view().inode(file).is_some_and(|it| self.is_open_to_other_writers(&it, session))
         };
         if steps.iter().any(is_shared) {
-            steps.retain(|step| !matches!(step, Step::Register(_) | Step::Delegate(..)));
+            steps.retain(|step| !matches!(step, Step::Register(_)));
         }
     }
 
@@ -25,7 +25,7 @@ impl Turn<'_, '_> {
         &mut self,
         session: SessionId,
         attr: Attr,
-        Rewrite { generation, delegation }: Rewrite,
+        Rewrite { generation, .. }: Rewrite,
     ) -> (Answer, SmallVec<[LockKey; 4]>) {
         let file = attr.file;
         let inode = self.view().inode(file);
@@ -33,15 +33,11 @@ impl Turn<'_, '_> {
         let token = registration.filter(|it| it.0 == generation).map(|it| it.1);
         let lock =
             token.and_then(|it| Some((it, self.leader.write_locks.grant_if_alone(file, session)?)));
-        let wanted = delegation.map(Delegation::of_empty_file);
-        let is_delegated =
-            wanted.is_some() && wanted == self.namespace.delegations().get(file, session);
         let locks = lock.iter().map(|_| LockKey::Inode(file)).collect();
         if lock.is_some() {
             mark!("a truncation took the write lock");
         }
         let has_mappers = self.has_mappers(file, Some(session));
-        let delegated = is_delegated.then(|| self.namespace.barrier());
-        (Answer::Emptied { attr, lock, has_mappers, delegated }, locks)
+        (Answer::Emptied { attr, lock, has_mappers, delegated: None }, locks)
     }
 }

@@ -107,9 +107,13 @@ async fn costs_what_the_real_program_does(program: Program) {
     println!("{program}: {real:?}");
     let (new, overwritten) = (&real[0], &real[writings - 1]);
     let verbs = ["create", "open", "setattr", "write", "pages", "lock", "commit"];
+    assert_eq!(verbs.iter().filter_map(|it| new.get(*it)).sum::<u64>(), 2, "{real:?}");
+    // A `flock` is free only with a create.
     let flocks = u64::from(program == Program::Netcdf4);
-    assert_eq!(verbs.iter().filter_map(|it| new.get(*it)).sum::<u64>(), 2 + flocks, "{real:?}");
-    assert!(overwritten.values().sum::<u64>() <= new.values().sum::<u64>() + 1, "{real:?}");
+    assert!(
+        overwritten.values().sum::<u64>() <= new.values().sum::<u64>() + 1 + flocks,
+        "{real:?}"
+    );
     let mount = Door::Mount(Arc::new(Mount(cluster.mount(0))));
     for (name, door) in [("mount", mount), ("model", like_mount(&cluster).await)] {
         let imitated = Rank::Imitated(door, program).costs(&observer, name, writings).await;
