@@ -118,7 +118,8 @@ def main() -> None:
     print_table(["round", "machines' last create: half / 90% / last, s", "last close, s", "a create: p50 / p99, ms",
                  "a close, ms", "analysis, ms", "deletion, s", "reading back, s", "echo, s"],
                 ([number, *phases(it)] for number, it in enumerate(rounds, 1)))
-    threads = [f"{state} {kind}" for kind in ("network", "group", "log", "rocksdb") for state in ("ran", "queued")]
+    threads = [f"{state} {kind}" for kind in ("network", "express", "gathering", "group", "log", "rocksdb")
+               for state in ("ran", "queued")]
     keys = [*CORE_STATES, "disk", "sent", "server user", "server kernel", *threads]
     machines = {"median server": (servers, 0.5), "least idle server": (servers, 0),
                 "median machine of clients": (clients, 0.5), "least idle one": (clients, 0)}
