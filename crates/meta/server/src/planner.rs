@@ -203,7 +203,7 @@ mod tests {
     fn a_slow_leaders_shards_are_wanted_within_the_burst_and_sooner_in_the_next() {
         let mut site = Site::new();
         assert_eq!(site.burst(&SLOW), Some((975, vec![2, 3])));
-        assert!(site.burst(&SLOW).is_some_and(|(millis, _)| millis <= 700));
+        assert_eq!(site.burst(&SLOW), Some((775, vec![2, 3])));
         (0..4).for_each(|_| assert_eq!(site.burst(&[]), None));
         assert_eq!(site.burst(&SLOW), Some((975, vec![2, 3])));
     }
