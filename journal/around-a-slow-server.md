@@ -56,6 +56,7 @@ So the spare follower is now fed when *nothing* has been committed for 200 ms, o
 **Shedding takes a quarter off beside a starved server, and its first form (ff2f2692) cost even servers up to a half.** That form compared backlogs alone, and then sent every session away for 500 ms.
 After four rounds, three of eight sound relays had lost most of their sessions, and the others had 60% more.
 The likely cause, by reading: each session's first create goes to the directory's home shard, so that server looks slow for a moment, and each round has another home.
+The second form takes the verdict of the planner that moves leads, which also compares the pace and needs 100 ms of it. Sessions that were sent away now return after a lull of 1 s, not 10.
 
 ## What it costs
 

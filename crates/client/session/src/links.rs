@@ -14,6 +14,8 @@ pub const SETTLED: Duration = Duration::from_secs(10);
 const QUICK_MOVES: u32 = 3;
 /// Longer than any lease, so that no recall is still to come over a connection this idle.
 const IDLE: Duration = Duration::from_secs(10);
+/// A session that has not used its relay for this long is between two bursts.
+const LULL: Duration = Duration::from_secs(1);
 
 pub struct Link {
     pub node: NodeId,
@@ -38,6 +40,8 @@ impl Link {
 pub struct Links {
     pub relay: NodeId,
     pub relay_since: Time,
+    /// It left its last relay on that one's word, and not for its silence.
+    pub was_sent_away: bool,
     /// Relays lost in quick succession, and those of them that fell silent.
     losses: u32,
     silences: u32,
@@ -46,8 +50,14 @@ pub struct Links {
 
 impl Links {
     pub fn new(now: Time, relay: NodeId) -> Self {
-        let mut links =
-            Self { relay, relay_since: now, losses: 0, silences: 0, all: SmallVec::new() };
+        let mut links = Self {
+            relay,
+            relay_since: now,
+            was_sent_away: false,
+            losses: 0,
+            silences: 0,
+            all: SmallVec::new(),
+        };
         links.add(now, relay);
         links
     }
@@ -94,6 +104,12 @@ impl Links {
         now - self.relay_since >= SETTLED
     }
 
+    /// Whether going back to the rightful relay would disturb nothing. One that fell silent may do so again.
+    pub fn may_return(&self, now: Time) -> bool {
+        let rest = if self.was_sent_away { LULL } else { IDLE };
+        self.iter().any(|it| it.node == self.relay && it.waiting == 0 && now - it.last_used >= rest)
+    }
+
     pub fn may_move_again(&self, now: Time) -> bool {
         self.has_settled(now) || self.losses < QUICK_MOVES
     }
@@ -105,6 +121,7 @@ impl Links {
         }
         self.silences += u32::from(fell_silent);
         self.losses += 1;
+        self.was_sent_away = false;
         REDIAL.0 * (1 << (self.losses - 1).min(REDIAL.1))
     }
 

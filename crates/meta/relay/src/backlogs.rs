@@ -3,7 +3,6 @@
 //! Names are hashed, so a burst gives every shard about the same work, and every relay a fair sample of it.
 //! So a relay can tell a slow server by its progress, at once, and with no message.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_proto::flow::Class;
@@ -11,9 +10,6 @@ use shoal_proto::relay::Envelope;
 use shoal_proto::{HashMap, NodeId, ShardId, Time};
 
 use crate::leaders::Leaders;
-
-/// Servers' backlogs differ by so many requests by chance.
-const MARGIN: usize = 32;
 
 /// The creates and commits that a relay has held for one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,18 +51,6 @@ impl Backlogs {
     pub fn by_leader(&self, leaders: &Leaders) -> impl Iterator<Item = (ShardId, NodeId, Backlog)> {
         let of = |shard| self.0.get(&shard).copied().unwrap_or_default();
         leaders.all().map(move |(shard, leader)| (shard, leader, of(shard)))
-    }
-
-    /// Whether `server` has over twice as much left as the median of the other leaders.
-    pub fn lags(&self, server: NodeId, leaders: &Leaders) -> bool {
-        let mut left = BTreeMap::<NodeId, usize>::new();
-        for (_, leader, backlog) in self.by_leader(leaders) {
-            *left.entry(leader).or_default() += backlog.waiting;
-        }
-        let own = left.remove(&server).unwrap_or_default();
-        let mut others = Vec::from_iter(left.into_values());
-        others.sort_unstable();
-        others.get(others.len() / 2).is_some_and(|median| own > 2 * median + MARGIN)
     }
 
     fn counting(&mut self, envelope: &Envelope) -> Option<&mut Backlog> {

@@ -153,6 +153,11 @@ impl Relay {
         self.driver.turn(|router, _| router.commits_at_shards(most))
     }
 
+    /// While this server is behind its peers, sessions that ask for credit are sent to other relays.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.driver.turn(|router, _| router.is_behind = is_behind);
+    }
+
     /// How many sessions are connected.
     pub fn clients(&self) -> usize {
         self.driver.turn(|router, _| router.wires.clients())

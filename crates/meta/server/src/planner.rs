@@ -21,6 +21,8 @@ const FORGIVENESS: f64 = 0.5;
 const LONGEST_STEP: Duration = Duration::from_millis(100);
 /// After a bid has been granted, the next waits until the backlogs show what it has brought.
 const SETTLING: Duration = Duration::from_millis(500);
+/// Sessions are cheaper to move than a lead, so they go once their relay has been behind for this long.
+const SHEDDING_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Planner {
     me: NodeId,
@@ -30,6 +32,7 @@ pub struct Planner {
     /// For how long each leader has been behind.
     arrears: BTreeMap<NodeId, Duration>,
     settled: Time,
+    is_behind: bool,
 }
 
 /// Of one shard, in this burst and under this leader.
@@ -52,7 +55,12 @@ impl Progress {
 impl Planner {
     pub fn new(me: NodeId, thresholds: Thresholds) -> Self {
         let (looked, shards, arrears, settled) = Default::default();
-        Self { me, thresholds, looked, shards, arrears, settled }
+        Self { me, thresholds, looked, shards, arrears, settled, is_behind: false }
+    }
+
+    /// Whether this server was itself behind at the last look, and for long enough that its sessions should leave.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
     }
 
     /// Takes in each shard's leader and backlog. Returns the shards that would be through sooner if this
@@ -68,6 +76,7 @@ impl Planner {
             let most = self.thresholds.slow_after / 2;
             self.arrears.values_mut().for_each(|it| *it = most.min(*it));
         }
+        self.is_behind = false;
         let step = (now - std::mem::replace(&mut self.looked, now)).min(LONGEST_STEP);
         for &(shard, leader, backlog) in backlogs {
             let fresh = Progress { leader, backlog, answered: 0, busy: Duration::ZERO };
@@ -106,6 +115,7 @@ impl Planner {
                 true => (*arrears + step).min(slow_after),
                 false => arrears.saturating_sub(step.mul_f64(FORGIVENESS)),
             };
+            self.is_behind |= id == self.me && is_behind && *arrears >= SHEDDING_AFTER;
             if is_behind && *arrears == slow_after && id != self.me {
                 wanted.extend(working.iter().filter(|(_, it)| it.leader == id));
             }
@@ -161,13 +171,19 @@ mod tests {
         planner: Planner,
         now: Time,
         backlogs: Vec<(ShardId, NodeId, Backlog)>,
+        has_shed: bool,
     }
 
     impl Site {
         fn new() -> Self {
             let shard = |id: u16| (ShardId(id), NodeId(u32::from(id / 2)), Backlog::default());
             let planner = Planner::new(NodeId(0), Thresholds::SHIPPED);
-            Self { planner, now: Time::default(), backlogs: (0..16).map(shard).collect() }
+            Self {
+                planner,
+                now: Time::default(),
+                backlogs: (0..16).map(shard).collect(),
+                has_shed: false,
+            }
         }
 
         /// Each shard gets 400 requests and answers 20 in a step, but for those in `odd`, with their
@@ -188,6 +204,7 @@ mod tests {
                     backlog.ended += answered as u64;
                 }
                 let wanted = self.planner.look(self.now, true, &self.backlogs);
+                self.has_shed |= self.planner.is_behind();
                 if !wanted.is_empty() && first.is_none() {
                     let shards = wanted.into_iter().map(|it| it.0).collect();
                     first = Some(((self.now - began).as_millis(), shards));
@@ -216,6 +233,17 @@ mod tests {
             let mut site = Site::new();
             (0..20).for_each(|_| assert_eq!(site.burst(odd), None, "{odd:?}"));
         }
+    }
+
+    #[test]
+    fn sessions_leave_only_a_server_that_is_slow_itself_and_not_one_that_is_hot() {
+        let (own, hot) = ([(0, 400, 8), (1, 400, 8)], [(0, 4000, 20), (1, 4000, 20)]);
+        let has_shed = |odd: [_; 2]| {
+            let mut site = Site::new();
+            site.burst(&odd);
+            site.has_shed
+        };
+        assert_eq!([own, hot, SLOW].map(has_shed), [true, false, false]);
     }
 
     #[test]

@@ -33,6 +33,7 @@ pub async fn watch(
         let is_in_burst = burst.note(now, waiting >= thresholds.burst_requests);
         disk.set_in_burst(is_in_burst);
         let wanted = planner.look(now, is_in_burst, &backlogs);
+        host.relay.set_behind(planner.is_behind());
         if !wanted.is_empty() && gossip.map().is_some_and(|map| map.has_level(Level::SIX)) {
             let statuses = replicas.statuses();
             let may_bid = |group: &_| statuses.iter().any(|it| it.group == *group && it.may_bid);

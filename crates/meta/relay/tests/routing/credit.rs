@@ -344,23 +344,22 @@ async fn objects_that_a_recall_waits_for_go_at_once_however_full_the_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowds_data_leaves_a_relay_only_if_that_servers_own_shard_is_behind() {
-    for (slow, is_left) in [(0, true), (1, false)] {
-        let mut world = World::start().await;
-        let sessions = neighbours(&world, 50).await;
-        for session in &sessions {
-            let create = |shard| drop(create_at(ShardId(shard), Caller::root(), session));
-            (0..SERVERS.into()).for_each(create);
-        }
-        let creates = arrivals(&mut world, 2 * MOMENT).await;
-        let answered = creates.iter().filter(|create| create.server != slow);
-        answered.for_each(|create| world.reply(create, Ok(Answer::Done)));
-        sleep(5 * MOMENT).await;
-
-        write(&sessions[..5]);
-        let arrived = arrivals(&mut world, 5 * MOMENT).await;
-        assert_eq!(arrived.iter().filter(|it| it.shard == DATA_SHARD).count(), 5);
-        let has_left = |session: &&Session| session.relay() != Some(NodeId(0));
-        assert_eq!(sessions.iter().filter(has_left).count(), if is_left { 5 } else { 0 });
+async fn a_crowds_data_leaves_a_relay_that_is_behind_and_its_sessions_return_in_a_lull() {
+    let (mut world, sessions, creates) = checkpoint().await;
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    let away = || sessions.iter().filter(|it| it.relay() != Some(NodeId(0))).count();
+    for (is_behind, writers, expected) in [(false, 0..5, 0), (true, 5..10, 5)] {
+        world.relays[0].set_behind(is_behind);
+        write(&sessions[writers]);
+        let commits = arrivals(&mut world, 5 * MOMENT).await;
+        assert_eq!((commits.len(), away()), (5, expected));
+        commits.iter().for_each(|commit| world.reply(commit, Ok(Answer::Done)));
     }
+    for _ in 0..7 {
+        sessions[5..10].iter().for_each(|it| drop(change(it, SHARD)));
+        let calls = arrivals(&mut world, MOMENT).await;
+        calls.iter().for_each(|call| world.reply(call, Ok(Answer::Done)));
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert_eq!(away(), 0);
 }

@@ -75,7 +75,7 @@ pub struct World {
     pub net: MemoryNet,
     pub manager: Arc<Mutex<Manager>>,
     pub deliveries: mpsc::UnboundedReceiver<Delivery>,
-    relays: Vec<Relay>,
+    pub relays: Vec<Relay>,
     clients: Endpoint,
     _listeners: Vec<Listener>,
 }
