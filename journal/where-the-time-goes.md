@@ -87,3 +87,8 @@ Why some operations waited for minutes while the median took a tenth of a second
 2. **Send fewer packets, and cross fewer threads.** Outside Shoal a server spends as much as in it. Its threads wait for a core two to five times as long as they run, on machines that are a quarter to a third idle.
 3. **Take the creates out of their row.** A mount's last create and last close come together.
 4. **Find out what starves some reads under overload,** before the next run. [The way of a read](reads.md) has the answer.
+
+## After the first redesigns: fe86f939
+
+**The question for separate machines:** with creates side by side, the bytes written once, a lane for reads and work that leaves slow servers, how far is the close from a third of release 0.5's, and what is last now? Do bids flap where the starved machines change?
+Eight servers have each server's load, but not its 31 peers, nor so many chances of a starved machine. So this takes the full scale again, with release 0.5 before and after.
