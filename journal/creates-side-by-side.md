@@ -42,14 +42,14 @@ Round trips to the last close of one real mount's 21 ranks, by `posix::crowds::t
 | exclusive, Fortran, stdio | 23 to 26 | 2 to 4, and no more for 128 ranks | Early answers (cf815316). That includes asking for the mode and the split |
 | paths relative to the directory | 44, without the close | 2 to 3 | The queue is seen by the last check of a walk, not by a lookup |
 | over files of another node | 23 to 27, to the last open | 4 to 5 | A refused create looks the old file up, outside the lock |
-| the same, if those are empty and just made | 26 | 25, then 4 to 9 | No cache lock is granted on such a file, so the second try uses what the first has found |
+| the same, if those are empty and just made | 26 | 25, then mostly 7 | No cache lock is granted on such a file, so the second try uses what the first has found |
 | writing, closing and appending | | 6 | |
-| a temporary name and a rename | | 44, then 22 to 25 | The names of queued renames are looked up ahead |
+| a temporary name and a rename | | 44, then 22 to 27 | The names of queued renames are looked up ahead |
 | `mkdir`, `unlink` | | 21 | |
 | netCDF-4, while its `flock` is a request | 26 | 4 to 14 | Each unlock commits the files of all ranks that have not closed yet |
 
 With 50 ms added, in a new directory, and with mount and ranks on four busy cores, the slowest of 21 Fortran ranks closed after 399, 365 and 692 ms, where 8eb27889 took 1,430, 1,566 and 1,487. Packets fell from 29 to 9, of which the cold path takes four. In one traced run the 21 creates left in one packet, and so did the commits.
 
-**Gathering closes** was built for netCDF-4. Its 21 ranks sent 40 commits, as the first unlock committed the other files in the midst of their writes. With it they sent 21 and 22. Waiting for a fixed time would have slowed a lone rank, so a request waits only while the daemon sees another coming.
+**Gathering closes** was built for netCDF-4. Its 21 ranks sent 40 commits, as the first unlock committed the other files in the midst of their writes. With it they sent 22 and 26 in two runs. Waiting for a fixed time would have slowed a lone rank, so a request waits only while the daemon sees another coming.
 
 **A wrong guess of ours.** We took the check of the directory's mode under its lock for free, as the walk has just fetched that mode. But a lease runs from its request, so with a round trip of over a second each rank would fetch it again, one after another, and just when a checkpoint is slow. We found that by reading. The check now goes by what its own call has fetched.
