@@ -11,16 +11,14 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use shoal_proto::manager::Space;
-
 use super::NativeDisk;
 use super::folder::{Part, files_in};
 use super::reference::{Reference, ValueFile};
 use super::surge::Logged;
 use super::values::LARGE_BYTES;
 
-/// A file is thin if a smaller share of it is live than of the disk is used, within these bounds. So all files take
-/// at most 1.7 times what is live, and little that is dead is left by the time that the disk is full.
+/// A file is thin if a smaller share of it is live than the files have used of the room that they can have, within these
+/// bounds. So they take at most 1.7 times what is live, and little that is dead is left by the time that the disk is full.
 const THIN_PERCENT: RangeInclusive<u64> = 60..=98;
 /// So many files may be under a quarter of the usual size, before they are moved together.
 const SMALL_FILES: usize = 16;
@@ -97,9 +95,9 @@ impl Sweeper {
 
         let (room, file_bytes) = (&disk.folder.room, disk.table.values().file_bytes());
         let is_scarce = room.is_wanted();
-        let Space { total_bytes, free_bytes } = room.space();
-        let used_percent =
-            if is_scarce { 100 } else { 100 - 100 * free_bytes / total_bytes.max(free_bytes + 1) };
+        let used: u64 = census.files.values().sum();
+        let spare = if is_scarce { 0 } else { room.space().free_bytes };
+        let used_percent = 100 * used / (used + spare).max(1);
         let least_percent = used_percent.clamp(*THIN_PERCENT.start(), *THIN_PERCENT.end());
         // A move that nobody needs must not make space short.
         let fits = |bytes: u64| room.can_flush(if is_scarce { 2 } else { 4 } * bytes, 2);
