@@ -34,7 +34,8 @@ def replay(lines: Iterable[Json]) -> None:
 
 def phase(op: str, directory: str, ranks: Iterable[int] = range(RANKS)) -> Iterator[Json]:
     if op == "create":
-        yield from ({"phase": f"mkdir {directory}"}, {"rank": 0, "op": "mkdir", "path": directory})
+        yield {"phase": f"mkdir {directory}"}
+        yield {"rank": 0, "op": "mkdir", "path": directory}
     yield {"phase": f"{op} {directory}"}
     for rank in ranks:
         content = {"size": BYTES, "seed": rank} if op == "create" else {}

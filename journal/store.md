@@ -1,6 +1,6 @@
 # One log, one table, and a thread for each group
 
-**In force.** [A later page](bursts.md) changed how the table takes a burst.
+**In force.** [A later page](bursts.md) changed how the table takes a burst, and [another](values.md) ended its blobs.
 
 **The problem.** A create may cost 70 µs of CPU on three replicas and the network together, in bursts
 of 50,000 a second on each server. A server with 30 million names must stay under 4 GiB and be back in
