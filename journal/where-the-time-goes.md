@@ -92,3 +92,35 @@ Why some operations waited for minutes while the median took a tenth of a second
 
 **The question for separate machines:** with creates side by side, the bytes written once, a lane for reads and work that leaves slow servers, how far is the close from a third of release 0.5's, and what is last now? Do bids flap where the starved machines change?
 Eight servers have each server's load, but not its 31 peers, nor so many chances of a starved machine. So this takes the full scale again, with release 0.5 before and after.
+
+It ran once, on 76 machines as before, in the order 0.5, this build, 0.5. The echo of quiet rounds took 0.47 to 1.18 s, with a median of 0.65, and the hosts withheld over half of the cores from the worst machines.
+**Both series were cut off by our limits of 220 and 240 s,** as each deletion took half a minute. So their rounds come from the logs, and there is no figure for analysis. Each round that was read back had no error; this build's last was not read back.
+
+| slowest close of each round, s | release 0.5 | fe86f939 | slowest create |
+|---|---|---|---|
+| Libraries | | 1.96, 1.86, 2.87 | 0.89, 1.26, 1.22 |
+| Mounts, Fortran | 5.52, 4.17, 5.51 | 4.42, 2.99, 3.29, 3.72, 2.89 | 4.09, 2.29, 2.04, 2.82, 1.71 |
+| Mounts, netCDF-4 | | 4.38, 3.50, 4.63 | 4.12, 3.26, 4.45 |
+| Mounts, Fortran, beside analysis | 11.2 | 6.3 | |
+| **Beside analysis and deletion** | **12.0, 14.5, 16.3** | **13.3, 7.7, 8.1, 9.3** | |
+| That deletion, by 1,920 mounts | 33, 34, 41 | 47, 28, 30, 31 | |
+
+**Under the target's load the median close is 0.6 of release 0.5's, where the aim is a third. It is 8.7 s, where the aim is 2.6 at this echo.**
+
+| percent of the median server's cores | analysis alone: 0.5 | now | beside the deletion: 0.5 | now | in the checkpoint too: 0.5 | now |
+|---|---|---|---|---|---|---|
+| Shoal's process | 24 | 15 | 25 | 29 | 30 | 24 |
+| Busy outside it | 28 | 27 | 33 | 33 | 35 | 32 |
+| Idle | 36 | 51 | 32 | 25 | 21 | 34 |
+| The network's threads had no core | 22 | 3 | 34 | 42 | 54 | 31 |
+
+Each cell is one stretch of 3 to 8 s, and counts a server's share of what got done then, which differs between the builds.
+
+1. **Packets are the limit.** The network outside Shoal costs a server more than Shoal does, in every phase. Analysis sends as many packets as before.
+2. **Deletion by name costs far more than its records.** Some 420 unlinks a second for each server take a further quarter of its cores, or about 2 ms each, and each takes 140 ms.
+   By reading, a lone unlink has packets of its own to the relay, the leader and both followers, and recalls locks from the file's creator and its reader through their relays.
+3. **Mounts are still half as slow again as libraries,** and their slowest create is twice as late. netCDF-4's ranks sent 5.2 messages each, and its tail was the starved machines of clients, whose generator was busy for 3 s.
+4. **Bids do not flap, but their winners make tails.** There were 43 in six minutes. In four of the five Fortran rounds, the leader of the slowest ranks had 1.4 to 1.9 times its share. Three handovers, one of them a handing back, failed after a second.
+   No run without bids stands beside this, so we cannot say whether they gain.
+5. **Few sessions left a slow relay:** at most 250 of 600, as the verdict comes after most have asked for credit.
+6. Under load the managers stood a server down nine times, eight of them on one peer's late probes.
