@@ -7,7 +7,7 @@ mod futures;
 #[cfg(test)]
 mod reach;
 #[cfg(test)]
-mod stories;
+pub mod stories;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -55,7 +55,7 @@ impl View<'_> {
     fn amend_for_restore(self, key: &[u8], value: &[u8]) -> Option<Vec<u8>> {
         if let Some(mut backups) = BACKUPS.decode_if_own(key, value) {
             let saved = BackupStep::End { began: backups.under_way()?.1, is_saved: true };
-            backups.take(saved, HEADER.get(self.0, &())?.last_serial);
+            backups.take(saved, &HEADER.get(self.0, &())?);
             return Some(codec::encode(&backups));
         }
         let (account, allowance) = ALLOWANCES.decode_if_own(key, value)?;

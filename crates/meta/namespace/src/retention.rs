@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::Object;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::recovery::Retention;
-use shoal_proto::{Errno, FileId, SessionId, Timestamp};
+use shoal_proto::{Attr, Errno, FileId, SessionId, Timestamp};
 use shoal_state_machine::{Read, Store};
 
-use crate::tables::{BACKUPS, GARBAGE, RETAINED};
+use crate::tables::{BACKUPS, GARBAGE, Header, RETAINED};
 
 /// The backups for which a shard retains objects.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Backups {
     /// How many attempts have begun. Each retained object is stored with the count of its time.
     attempts: u64,
@@ -26,7 +27,12 @@ pub struct Backups {
     retained_bytes: u64,
     /// From this key on, `RETAINED` may have objects that no backup needs any more.
     release_from: Option<Bytes>,
+    /// From level 6 on. The shard's [`Header::last_lent_birth`] when the `last` backup was saved.
+    #[serde(skip)]
+    last_lent_birth: Option<Timestamp>,
 }
+
+shoal_proto::optional_fields!(Backups { last_lent_birth });
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Backup {
@@ -63,11 +69,20 @@ impl Backups {
         Retention { began, is_whole, bytes: self.retained_bytes, limit }
     }
 
-    pub fn hold_up_rewrite(&self, file: FileId) -> bool {
-        let mut both = self.last.into_iter().chain(self.under_way.map(|(_, backup)| backup));
-        both.any(|it| {
-            file.serial_at_home() <= it.last_serial && self.retention_of(it).holds_up_rewrites()
-        })
+    /// The file's `attr` is read only if that depends on it.
+    pub fn hold_up_rewrite(&self, file: FileId, attr: impl FnOnce() -> Option<Attr>) -> bool {
+        let holds_up = |it| self.retention_of(it).holds_up_rewrites();
+        self.under_way.is_some_and(|(_, it)| holds_up(it))
+            || self.last.is_some_and(holds_up) && self.last_may_have(file, attr)
+    }
+
+    /// Another shard's serial tells no age, so such a file goes by its birth. No step of a clock misleads that, as the
+    /// backup has no such file with a later one.
+    fn last_may_have(&self, file: FileId, attr: impl FnOnce() -> Option<Attr>) -> bool {
+        match file.minter() == file.shard() {
+            true => self.last.is_some_and(|it| file.serial() <= it.last_serial),
+            false => attr().and_then(|it| it.birth_time()) <= self.last_lent_birth,
+        }
     }
 
     /// Whether there is work for a [`Record::ReleaseRetained`](crate::Record::ReleaseRetained).
@@ -86,8 +101,8 @@ impl Backups {
         }
     }
 
-    /// Takes a step that has been checked. `last_serial` is that of the shard's latest file.
-    pub(crate) fn take(&mut self, step: BackupStep, last_serial: u64) {
+    /// Takes a step that has been checked.
+    pub(crate) fn take(&mut self, step: BackupStep, header: &Header) {
         match step {
             BackupStep::Begin { session, began, limit } => {
                 self.attempts += 1;
@@ -96,15 +111,13 @@ impl Backups {
                 self.under_way = Some((session, backup));
             }
             BackupStep::End { is_saved, .. } => {
-                let saved = self.under_way.take().filter(|_| is_saved);
-                self.last = saved.map(|(_, it)| Backup { last_serial, ..it }).or(self.last);
+                if let Some((_, saved)) = self.under_way.take().filter(|_| is_saved) {
+                    self.last = Some(Backup { last_serial: header.last_serial, ..saved });
+                    self.last_lent_birth = header.last_lent_birth;
+                }
                 self.release_from = (self.retained_bytes > 0).then(Bytes::new);
             }
         }
-    }
-
-    fn both(&mut self) -> impl Iterator<Item = &mut Backup> {
-        self.last.iter_mut().chain(self.under_way.iter_mut().map(|(_, backup)| backup))
     }
 
     /// Takes an object that a compaction has just replaced out of the garbage, if a backup may need it.
@@ -112,11 +125,13 @@ impl Backups {
     pub(crate) fn retain(
         &mut self,
         store: &mut dyn Store,
-        object: &Object,
+        (object, of): (&Object, &Attr),
         is_rewrite: bool,
     ) -> bool {
         let (bytes, mut has_room) = (self.retained_bytes + Retention::cost_of(object), None);
-        for backup in self.both().filter(|it| object.id.file.serial_at_home() <= it.last_serial) {
+        let is_old = self.last_may_have(object.id.file, || Some(of.clone()));
+        let last = self.last.iter_mut().filter(|_| is_old);
+        for backup in last.chain(self.under_way.iter_mut().map(|(_, backup)| backup)) {
             let fits = bytes <= backup.limit || is_rewrite && backup.limit > 0;
             backup.is_whole &= fits;
             has_room = has_room.max(Some(fits));
@@ -134,7 +149,8 @@ impl Backups {
     /// Goes through a page of the retained objects, and returns those that have become garbage.
     pub(crate) fn release(&mut self, store: &mut dyn Store) -> Vec<Object> {
         let Some(from) = self.release_from.take() else { return Vec::new() };
-        let oldest = self.both().map(|backup| backup.attempt).min().unwrap_or(u64::MAX);
+        let oldest = self.last.or(self.under_way.map(|(_, backup)| backup));
+        let oldest = oldest.map_or(u64::MAX, |it| it.attempt);
         let (mut released, mut visited) = (Vec::new(), 0);
         RETAINED.scan(store, &(), &&from[..], |key, (object, attempt)| {
             visited += 1;
