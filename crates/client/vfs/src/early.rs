@@ -6,15 +6,25 @@
 //!
 //! Invariant: no program learns anything of such a file before its shard has answered. A lookup of its name, a
 //! request for its inode, and a listing or removal of its directory all wait for that answer.
+//!
+//! Invariant: the create is not sent before its caller is held. Until then the kernel would let a killed caller go.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_proto::{Errno, FileId, Name};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::open::OpenInode;
 use crate::types::{Handle, Stat};
+
+/// A caller that takes longer to reach its check has its create refused, and tries again.
+const CALLER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a new watch waits for the release of a create that has failed. That comes only when the `open` returns,
+/// whose second try may wait for anything, as for the other end of a FIFO.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Each is here until its caller's check has succeeded, or its handle is released.
 #[derive(Default)]
@@ -40,6 +50,8 @@ struct State {
     /// Another thread has reached the inode, and may have changed the file since the answer.
     is_shared: bool,
     caller: Whereabouts,
+    /// Its caller's check has failed. The create may have applied even so, and a second try then finds this very file.
+    is_refused: bool,
     is_over: bool,
 }
 
@@ -73,8 +85,20 @@ impl EarlyCreates {
         create.changed.notify_waiters();
     }
 
+    /// After a check that has failed.
+    pub async fn end_soon(&self, create: &EarlyCreate) {
+        if timeout(RELEASE_PATIENCE, create.await_end()).await.is_err() {
+            self.end(create);
+        }
+    }
+
     pub fn find(&self, is_it: impl Fn(&EarlyCreate) -> bool) -> Option<Arc<EarlyCreate>> {
         self.0.lock().iter().find(|it| is_it(it)).cloned()
+    }
+
+    /// The create that a request for `file` must wait for.
+    pub fn of_file(&self, file: FileId) -> Option<Arc<EarlyCreate>> {
+        self.find(|it| it.file == file).filter(|it| !it.state.lock().is_refused)
     }
 
     pub fn has_any_in(&self, dir: FileId) -> bool {
@@ -100,7 +124,7 @@ impl EarlyCreates {
     /// Waits until the kernel has nothing more to tell a watcher of any that fail.
     pub async fn await_ends(&self, is_wanted: impl Fn(&EarlyCreate) -> bool) {
         for create in self.select(is_wanted) {
-            create.until(|state| state.is_over.then_some(())).await;
+            create.await_end().await;
         }
     }
 
@@ -121,6 +145,19 @@ impl EarlyCreate {
         self.changed.notify_waiters();
     }
 
+    /// Whether the create is to be sent. A `fanotify` listener may hold the caller until it has the file itself.
+    pub async fn is_awaited(&self) -> bool {
+        let verdict = self.until(|state| match state.caller {
+            Whereabouts::BeforeCheck => state.is_shared.then_some(true),
+            caller => Some(caller == Whereabouts::InCheck),
+        });
+        timeout(CALLER_PATIENCE, verdict).await == Ok(true)
+    }
+
+    async fn await_end(&self) {
+        self.until(|state| state.is_over.then_some(())).await;
+    }
+
     async fn outcome(&self) -> Result<Stat, Errno> {
         self.until(|state| state.outcome).await
     }
@@ -128,19 +165,22 @@ impl EarlyCreate {
     /// For its caller.
     pub async fn check(&self) -> Result<Stat, Errno> {
         self.state.lock().caller = Whereabouts::InCheck;
-        self.outcome().await
+        self.changed.notify_waiters();
+        self.outcome().await.inspect_err(|_| self.state.lock().is_refused = true)
     }
 
     /// For the release of its handle.
     pub async fn abandon(&self) {
         self.state.lock().caller = Whereabouts::Gone;
+        self.changed.notify_waiters();
         let _unheard = self.outcome().await;
     }
 
-    /// For any thread but its caller. The inode of a create that has failed stands for no file.
-    pub async fn share(&self) -> Result<(), Errno> {
+    /// For any thread but its caller. After a failure only the shard can tell whether there is a file.
+    pub async fn share(&self) {
         self.state.lock().is_shared = true;
-        self.outcome().await.map(drop).or(Err(Errno::Stale))
+        self.changed.notify_waiters();
+        let _its_callers = self.outcome().await;
     }
 
     pub fn is_shared(&self) -> bool {

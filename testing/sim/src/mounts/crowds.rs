@@ -120,6 +120,26 @@ fn a_crowd_that_is_evicted_in_its_midst_has_saved_what_it_was_told() {
 
 /// The kernel lets a killed caller go between its create's reply and its check.
 #[test]
+fn no_create_is_sent_for_a_caller_that_is_killed_before_its_check() {
+    tell(|stage| {
+        if stage.hints == Hints::Unknown {
+            return;
+        }
+        let dir = new_directory(stage, 0);
+        let made = stage.run(async move |mount| {
+            save_all(&mount, &dir, O_EXCL, 1).await;
+            let paths = Vec::from_iter((0..RANKS).map(|rank| format!("{dir}/killed{rank}")));
+            let open = |path| mount.open_unless_killed(path, O_WRONLY | O_CREAT, 0o644, true);
+            assert!(join_all(paths.iter().map(|it| open(it))).await.iter().all(Result::is_err));
+            sleep(LEASE).await;
+            mount.list(&dir).await.unwrap().len() - RANKS
+        });
+        // The first and the last may find no crowd, and then wait in their creates.
+        assert!(made <= 2, "{made} files were made");
+    });
+}
+
+#[test]
 fn no_file_of_a_killed_crowd_appears_after_its_directory_was_listed() {
     tell(|stage| {
         // A create that holds the directory's lock cannot be killed.

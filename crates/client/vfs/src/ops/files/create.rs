@@ -50,9 +50,13 @@ impl Files {
                 drop(inodes);
                 let (files, is_followed) = (self.clone(), request.has_queue(dir));
                 tokio::spawn(async move {
+                    // The last has all leave at once, so it must be ready itself.
+                    let is_ready = is_followed || early.is_awaited().await;
                     files.creates.join(is_followed).await;
-                    let origin = Origin::Early(handle);
-                    let outcome = files.make_early(&wanted, id, charge, origin).await;
+                    let outcome = match is_ready && early.is_awaited().await {
+                        true => files.make_early(&wanted, id, charge, Origin::Early(handle)).await,
+                        false => Err(files.sb.lookups.note_stale(thread.id)),
+                    };
                     outcome.iter().for_each(|_| files.closes.expect(handle));
                     early.answer(outcome, flags);
                 });

@@ -10,6 +10,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -225,6 +226,34 @@ fn of_two_nodes_crowds_that_want_the_same_names_one_thread_makes_each() {
     }
 }
 
+/// A create whose answer an eviction takes may have applied, and then its second try meets the id of its first.
+#[test]
+fn an_evicted_crowd_gets_its_files_or_eio() {
+    let scene = Scene::new();
+    let Scene { here, cluster, far, .. } = &scene;
+    let host = cluster.json("clients")["clients"][0]["host"].as_str().unwrap().to_owned();
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|threads| {
+        let _ending = Ending(is_over);
+        for rank in 0..12 {
+            threads.spawn(move || {
+                thread::sleep(rank * ROUND_TRIP / 12);
+                for nth in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                    let opened = open(&here.join(format!("{rank}.{nth}")), 0);
+                    if let Err(error) = opened.and_then(|it| it.metadata()) {
+                        assert_eq!(error.raw_os_error(), Some(libc::EIO));
+                    }
+                }
+            });
+        }
+        for _ in 0..5 {
+            scene.await_early_creates(far.early_creates() + 24);
+            cluster.json(&format!("evict --host {host}"));
+        }
+        scene.await_early_creates(far.early_creates() + 24);
+    });
+}
+
 #[test]
 fn a_call_on_a_name_or_a_directory_waits_for_the_creates_that_the_kernel_has_let_in() {
     let scene = Scene::new();
@@ -276,6 +305,25 @@ fn a_watcher_hears_of_no_create_that_fails() {
     let heard = events(&heard);
     assert!(heard.contains(&"new".into()), "{heard:?}");
     assert!(!heard.iter().any(|it| it.starts_with("taken")), "{heard:?}");
+}
+
+/// The kernel releases the handle of the first try only when the `open` returns.
+#[test]
+fn a_watch_begins_though_an_open_of_a_crowd_waits_at_a_fifo() {
+    let scene = Scene::new();
+    let Scene { here, there, .. } = &scene;
+    mknodat(CWD, there.join("fifo"), FileType::Fifo, Mode::RWXU, 0).unwrap();
+    thread::scope(|threads| {
+        scene.in_crowd(|| {
+            threads.spawn(|| open(&here.join("fifo"), 0).unwrap());
+            scene.await_early_creates(scene.far.early_creates() + 30);
+        });
+        let (send, watched) = mpsc::channel();
+        threads.spawn(move || send.send(watch(here)));
+        let watched = watched.recv_timeout(Duration::from_secs(30));
+        File::open(here.join("fifo")).unwrap();
+        watched.unwrap();
+    });
 }
 
 #[test]
