@@ -17,8 +17,8 @@ const SIZES: RangeInclusive<usize> = 8..=4096;
 const FIRST_SIZE: usize = 64;
 /// A refusal halves the window, as does an answer that takes this long. A quicker answer widens it by one.
 const SLOW: Duration = Duration::from_millis(250);
-/// When all is silent for twice the last answer's time, within these bounds, one more lookup goes.
-/// Those under way may only be waiting for a stuck client.
+/// When all is silent for twice the last answer's time, within these bounds, a *probe* goes: a lookup that can wait
+/// for nothing but its turn. Those under way may be waiting for a stuck client, and so may the next in line.
 const PROBE_AFTER: RangeInclusive<Duration> = Duration::from_millis(50)..=scale(RETRY_PERIOD, 1, 2);
 
 pub type Key = (ShardId, JobId);
@@ -33,7 +33,9 @@ pub struct Window<Lookup> {
     waiting: VecDeque<(Time, Lookup)>,
     last_answer: Time,
     /// When the silence began, and how long it may last.
-    probe: (Time, Duration),
+    silence: (Time, Duration),
+    /// It is under way too. Its own timer repeats it, also after a refusal.
+    probe: Option<RequestSeq>,
 }
 
 pub enum Next<Lookup> {
@@ -44,9 +46,10 @@ pub enum Next<Lookup> {
 
 impl<Lookup> Window<Lookup> {
     pub fn new(now: Time) -> Self {
-        let (under_way, refused, waiting) = Default::default();
-        let (size, probe) = (FIRST_SIZE, (now, *PROBE_AFTER.start()));
-        Self { size, under_way, refused, paused_until: now, waiting, last_answer: now, probe }
+        let (under_way, refused, waiting, probe) = Default::default();
+        let (size, silence) = (FIRST_SIZE, (now, *PROBE_AFTER.start()));
+        let (paused_until, last_answer) = (now, now);
+        Self { size, under_way, refused, paused_until, waiting, last_answer, silence, probe }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,44 +67,60 @@ impl<Lookup> Window<Lookup> {
 
     pub fn note_sent(&mut self, now: Time, seq: RequestSeq) {
         self.under_way.push_back(seq);
-        self.probe.0 = now;
+        self.silence.0 = now;
     }
 
-    pub fn note_refusal(&mut self, seq: RequestSeq, pause_until: Time) {
+    pub fn note_probe(&mut self, seq: RequestSeq) {
+        self.under_way.push_back(*self.probe.insert(seq));
+    }
+
+    /// Returns whether the window will repeat it.
+    pub fn note_refusal(&mut self, seq: RequestSeq, pause_until: Time) -> bool {
+        if self.probe == Some(seq) {
+            return false;
+        }
         self.note_end(seq);
         self.refused.insert(seq);
         self.paused_until = self.paused_until.max(pause_until);
         self.resize(self.size / 2);
+        true
     }
 
     pub fn note_answer(&mut self, now: Time, seq: RequestSeq, took: Duration) {
-        self.resize(if took < SLOW { self.size + 1 } else { self.size / 2 });
-        self.under_way.drain(..self.place_of(seq).unwrap_or(0));
         self.last_answer = now;
-        self.probe = (now, (2 * took).clamp(*PROBE_AFTER.start(), *PROBE_AFTER.end()));
+        self.resize(if took < SLOW { self.size + 1 } else { self.size / 2 });
+        // One that was overtaken does not tell how long the others may take.
+        let Some(place) = self.place_of(seq) else { return };
+        self.under_way.drain(..place);
+        self.silence = (now, (2 * took).clamp(*PROBE_AFTER.start(), *PROBE_AFTER.end()));
     }
 
     pub fn note_end(&mut self, seq: RequestSeq) {
         self.place_of(seq).and_then(|place| self.under_way.remove(place));
         self.refused.remove(&seq);
+        self.probe.take_if(|probe| *probe == seq);
     }
 
-    /// When there will be room for one that is held back, unless an answer comes sooner.
+    /// When those that are held back may go, or a probe is to, unless an answer comes sooner.
     pub fn due(&self) -> Option<Time> {
-        let probe = (!self.is_half_empty()).then(|| self.probe.0 + self.probe.1);
-        self.holds_back().then(|| self.paused_until.max(probe.unwrap_or_default()))
+        let due = match self.is_half_empty() {
+            true => Some(self.paused_until),
+            false => self.probe.is_none().then(|| self.silence.0 + self.silence.1),
+        };
+        due.filter(|_| self.holds_back())
+    }
+
+    pub fn wants_probe(&self, now: Time) -> bool {
+        !self.is_half_empty() && self.is_due(now)
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due().is_some_and(|due| due <= now)
     }
 
     /// How many of those that are held back may go now.
-    pub fn room(&mut self, now: Time) -> usize {
-        if self.due().is_none_or(|due| now < due) {
-            return 0;
-        }
-        if self.is_half_empty() {
-            return self.size - self.under_way.len();
-        }
-        self.probe = (now, (2 * self.probe.1).min(*PROBE_AFTER.end()));
-        1
+    pub fn room(&self, now: Time) -> usize {
+        if self.is_half_empty() && self.is_due(now) { self.size - self.under_way.len() } else { 0 }
     }
 
     /// The oldest that is held back.

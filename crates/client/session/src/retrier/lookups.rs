@@ -1,11 +1,13 @@
 //! Lets lookups go as their [`Window`]s allow.
 
+use shoal_proto::meta::{Intent, Query};
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Errno, Time};
+use shoal_proto::{Caller, Errno, FileId, Time};
+use tokio::sync::oneshot;
 
 use super::{Retrier, Wires};
 use crate::Outcome;
-use crate::calls::{NewCall, Waiter};
+use crate::calls::{Ask, NewCall, Waiter};
 use crate::window::{Key, Next, Window};
 
 impl<W: Wires> Retrier<W> {
@@ -19,9 +21,21 @@ impl<W: Wires> Retrier<W> {
         }
     }
 
+    /// After an answer, which may also bring the next probe forward.
+    pub(super) fn reopen_window(&mut self, now: Time, key: Key, was_due: Option<Time>) {
+        self.open_window(now, key);
+        let due = self.windows.get(&key).and_then(Window::due);
+        if due.is_some_and(|due| was_due.is_none_or(|was_due| due < was_due)) {
+            self.wires.reschedule();
+        }
+    }
+
     /// Sends those that there is room for. A lookup fails only once its shard has long answered none.
-    pub(super) fn open_window(&mut self, now: Time, key: Key) {
-        let mut room = self.windows.get_mut(&key).map_or(0, |window| window.room(now));
+    fn open_window(&mut self, now: Time, key: Key) {
+        if self.windows.get(&key).is_some_and(|window| window.wants_probe(now)) {
+            return self.send_probe(now, key);
+        }
+        let mut room = self.windows.get(&key).map_or(0, |window| window.room(now));
         while room > 0
             && let Some(window) = self.windows.get_mut(&key)
             && let Some(next) = window.pop()
@@ -49,11 +63,22 @@ impl<W: Wires> Retrier<W> {
 
     /// Returns when a window is next due.
     pub(super) fn open_due_windows(&mut self, now: Time) -> Option<Time> {
-        let is_due = |window: &Window<_>| window.due().is_some_and(|due| due <= now);
-        let due = self.windows.iter().filter(|(_, window)| is_due(window)).map(|(key, _)| *key);
+        let due = self.windows.iter().filter(|(_, window)| window.is_due(now)).map(|(key, _)| *key);
         Vec::from_iter(due).into_iter().for_each(|key| self.open_window(now, key));
         self.windows.retain(|_, window| !window.is_empty());
         self.windows.values().filter_map(Window::due).min()
+    }
+
+    /// Asks for a file that cannot exist, behind the job's other lookups.
+    fn send_probe(&mut self, now: Time, key @ (shard, job): Key) {
+        let query = Query::Inode { file: FileId::NONE, intent: Intent::Walk, silent: Vec::new() };
+        let probe =
+            NewCall { shard, caller: Caller::root(), released: Vec::new(), ask: Ask::Query(query) };
+        let seq = self.calls.begin(now, probe, oneshot::channel().0).expect("it needs no slot");
+        let call = self.calls.get_mut(seq).expect("it has just begun");
+        (call.window, call.flow.job, call.may_share) = (Some(key), job, false);
+        self.windows.entry(key).and_modify(|window| window.note_probe(seq));
+        self.send_first(now, seq);
     }
 
     fn send_lookup(

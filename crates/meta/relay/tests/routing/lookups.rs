@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use futures_util::future::join_all;
 use shoal_proto::level::{Level, Switch};
-use shoal_proto::meta::Intent;
+use shoal_proto::meta::{Body, Intent};
 use shoal_proto::timeouts::{CALL_TIMEOUT, RETRY_PERIOD};
 
 use super::*;
@@ -110,10 +110,41 @@ async fn lookups_that_wait_for_something_else_hold_up_no_other_for_long() {
     assert_eq!(arrivals(&mut world, MOMENT).await.len(), 64);
     let (began, others) =
         (Instant::now(), Vec::from_iter((0..500).map(|_| look_up(&session, SHARD))));
-    for _ in &others {
+    for _ in 0..=others.len() {
         world.answer_next().await;
     }
+    assert!(join_all(others).await.iter().all(|it| it.result.is_ok()));
     assert!(began.elapsed() < 10 * MOMENT, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_windows_of_stuck_lookups_hold_up_no_other_for_long() {
+    let (mut world, session) = start().await;
+    let _stuck = Vec::from_iter((0..500).map(|_| look_up(&session, SHARD)));
+    let query = Query::Inode { file: FileId(7), intent: Intent::Stat, silent: Vec::new() };
+    let (began, mut refuses) = (Instant::now(), true);
+    let shard = async {
+        loop {
+            let next = world.next().await;
+            match next.request().1.body {
+                Body::Query(Query::Inode { file: FileId::ROOT, .. }) => {}
+                _ if std::mem::take(&mut refuses) => world.reply(&next, Err(Refusal::Overloaded)),
+                _ => world.reply(&next, Ok(Answer::Done)),
+            }
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = session.query(SHARD, Caller::root(), Vec::new(), query) => outcome,
+        never = shard => never,
+    };
+    assert!(outcome.result.is_ok() && began.elapsed() < 60 * MOMENT, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_shard_gets_one_window_and_one_probe() {
+    let (mut world, session) = start().await;
+    let _calls = Vec::from_iter((0..500).map(|_| look_up(&session, SHARD)));
+    assert_eq!(arrivals(&mut world, RETRY_PERIOD / 3).await.len(), 64 + 1);
 }
 
 #[tokio::test(start_paused = true)]
