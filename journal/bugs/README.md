@@ -244,6 +244,7 @@ A crash, a hang, or a stall beyond a promise.
 | [seat-on-full-server](seat-on-full-server.md) | list | fixed |
 | [shared-disk-stops-rewrites](shared-disk-stops-rewrites.md) | new | fixed |
 | [start-without-marks-stops-the-cluster](start-without-marks-stops-the-cluster.md) | new | fixed |
+| [stuck-lookups-hold-up-others](stuck-lookups-hold-up-others.md) | new | fixed in 0.6 |
 | [touched-file-hangs-the-mount](touched-file-hangs-the-mount.md) | new | fixed |
 | [two-gray-servers-stop-five-replicas](two-gray-servers-stop-five-replicas.md) | new | fixed |
 | [unseen-write-waits-per-mib](unseen-write-waits-per-mib.md) | list | fixed |
