@@ -23,7 +23,7 @@ A FUSE file handle is the inode's number and its generation, and both are fixed 
 
 - An id names its shard, which a split may change under the create. Such a file is made on its id's shard by the transaction that `mkdir` uses, and opened by one more request. The first of a crowd asks whether the directory has split, twice if it is crowded, so only the earliest nodes of an unforeseen checkpoint should meet that. It has not been counted at full scale.
 - Each replica reads one absent inode row, so that a faulty client cannot overwrite a file. A seal shows that the id was lent to this session.
-- Three places took a serial for a file's age on its shard: a census, a backup's retention, and the client's test whether a recall may have overtaken a create's reply. The first two now take a file of another minter for old. So a census may ask more readers, and a backup may retain objects of files that came after it.
+- Three places took a serial for a file's age on its shard: a census, a backup's retention, and the client's test whether a recall may have overtaken a create's reply. A census now takes a file of another minter for old, and so may ask more readers. Retention did too, which [spoilt backups](bugs/later-files-spoil-a-backup.md), and now goes by the birth time.
   Raising each shard's serial to the highest that it meets was the first idea. It would have passed one shard's leap after a vouch on to all.
 - A lone create keeps the old way, and an id of its shard.
 

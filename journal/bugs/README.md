@@ -119,6 +119,8 @@ A wrong answer.
 
 | bug | source | state |
 |---|---|---|
+| [evicted-crowd-gets-estale](evicted-crowd-gets-estale.md) | new | fixed in 0.6 |
+| [later-files-spoil-a-backup](later-files-spoil-a-backup.md) | new | fixed in 0.6 |
 | [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |
 | [empty-chown](empty-chown-is-not-refused.md) | list | fixed in 0.6 |
 | [follower-reads-zeros](follower-reads-zeros.md) | new | fixed in 0.6 |
@@ -200,6 +202,8 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state |
 |---|---|---|
+| [early-create-outlives-its-program](early-create-outlives-its-program.md) | new | fixed in 0.6 |
+| [watch-waits-for-a-fifo](watch-waits-for-a-fifo.md) | new | fixed in 0.6 |
 | [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | fixed in 0.6 |
 | [each-lock-looks-at-every-holder](each-lock-looks-at-every-holder.md) | new | fixed in 0.6 |
 | [late-rename](late-rename.md) | list | fixed in 0.6; a killed program is let go |
