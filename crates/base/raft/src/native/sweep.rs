@@ -15,7 +15,7 @@ use super::NativeDisk;
 use super::folder::{Part, files_in};
 use super::reference::{Reference, ValueFile};
 use super::surge::Logged;
-use super::values::LARGE_BYTES;
+use super::values::{Keepers, LARGE_BYTES};
 
 /// A file is thin if a smaller share of it is live than the files have used of the room that they can have, within these
 /// bounds. So they take at most 1.7 times what is live, and little that is dead is left by the time that the disk is full.
@@ -37,6 +37,8 @@ type Lengths = BTreeMap<ValueFile, u64>;
 pub struct Sweeper {
     /// Absent if another sweep is due whatever changes.
     last: Option<Census>,
+    /// The snapshots for whose sake the last sweep left thin files alone.
+    awaited: Option<Keepers>,
 }
 
 struct Census {
@@ -75,6 +77,9 @@ impl Sweeper {
             return false;
         }
         last.reviewed = Instant::now();
+        if self.awaited.as_ref().is_some_and(Keepers::have_ended) {
+            return true;
+        }
         let files = sweepable(disk).unwrap_or_default();
         let new = files.iter().filter(|(file, _)| !last.files.contains_key(file));
         let new_rows: u64 = new.map(|(_, len)| len.div_ceil(ROW_BYTES)).sum();
@@ -86,6 +91,8 @@ impl Sweeper {
 
     pub fn sweep(&mut self, disk: &NativeDisk) -> io::Result<Left> {
         self.last = None;
+        let values = disk.table.values();
+        let keepers = values.keepers();
         let census = Census::take(disk)?;
         // This takes no room, and makes some for the rest.
         free(
@@ -93,7 +100,7 @@ impl Sweeper {
             census.files.keys().filter(|it| !census.live.contains_key(it)).copied().collect(),
         )?;
 
-        let (room, file_bytes) = (&disk.folder.room, disk.table.values().file_bytes());
+        let (room, file_bytes) = (&disk.folder.room, values.file_bytes());
         let is_scarce = room.is_wanted();
         let used: u64 = census.files.values().sum();
         let spare = if is_scarce { 0 } else { room.space().free_bytes };
@@ -101,7 +108,10 @@ impl Sweeper {
         let least_percent = used_percent.clamp(*THIN_PERCENT.start(), *THIN_PERCENT.end());
         // A move that nobody needs must not make space short.
         let fits = |bytes: u64| room.can_flush(if is_scarce { 2 } else { 4 } * bytes, 2);
-        let (thin, mut bytes) = (census.thin(file_bytes, least_percent), 0);
+        let (mut thin, mut bytes) = (census.thin(file_bytes, least_percent), 0);
+        // A snapshot that has outlasted one sweep may last for hours, and a move would only take room until then.
+        let kept = thin.extract_if(.., |file| values.is_kept_by(&keepers, *file)).count();
+        self.awaited = (kept > 0).then_some(keepers);
         let chosen = BTreeSet::from_iter(thin.iter().copied().take_while(|file| {
             bytes += census.live[file];
             fits(bytes)

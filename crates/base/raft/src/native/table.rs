@@ -385,7 +385,8 @@ struct View {
     side: bool,
     overlay: Overlay,
     reads: ReadOptions,
-    pin: Option<(Pin, Reading)>,
+    /// It has no reading if it is not for bulk rows, and then keeps no value file.
+    pin: Option<(Pin, Option<Reading>)>,
     fills_cache: bool,
 }
 
@@ -394,15 +395,21 @@ impl View {
         key(self.group, self.side.into(), rest)
     }
 
-    fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Self {
-        let (shared, overlay) = (self.shared.clone(), copy(&mut self.overlay));
-        let pin =
-            Some(shared.values.pin(|| Pin::new(shared.clone(), |shared| shared.db.snapshot())));
-        let reads = Self::read_options(pin.as_ref());
-        Self { shared, overlay, reads, pin, ..*self }
+    fn pin(&self) -> Pin {
+        Pin::new(self.shared.clone(), |shared| shared.db.snapshot())
     }
 
-    fn read_options(pin: Option<&(Pin, Reading)>) -> ReadOptions {
+    fn pinned(&self, overlay: Overlay, pin: Pin, reading: Option<Reading>) -> Self {
+        let (shared, pin) = (self.shared.clone(), Some((pin, reading)));
+        Self { shared, overlay, reads: Self::read_options(pin.as_ref()), pin, ..*self }
+    }
+
+    /// A value file that has gone would be taken for damage.
+    fn assert_has(&self, key: &[u8]) {
+        assert!(!matches!(self.pin, Some((_, None))) || !is_bulk(key), "it is not for bulk rows");
+    }
+
+    fn read_options(pin: Option<&(Pin, Option<Reading>)>) -> ReadOptions {
         let mut options = ReadOptions::default();
         pin.into_iter().for_each(|(pin, _)| options.set_snapshot(pin.borrow_dependent()));
         options
@@ -425,6 +432,7 @@ impl View {
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        self.assert_has(key);
         match self.overlay.get(key) {
             Some(written) => written.map(|stored| self.shared.resolve(key, stored.into())),
             None => self.shared.get(&self.key(key), &self.reads).map(Cow::Owned),
@@ -436,6 +444,7 @@ impl Read for View {
             let scan_stored = |visit: &mut Visitor<'_>| self.scan_stored(from, until, visit);
             let _reading = self.shared.values.begin_reading();
             let _ = self.overlay.scan((from, until), &scan_stored, &mut |key, stored| {
+                self.assert_has(key);
                 visit(key, &self.shared.resolve(key, stored.into()))
             });
         }
@@ -619,11 +628,14 @@ impl Store for GroupTable {
     }
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
-        Box::new(self.view.pinned(Overlay::snapshot_without_bulk))
+        let overlay = self.view.overlay.snapshot_without_bulk();
+        Box::new(self.view.pinned(overlay, self.view.pin(), None))
     }
 
     fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
-        Box::new(View { fills_cache: false, ..self.view.pinned(Overlay::snapshot) })
+        let (overlay, view) = (self.view.overlay.snapshot(), &self.view);
+        let (pin, reading) = view.shared.values.pin(|| view.pin());
+        Box::new(View { fills_cache: false, ..view.pinned(overlay, pin, Some(reading)) })
     }
 
     fn prefetch(&self, key: &[u8], waiter: Option<Waiter>) -> bool {

@@ -61,6 +61,15 @@ pub struct Claim {
 #[derive(Clone)]
 pub struct Reading(Arc<AtomicU64>);
 
+/// Snapshots that keep retired files on the disk.
+pub struct Keepers(Vec<Weak<AtomicU64>>);
+
+impl Keepers {
+    pub fn have_ended(&self) -> bool {
+        self.0.iter().all(|it| it.strong_count() == 0)
+    }
+}
+
 struct Spill {
     claim: Arc<Claim>,
     file: File,
@@ -266,13 +275,26 @@ impl Values {
         let mut brief = self.brief.write();
         let readings = Vec::from_iter(self.readings.lock().iter().filter_map(Weak::upgrade));
         *brief = self.list_reading();
-        let made = self.made.load(SeqCst);
         let awaited = |file: ValueFile| {
-            let nth = file.0.wrapping_sub(self.first);
-            let can_see = |reading: &&Arc<AtomicU64>| !(reading.load(SeqCst)..made).contains(&nth);
-            (file, readings.iter().filter(can_see).map(Arc::downgrade).collect())
+            let seeing = readings.iter().filter(|reading| self.can_see(reading, file));
+            (file, seeing.map(Arc::downgrade).collect())
         };
         self.retired.lock().extend(files.into_iter().map(awaited));
+    }
+
+    fn can_see(&self, reading: &AtomicU64, file: ValueFile) -> bool {
+        !(reading.load(SeqCst)..self.made.load(SeqCst)).contains(&file.0.wrapping_sub(self.first))
+    }
+
+    pub fn keepers(&self) -> Keepers {
+        let awaited = BTreeSet::from_iter(self.retired.lock().values().flatten().map(Weak::as_ptr));
+        let readings = self.readings.lock();
+        Keepers(readings.iter().filter(|it| awaited.contains(&it.as_ptr())).cloned().collect())
+    }
+
+    /// Whether `file` too would stay on the disk, if it were retired now.
+    pub fn is_kept_by(&self, keepers: &Keepers, file: ValueFile) -> bool {
+        keepers.0.iter().filter_map(Weak::upgrade).any(|reading| self.can_see(&reading, file))
     }
 
     /// Deletes the retired files that nobody can be reading.

@@ -303,6 +303,49 @@ fn a_checkpoint_that_dies_whole_is_freed_with_no_copy_but_not_under_a_snapshot()
     });
 }
 
+/// Over half of the disk has files, and every other one is deleted under a snapshot.
+fn thin_out(
+    root: &Path,
+    take: fn(&mut dyn Table) -> Box<dyn Read + Send>,
+) -> (Replica, impl Sized) {
+    let mut replica = Replica::open(root, Level::SIX);
+    for files in (0..8).map(|nth| nth * 1000..(nth + 1) * 1000) {
+        replica.write(files);
+        replica.save();
+    }
+    replica.outgrow_log(root);
+    let snapshot = take(&mut *replica.table);
+    replica.delete((0..8000).step_by(2));
+    replica.save();
+    (replica, snapshot)
+}
+
+fn await_room_of_the_deleted(root: &Path) {
+    eventually(|| (used_bytes(root) < 7000 * FILE_BYTES as u64).then_some(()));
+}
+
+#[test]
+fn a_listing_keeps_no_value_file() {
+    let small = SmallDisk::mount();
+    let _held = thin_out(small.path(), |table| table.snapshot());
+    await_room_of_the_deleted(small.path());
+}
+
+#[test]
+fn sweeps_do_not_fill_the_disk_with_copies_of_what_a_backup_keeps() {
+    let small = SmallDisk::mount();
+    let root = small.path();
+    let (replica, snapshot) = thin_out(root, |table| table.whole_snapshot());
+    let (free, before) = (shoal_datadir::space(root).unwrap().free_bytes, used_bytes(root));
+    eventually(|| (used_bytes(root) > before + free / 16).then_some(()));
+    // A sweep that has files left goes on after a second.
+    sleep(Duration::from_secs(5));
+    assert!(!replica.disk.is_short_of_space() && used_bytes(root) < before + free / 3);
+    drop(snapshot);
+    await_room_of_the_deleted(root);
+    assert_eq!(stored(&*replica.table), (1..8000).step_by(2).collect());
+}
+
 /// The disk would hold under half of what is written.
 #[test]
 fn after_a_hundred_checkpoints_that_leave_every_tenth_file_the_values_take_under_twice_their_bytes()
