@@ -261,6 +261,7 @@ A wrong error, or another broken promise.
 | bug | source | state |
 |---|---|---|
 | [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | list | fixed in 0.6 |
+| [sweeps-copy-what-snapshots-keep](sweeps-copy-what-snapshots-keep.md) | new | fixed in 0.6 |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
 | [bystander-fenced](bystander-fenced.md) | list | fixed in 0.6 |
 | [contained-daemon-fails-later-syncs](contained-daemon-fails-later-syncs.md) | new | fixed in 0.6 |

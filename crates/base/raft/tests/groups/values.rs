@@ -462,6 +462,24 @@ fn level_5_keeps_blobs_which_the_switch_converts_across_restarts_and_in_little_r
     assert_eq!(replica.table.get(b"not bulk").unwrap(), row(0));
 }
 
+#[test]
+fn the_conversion_under_a_snapshot_leaves_the_disk_room() {
+    let small = SmallDisk::mount();
+    let mut replica = Replica::open(small.path(), Level::FIVE);
+    for files in (0..8).map(|nth| nth * 1000..(nth + 1) * 1000) {
+        replica.write(files);
+        replica.save();
+    }
+    eventually(|| (!replica.disk.is_short_of_space()).then_some(()));
+    let _backup = replica.table.whole_snapshot();
+    switch(small.path(), Level::SIX);
+    shoal_testkit::known_bug::always("conversion-makes-room-short", || {
+        let mut looks = (0..6000).inspect(|_| sleep(Duration::from_millis(10)));
+        let has_room = looks.all(|_| !replica.disk.is_short_of_space());
+        has_room.then_some(()).ok_or("the disk is short of room".into())
+    });
+}
+
 /// A table whose values are in one file, which the log has given up.
 fn save_some(root: &Path) -> PathBuf {
     let mut replica = Replica::open(root, Level::SIX);
