@@ -19,7 +19,7 @@ So from level 6 on, an `O_RDWR` open of an existing file with an execute bit log
 No log can keep those starts out: to log every `O_RDWR` open would cost each two logged requests, and a use that outlasted its session would let a dead node bar a program for good.
 So the store is kept out instead. Before a mapping's first page, a node that can store asks whether the file runs. If it does, the page fault waits. By then the node is a mapper, so no further run begins.
 After 120 s the fetch fails, which ends in `SIGBUS`, as a full disk does on ext4. That also hits a program that only reads through such a mapping, since a fetch does not tell a load from a store.
-`a_store_is_kept_whose_file_was_started_during_its_nodes_eviction` and `a_store_is_kept_whose_descriptor_is_older_than_a_running_programs_execute_bit` failed without the wait. No test reaches the `SIGBUS`.
+`a_store_is_kept_whose_file_was_started_during_its_nodes_eviction` and `a_store_is_kept_whose_descriptor_is_older_than_a_running_programs_execute_bit` cover the two cases. Nobody has run them without the wait, so they are not known to fail then. No test reaches the `SIGBUS`.
 
 **Test.** `a_file_that_is_mapped_to_store_is_not_run_until_it_is_unmapped_and_keeps_the_stores`. `a_file_that_could_yet_be_mapped_to_store_is_not_run_until_it_is_closed_and_keeps_the_stores` and `an_open_that_can_store_and_a_start_on_another_mount_never_both_succeed` fail on release 0.5.
 
