@@ -69,3 +69,24 @@ In a trial, bursts made surges in the simulator's stories too, which have never 
 Two others showed [an open bug](bugs/even-disks-stood-down.md), so the trial is not in force.
 
 The managers also stood a restarted server down on arrival, as its peers need five seconds to clear a suspect. They now ignore suspicions of it for 8 s, unless it was stood down already.
+
+## Review
+
+A reader who wrote none of it (a model) went through the arguments line by line, and found no way to two leaders or a stale cache.
+
+| change | why it is safe | what is left |
+|---|---|---|
+| `Body::Yield` | It is sent only after `left_office` is set, which lasts for the term. The bidder acts on it only in that term, with that very log synced, and if it may stand. The votes and the wait for leases are those of any handover. | |
+| Partial lock lists | A scope that is not listed counts as locked until the old leases end, and every waiter is woken then. Watches are always complete. A leader that has such a list hands over none. Prepared transactions are resumed before the list is heeded. | |
+| Feeding a quorum | A commit still takes a quorum of synced logs. The log is cut by what members have, and not by excuses. Nobody is spared beside a full disk, by a leader that has left office, or if a move leaves no voter of the placement over. | A resting follower [counts as having what it lacks](bugs/resting-follower-frees-replaced-objects.md) for the collector, and for up to 7 s in the status. A leader that is being drained may pick it as successor, which can cost a failed handover. |
+| Relays that send sessions away | A session moves as it does from a relay that is stood down, and is served if it stays. | |
+| Chores that wait | The wait is bounded in bytes of log, and ends when room is wanted. | One thread gives compactions their threads back and also starts flushes. It asks twice whether a surge is on. If the surge ends in between, with 47 files in level 0, the flush could wait for ever. |
+
+On real processes, on a machine with a load of 100 to 300, no answer was wrong or missing. Each case ran once.
+
+| case | result |
+|---|---|
+| `freeze`, `kill` and `rack` of the scale model | They added 0.68, **1.32** and **2.04 s** to the close. The even rounds of `rack` took 1.2 to 1.9 s. |
+| `comeback` | The worst close on return was 1.81 s, beside 1.07. |
+| A starved leader is frozen or killed as it grants a bid, or the winner just after its election | The close took 2.2 to 2.8 s, beside an even 0.9. |
+| All three servers' disks lose power in mid-burst, six times | All 4,783 files that had been closed were whole. |
