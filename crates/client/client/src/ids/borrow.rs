@@ -1,14 +1,11 @@
-//! The ids that a session has been lent, so that a new file's id is known before its create is sent.
+//! Taking an id for a new file, and asking the shards for more.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Intent, Query};
 use shoal_proto::{Caller, FileId, IdLoan, LentId, Name, ShardId};
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
@@ -20,27 +17,6 @@ const LOW_STOCK: usize = IdLoan::SERIALS as usize / 4;
 const LENDER_PATIENCE: Duration = Duration::from_millis(500);
 /// The first look may come just before a crowd makes its directory split.
 const LOOKS_FOR_A_SPLIT: usize = 2;
-
-#[derive(Default)]
-pub struct Ids {
-    stock: Mutex<Stock>,
-    answered: Notify,
-}
-
-#[derive(Default)]
-struct Stock {
-    loans: VecDeque<IdLoan>,
-    /// Until when the latest lender is waited for.
-    due: Option<Instant>,
-}
-
-impl Ids {
-    fn take(&self, home: ShardId) -> Option<LentId> {
-        let loans = &mut self.stock.lock().loans;
-        loans.retain(|it| it.left() > 0);
-        loans.front_mut()?.take(home)
-    }
-}
 
 impl Client {
     /// An id for [`Self::create_as`], on the shard that has `name` as far as is known. With `may_ask` this first
