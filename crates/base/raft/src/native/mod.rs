@@ -8,6 +8,7 @@ mod admission;
 mod blobs;
 mod discarded;
 mod files;
+mod exit;
 mod folder;
 mod headroom;
 mod layer;

@@ -273,7 +273,9 @@ fn open(folder: &Folder, dir: &Path) -> Result<(DB, Values), OpenError> {
     blobs::configure(&mut options, folder.room.total_bytes(), !folder.keeps_values());
     // Without its file `CURRENT`, RocksDB would begin anew, and delete all the others.
     options.create_if_missing(files_in(dir).all(|it| it.extension() != Some("sst".as_ref())));
-    Ok((DB::open(&options, dir)?, Values::open(dir, super::log::file_bytes(folder))?))
+    let db = DB::open(&options, dir)?;
+    super::exit::spare_rocksdb();
+    Ok((db, Values::open(dir, super::log::file_bytes(folder))?))
 }
 
 fn unlogged() -> WriteOptions {
