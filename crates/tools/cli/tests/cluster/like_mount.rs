@@ -1,6 +1,6 @@
 //! The load generator's clients are held to what a user's mount does.
 
-mod apart;
+pub mod apart;
 mod programs;
 
 use std::collections::BTreeMap;
