@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Barrier;
@@ -136,7 +136,7 @@ fn delay_syncs(cluster: &TestCluster, server: &str, by: Duration) -> Daemon {
     strace
 }
 
-/// Each create keeps the parent's lock for a slow sync. So the queue takes so many `leases` to pass, though no call
+/// Each new symlink keeps the parent's lock for a slow sync. So the queue takes so many `leases` to pass, though no call
 /// is slow. Returns the working directory that a program is told when the rename returns, and how long that took.
 fn rename_behind_a_queue(
     cluster: &TestCluster,
@@ -155,7 +155,7 @@ fn rename_behind_a_queue(
             threads.spawn(move || {
                 all_at_work.wait();
                 for turn in (0..).take_while(|_| !is_over.load(Relaxed)) {
-                    File::create(here.join(format!("runs/{rank}.{turn}"))).unwrap();
+                    symlink("job", here.join(format!("runs/{rank}.{turn}"))).unwrap();
                 }
             });
         }
