@@ -170,7 +170,11 @@ fn scrub_mends_rot_that_nobody_has_read() {
     let cluster = cluster!(object: 3);
     reconfigure(&cluster, |config| config.scrub_pause_s = Some(1));
     write_files(&cluster, 0..6);
-    let (before, flips) = (used_bytes(&cluster, "object0"), rot(&cluster, "object0"));
+    let before = used_bytes(&cluster, "object0");
+    // Or the scrub may punch a byte out just before it is flipped, and nothing would mend the hole.
+    cluster.pause("object0");
+    let flips = rot(&cluster, "object0");
+    cluster.resume("object0");
     eventually("mended", TIMEOUT, || flips.iter().all(Flip::is_punched_out));
     assert!(!flips.is_empty() && used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
     assert_whole_once_healthy(&cluster);
