@@ -154,7 +154,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [overload-starves-some-reads](../where-the-time-goes.md#analysis-did-not-keep-up) | 3 | new | open; seen once, at full scale | none |
 | [main-job-missed](../who-goes-first.md) | 4 | list | open | none |
 | [unseen-watch-hears-of-a-failed-create](unseen-watch-hears-of-a-failed-create.md) | 4 | new | open | no |
-| [netcdf4-crowd-takes-many-trips](netcdf4-crowd-takes-many-trips.md) | 4 | new | open | yes |
 
 ## Tests
 

@@ -11,7 +11,7 @@ use rustix::fs::{Mode, OFlags, openat};
 use shoal_bench::door::Mount;
 use shoal_bench::op::Op;
 use shoal_bench::program::Program;
-use shoal_testkit::{Starvation, TestCluster, cluster, hold, known_bug};
+use shoal_testkit::{Starvation, TestCluster, cluster, hold};
 
 use super::far::FarMount;
 
@@ -36,32 +36,6 @@ impl Stage {
         Self { far: FarMount::new(&cluster), cluster }
     }
 
-    /// One trial's round trips, and a line that tells of them.
-    fn measure(
-        &self,
-        (title, ranks, trial): (&str, usize, u32),
-        prepare: fn(&Path),
-        save: impl Fn(&Place) + Sync,
-    ) -> (f64, String) {
-        let [near, far] = [Duration::ZERO, ROUND_TRIP].map(|round_trip| {
-            let name = format!("{title}.{ranks}.{trial}.{}", round_trip.as_millis());
-            let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
-            fs::create_dir(&here).unwrap();
-            (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
-            let dir = hold(&here);
-            self.far.set_round_trip(round_trip);
-            let time =
-                slowest(ranks, |it| save(&Place { dir: &dir, path: here.join(it.to_string()) }));
-            self.far.set_round_trip(Duration::ZERO);
-            time
-        });
-        let trips = far.saturating_sub(near).div_duration_f64(ROUND_TRIP).round();
-        let outcome =
-            format!("{ranks} ranks, {title}: {trips} round trips, in {far:?} and not {near:?}");
-        println!("{outcome}");
-        (trips, outcome)
-    }
-
     /// Expects all `ranks` to have saved within so many round trips more than they take without a delay.
     /// Before each run, `prepare` is given each rank's path on the other node.
     fn expect(
@@ -72,7 +46,23 @@ impl Stage {
     ) {
         for trial in 0.. {
             let starvation = Starvation::watch(&self.cluster);
-            let (trips, outcome) = self.measure((title, ranks, trial), prepare, &save);
+            let [near, far] = [Duration::ZERO, ROUND_TRIP].map(|round_trip| {
+                let name = format!("{title}.{ranks}.{trial}.{}", round_trip.as_millis());
+                let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
+                fs::create_dir(&here).unwrap();
+                (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
+                let dir = hold(&here);
+                self.far.set_round_trip(round_trip);
+                let time = slowest(ranks, |it| {
+                    save(&Place { dir: &dir, path: here.join(it.to_string()) })
+                });
+                self.far.set_round_trip(Duration::ZERO);
+                time
+            });
+            let trips = far.saturating_sub(near).div_duration_f64(ROUND_TRIP).round();
+            let outcome =
+                format!("{ranks} ranks, {title}: {trips} round trips, in {far:?} and not {near:?}");
+            println!("{outcome}");
             if trips <= most.into() {
                 return;
             }
@@ -110,24 +100,12 @@ fn save_as(program: Program, Place { path, .. }: &Place) {
 }
 
 #[test]
-fn a_nodes_ranks_save_new_files_in_four_round_trips() {
+fn a_nodes_ranks_save_new_files_in_four_round_trips_and_by_netcdf4_in_five() {
     let stage = Stage::new();
-    let programs = Program::ALL.into_iter().filter(|it| *it != Program::Netcdf4);
-    for (program, ranks) in programs.flat_map(|it| [(it, RANKS), (it, 128)]) {
-        stage.expect((&program.to_string(), ranks, 4), nothing, |it| save_as(program, it));
+    for (program, ranks) in Program::ALL.into_iter().flat_map(|it| [(it, RANKS), (it, 128)]) {
+        let most = if program == Program::Netcdf4 { 5 } else { 4 };
+        stage.expect((&program.to_string(), ranks, most), nothing, |it| save_as(program, it));
     }
-}
-
-#[test]
-fn a_nodes_ranks_save_by_netcdf4_in_five_round_trips() {
-    let stage = Stage::new();
-    known_bug::always("netcdf4-crowd-takes-many-trips", || {
-        (0..50).flat_map(|trial| [(128, trial), (RANKS, trial)]).try_for_each(|(ranks, trial)| {
-            let save = |it: &Place| save_as(Program::Netcdf4, it);
-            let (trips, outcome) = stage.measure(("netcdf4", ranks, trial), nothing, save);
-            if trips <= 5.0 { Ok(()) } else { Err(outcome) }
-        })
-    });
 }
 
 #[test]
