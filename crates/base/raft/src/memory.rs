@@ -31,6 +31,7 @@ struct Contents {
     is_backlogged: bool,
     snapshots: Snapshots,
     is_in_surge: bool,
+    is_in_burst: bool,
     spare_log_bytes: usize,
     syncer: Option<Waker>,
     progress: Progress,
@@ -286,11 +287,13 @@ impl Disk for MemoryDisk {
     }
 
     fn is_in_surge(&self) -> bool {
-        self.0.lock().is_in_surge
+        let contents = self.0.lock();
+        contents.is_in_surge || contents.is_in_burst && !contents.is_short_of_space
     }
 
-    /// Its surges are those that a test [sets](MemoryDisk::set_in_surge).
-    fn set_in_burst(&self, _: bool) {}
+    fn set_in_burst(&self, is_so: bool) {
+        self.0.lock().is_in_burst = is_so;
+    }
 
     fn is_short_of_space(&self) -> bool {
         self.is_full() || self.0.lock().is_short_of_space
