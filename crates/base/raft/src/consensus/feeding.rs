@@ -99,7 +99,9 @@ impl Consensus {
         let (committed, last) = (self.raft.raft_log.committed, self.raft.raft_log.last_index());
         let Some(leadership) = &mut self.leadership else { return };
         let has_data = leadership.feeding.has_data(now);
-        let is_prompt = leadership.feeding.is_prompt(now, committed, last);
+        // Where disks are the limit, a follower that wakes would wait for seconds, and be taken for slow.
+        let is_prompt = leadership.feeding.is_prompt(now, committed, last)
+            && self.raft.store().delay(now) < timing::LATE_SYNC;
         let is_any_returning =
             leadership.followers.values().any(|it| it.is_returning && it.is_answering(now));
         let wants_pause = (has_data || is_any_returning)
