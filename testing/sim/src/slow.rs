@@ -30,6 +30,7 @@ struct Site {
     cluster: Cluster,
     users: Vec<User>,
     checkpoints: u32,
+    ranks_a_client: usize,
 }
 
 /// Of the slowest rank, from the barrier.
@@ -54,7 +55,7 @@ impl Site {
             User::start(&mut cluster, host)
         };
         let users = (0..CLIENTS).map(start).collect();
-        Self { cluster, users, checkpoints: 0 }
+        Self { cluster, users, checkpoints: 0, ranks_a_client: RANKS_A_CLIENT }
     }
 
     fn metas(&self) -> Vec<Host> {
@@ -78,7 +79,7 @@ impl Site {
     /// `at_barrier` is called once the directory is made.
     fn checkpoint(&mut self, at_barrier: impl FnOnce(&mut Self)) -> Times {
         self.checkpoints += 1;
-        let number = self.checkpoints;
+        let (number, ranks) = (self.checkpoints, self.ranks_a_client);
         let mkdir = async move |client: &Client| {
             client.paths(&Caller::root()).mkdir(format!("/{number}"), 0o755).await
         };
@@ -87,7 +88,7 @@ impl Site {
         let begin = |(node, user): (usize, &User)| {
             user.begin(async move |client| {
                 let path = |rank| format!("/{number}/{node}.{rank}");
-                join_all((0..RANKS_A_CLIENT).map(|rank| write(client, path(rank)))).await
+                join_all((0..ranks).map(|rank| write(client, path(rank)))).await
             })
         };
         let results = Vec::from_iter(self.users.iter().enumerate().map(begin));
@@ -219,6 +220,8 @@ fn a_checkpoint_that_is_too_much_for_one_shard_moves_nothing() {
     for resource in [Resource::Disk, Resource::Link] {
         let story = || {
             let mut site = Site::with(Some(8));
+            // A leader sends a burst to only one follower, so it takes twice the ranks to fill its link as long.
+            site.ranks_a_client *= if resource == Resource::Link { 2 } else { 1 };
             for host in site.metas() {
                 let Cluster { world, servers, .. } = &mut site.cluster;
                 match resource {
