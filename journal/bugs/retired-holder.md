@@ -12,3 +12,6 @@ The test then showed a second fault: the lost server's own positions went to hol
 **Test.** `a_lost_servers_retired_positions_are_rebuilt_while_a_narrowing_waits`.
 
 **Cost.** Fragments are rebuilt that a rewrite may soon replace. If every server already has a position in the group, there is no heir, as for any other position.
+
+**It came back in release 0.6,** when other work changed the story's timing. A drain had moved one position just before the narrowing, and its former owner still counted as having a position in the group, so no server was left to be the heir.
+A former owner whose heir has caught up now counts as free. The test is unchanged. Nobody else has read this fix.

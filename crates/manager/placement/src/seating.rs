@@ -282,7 +282,15 @@ impl<'a> Seating<'a> {
                 if !group.rebuilder(position).is_some_and(is_unfit) {
                     continue;
                 }
-                let (taken, nodes) = (holders(group), &self.map.nodes);
+                // A former owner whose heir has caught up holds only spare copies.
+                let holders_of = |at: u8| {
+                    let is_settled =
+                        usize::from(at) < group.owners.len() && !group.is_catching_up(at);
+                    let owner = group.owners.get(usize::from(at));
+                    group.holders(at).filter(move |it| !is_settled || Some(it) == owner)
+                };
+                let taken = Vec::from_iter((0..MAX_WIDTH as u8).flat_map(holders_of));
+                let nodes = &self.map.nodes;
                 let in_use =
                     self.groups.iter().flat_map(holders).chain(self.servers.keys().copied());
                 let has_room = |id| self.map.groups.servers.get(&id).is_some_and(|it| !it.is_full);
