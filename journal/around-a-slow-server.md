@@ -53,6 +53,8 @@ We had planned four more runs. But no round deleted its files, and the 8 GiB dis
 **Feeding a quorum takes a fifth off the close by itself.** Our first guess, that a commit of 100 ms shows a slow follower, was wrong: in a burst most commits take that long, and the gain was gone.
 So the spare follower is now fed when *nothing* has been committed for 200 ms, or a commit takes 600 ms. Credit costs about a twentieth, and stays: data that waits in the client can still take another relay.
 
+A later rule spares nobody while the leader's own sync is 100 ms late, since [even disks were stood down](bugs/even-disks-stood-down.md) without it. The runs above did not have that rule, and **its cost to the gain has not been measured.**
+
 **Shedding takes a quarter off beside a starved server, and its first form (ff2f2692) cost even servers up to a half.** That form compared backlogs alone, and then sent every session away for 500 ms.
 After four rounds, three of eight sound relays had lost most of their sessions, and the others had 60% more.
 The likely cause, by reading: each session's first create goes to the directory's home shard, so that server looks slow for a moment, and each round has another home.

@@ -65,8 +65,8 @@ A surge was 5 MiB of log a second. The study of release 0.5 read that a slowed b
 A surge now also lasts while requests wait. Compactions lose their threads in it, since RocksDB's option for that costs syncs at each change.
 The log's rate still counts, for a server that only follows. **The gain of this has not been measured by itself.**
 
-In a trial, bursts made surges in the simulator's stories too, which have never had any. One story then missed its limit, probably because a follower that was stood down for its disk was the only one fed. It is now the last, and that story passed.
-Two others showed [an open bug](bugs/even-disks-stood-down.md), so the trial is not in force.
+Bursts now make surges in the simulator's stories too, which had never had any. One story at first missed its limit, probably because a follower that was stood down for its disk was the only one fed. It is now the last, and that story passed.
+Two others showed [a bug](bugs/even-disks-stood-down.md), which is fixed: nobody is spared while the leader's own sync is late.
 
 The managers also stood a restarted server down on arrival, as its peers need five seconds to clear a suspect. They now ignore suspicions of it for 8 s, unless it was stood down already.
 
@@ -78,7 +78,7 @@ A reader who wrote none of it (a model) went through the arguments line by line,
 |---|---|---|
 | `Body::Yield` | It is sent only after `left_office` is set, which lasts for the term. The bidder acts on it only in that term, with that very log synced, and if it may stand. The votes and the wait for leases are those of any handover. | |
 | Partial lock lists | A scope that is not listed counts as locked until the old leases end, and every waiter is woken then. Watches are always complete. A leader that has such a list hands over none. Prepared transactions are resumed before the list is heeded. | |
-| Feeding a quorum | A commit still takes a quorum of synced logs. The log is cut by what members have, and not by excuses. Nobody is spared beside a full disk, by a leader that has left office, or if a move leaves no voter of the placement over. | A resting follower [counts as having what it lacks](bugs/resting-follower-frees-replaced-objects.md) for the collector, and for up to 7 s in the status. A leader that is being drained may pick it as successor, which can cost a failed handover. |
+| Feeding a quorum | A commit still takes a quorum of synced logs. The log is cut by what members have, and not by excuses. Nobody is spared beside a full disk, by a leader that has left office, or if a move leaves no voter of the placement over. | A resting follower counts as having what it lacks for up to 7 s in the status. [For the collector](bugs/resting-follower-frees-replaced-objects.md) it no longer does, which no test checks. A leader that is being drained may pick it as successor, which can cost a failed handover. |
 | Relays that send sessions away | A session moves as it does from a relay that is stood down, and is served if it stays. | |
 | Chores that wait | The wait is bounded in bytes of log, and ends when room is wanted. | One thread gives compactions their threads back and also starts flushes. It asks twice whether a surge is on. If the surge ends in between, with 47 files in level 0, the flush could wait for ever. |
 

@@ -202,6 +202,9 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state |
 |---|---|---|
+| [even-disks-stood-down](even-disks-stood-down.md) | list | fixed in 0.6 |
+| [resting-follower-frees-replaced-objects](resting-follower-frees-replaced-objects.md) | new | fixed in 0.6, by reading; it has no test |
+| [good-restore-aborts-at-exit](good-restore-aborts-at-exit.md) | new | fixed in 0.6; it has no test of its own |
 | [early-create-outlives-its-program](early-create-outlives-its-program.md) | new | fixed in 0.6 |
 | [watch-waits-for-a-fifo](watch-waits-for-a-fifo.md) | new | fixed in 0.6 |
 | [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | fixed in 0.6 |

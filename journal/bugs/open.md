@@ -16,8 +16,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [wedged-log-needs-its-files-deleted](wedged-log-needs-its-files-deleted.md) | 3 | list | given up | yes |
 | [table-stays-stopped](table-stays-stopped.md) | 3 | list | open | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | 3 | list | given up | yes |
-| [even-disks-stood-down](even-disks-stood-down.md) | 3 | list | open | none |
-| [resting-follower-frees-replaced-objects](resting-follower-frees-replaced-objects.md) | 3 | new | open | none |
 | [calls-over-a-minute](../results/reliability-0.4.md) | 3 | list | open | none |
 | [conversion-makes-room-short](conversion-makes-room-short.md) | 4 | new | open | yes |
 | [marks-false-alarm](marks-false-alarm.md) | 4 | list | given up | yes |
@@ -176,6 +174,8 @@ These could hide a bug, or fail by chance.
 | 0a6ecef9: 13 s in place of 5 s after a power cut | open |
 | 460a5eba: remapped files are not tried on Linux 6.1 | open |
 | 3a4621ed: only the quicker of two walks is timed | open |
+| d5a558b7: overwriting empty files may take 8 round trips in place of 5, and a real netCDF-4 crowd may send 20 more locks and writes than its model | open |
+| 9d486ac7: beside bursts of creates, a crowd's first window of data has 30 moments to arrive in place of 4 | open |
 | Any mount in the namespace clears the preload library's answers | open; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
 | Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | open |
 | Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | open |

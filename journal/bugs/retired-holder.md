@@ -14,4 +14,8 @@ The test then showed a second fault: the lost server's own positions went to hol
 **Cost.** Fragments are rebuilt that a rewrite may soon replace. If every server already has a position in the group, there is no heir, as for any other position.
 
 **It came back in release 0.6,** when other work changed the story's timing. A drain had moved one position just before the narrowing, and its former owner still counted as having a position in the group, so no server was left to be the heir.
-A former owner whose heir has caught up now counts as free. The test is unchanged. Nobody else has read this fix.
+A former owner whose heir has caught up now counts as free. The test is unchanged.
+
+A second reader (a model) found no way for that to lose a fragment: holders are released, and strays erased, by position. It left two points, both untested.
+A former owner stays listed until the group's audit, so its copies are not yet proven spare. Unless it drains, it can win the lot against a server that has nothing of the group, and may then hold two needed fragments of an object.
+And a survey lists such a server twice, so it counts its exposed objects twice.
