@@ -124,3 +124,19 @@ Each cell is one stretch of 3 to 8 s, and counts a server's share of what got do
    No run without bids stands beside this, so we cannot say whether they gain.
 5. **Few sessions left a slow relay:** at most 250 of 600, as the verdict comes after most have asked for credit.
 6. Under load the managers stood a server down nine times, eight of them on one peer's late probes.
+
+### On one idle machine: d29f521e
+
+Release builds ran in three turns on 32 idle cores, each with its own generator: 8 metadata servers on one disk, 4,800 clients, 100,800 ranks of 4 KiB, and three rounds on a new cluster. No run had an error.
+Each cell has the median and the range of nine rounds. The host withheld cores in the third turn of 0.5, which has all of its worst rounds.
+
+| | slowest close, s: 0.5 | now | the servers' CPU for a rank in the burst, µs: 0.5 | now |
+|---|---|---|---|---|
+| Libraries | 0.86 (0.77 to 1.31) | 0.75 (0.70 to 1.36) | 211 (194 to 253) | 187 (180 to 195) |
+| Like mounts, Fortran | 2.14 (1.71 to 3.25) | **1.04** (0.97 to 1.45) | 370 (317 to 495) | 231 (205 to 248) |
+| Like mounts, netCDF-4 | 3.38 (2.85 to 5.24) | 2.73 (2.34 to 3.48) | 530 (466 to 709) | 484 (425 to 525) |
+
+**Fortran's close is halved. netCDF-4's and a rank's CPU are far from it.** Exclusive and stdio calls, deletion, and the CPU after the burst were not timed here.
+
+**A steady analysis operation costs 112, 126 and 117 µs, against 132, 124 and 145** (`benchmarks/analysis-cost.py`, four servers). That is nine tenths, where [a busy machine](reads.md) had shown six.
+Three quarters of it is now on the one `gathering` thread. One of the three runs had a p99 of 144 ms, where the others and 0.5 had 3 to 5.
