@@ -129,8 +129,8 @@ async fn a_crowds_data_waits_for_no_create_but_comes_a_window_at_a_time() {
     early.for_each(|create| world.reply(&create, Ok(Answer::Done)));
     sleep(2 * MOMENT).await;
     write(&sessions[..20]);
-    let window = arrivals(&mut world, 30 * MOMENT).await;
-    assert_eq!(window.len(), 16);
+    let window = arrivals(&mut world, 4 * MOMENT).await;
+    assert_eq!((window.len(), arrivals(&mut world, 26 * MOMENT).await.len()), (16, 0));
     world.reply(&window[0], Ok(Answer::Done));
     assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
 }
