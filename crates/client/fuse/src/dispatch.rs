@@ -26,6 +26,7 @@ pub struct Runtimes {
     pub bytes: Handle,
 }
 
+#[derive(Clone)]
 pub struct Dispatcher {
     vfs: Slot,
     runtime: Handle,

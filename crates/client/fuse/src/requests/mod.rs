@@ -1,97 +1,44 @@
 //! One method for each request of the kernel's, which takes its arguments and hands it on.
+//!
+//! A request that needs more than one call on the mount has a file of its own.
+
+mod admission;
+mod features;
+mod ioctls;
+mod locks;
+mod writes;
+mod xattrs;
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
-    BsdFileFlags, CopyFileRangeFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
+    BsdFileFlags, CopyFileRangeFlags, FileHandle, Filesystem, FopenFlags, INodeNo, IoctlFlags,
+    KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_bypass::message::{REMOVE_XATTR, XATTR as BYPASS_XATTR};
 use shoal_bypass_server::Server;
 use shoal_client::Sought;
-use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::lock::{FileLock, LockFamily};
 use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Entry, Errno, Kind, codec};
-use shoal_vfs::{Dentry, Handle, Ino, InodeReply, LOCK_END, Through, WriteRequest, Xattrs};
+use shoal_proto::{Entry, Errno, Kind};
+use shoal_vfs::{Dentry, Handle, Ino, InodeReply, LOCK_END, Through, WriteRequest};
 
-use crate::backlog::Payload;
-use crate::connection::{FUSE_HAS_SYNCFS, agree};
+use self::admission::{admit, serve};
+use self::ioctls::Ioctl;
+use self::locks::{Locks, range_lock};
+pub use self::xattrs::UNLISTED_XATTR;
+use self::xattrs::Xattrs;
 use crate::convert::{self, dentry, permissions, thread};
 use crate::dispatch::Dispatcher;
 use crate::failing_file;
-use crate::interrupts::Interrupts;
-use crate::linux::BARRIER_XATTR;
 use crate::replies::{OpenedDirectory, Page, Reply, errno};
-
-/// Shows those of a mount's options that the kernel's table omits, as `shoal mount -o` takes them.
-pub const UNLISTED_XATTR: &str = "system.shoal.options";
-
-/// From this size on, a write's bytes are worth a reader that stays with them, which spares them a copy.
-const LENT_BYTES: u32 = 32 << 10;
-
-/// What is used if the kernel has it. Without any one of them the mount still works.
-///
-/// `FUSE_ATOMIC_O_TRUNC` is not wanted. The kernel would zero its own size and drop its pages some time
-/// after the daemon's truncation, over what other threads have written since. Nor is `FUSE_ASYNC_DIO`: the pieces
-/// of one long append would come side by side, and land in any order.
-const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
-    .union(InitFlags::FUSE_POSIX_LOCKS)
-    .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_POSIX_ACL)
-    .union(InitFlags::FUSE_EXPORT_SUPPORT)
-    // Or a new size would drop every page.
-    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
-    // A symlink never changes, and its id is never another's.
-    .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    // Only a shard knows whether a default ACL takes the umask's place.
-    .union(InitFlags::FUSE_DONT_MASK)
-    // Shards clear the setuid and setgid bits, in the same record as the write or the chown.
-    .union(InitFlags::FUSE_HANDLE_KILLPRIV)
-    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
-    .union(FUSE_HAS_SYNCFS);
-
-/// Serves `reply` with `call`, in which `vfs` stands for the mount, and `thread` for the one behind `request`.
-macro_rules! serve {
-    ($dispatcher:expr, $reply:expr, |$vfs:ident| $call:expr) => {{
-        $dispatcher.serve($reply, move |$vfs| async move { $call });
-        $dispatcher.affinity().after_request(None)
-    }};
-    ($dispatcher:expr => $caller:expr, $request:expr, $reply:expr, |$vfs:ident| $call:expr) => {{
-        $dispatcher.serve_thread(convert::thread($request), $reply, move |$vfs| async move { $call });
-        $dispatcher.affinity().after_request($caller)
-    }};
-    ($dispatcher:expr, $request:expr, $reply:expr, |$vfs:ident, $thread:ident| $call:expr) => {{
-        let $thread = thread($request);
-        serve!($dispatcher => Some($thread.id), $request, $reply, |$vfs| {
-            admit($thread.id)?;
-            $call
-        })
-    }};
-}
-
-/// Refuses a thread outside the daemon's namespace of process ids, of which nothing can be known. Such a thread may
-/// still do what mounting, binding and unmounting take: look at the root, `statfs`, sync and close.
-fn admit(thread: u32) -> Result<(), Errno> {
-    static WARNING: Once = Once::new();
-    if thread != 0 {
-        return Ok(());
-    }
-    WARNING.call_once(|| {
-        tracing::error!(
-            "programs outside this daemon's container get EACCES, and loop devices EIO; to serve them, give the container the \
-             host's process ids (`--pid=host`, `hostPID: true`)"
-        );
-    });
-    Err(Errno::Denied)
-}
 
 pub struct Requests {
     names: Dispatcher,
@@ -100,8 +47,8 @@ pub struct Requests {
     bypass: Arc<OnceLock<Arc<Server>>>,
     /// Whether the kernel may keep what it has read.
     is_cached: bool,
-    unlisted_options: Bytes,
-    interrupts: Interrupts,
+    locks: Locks,
+    xattrs: Xattrs,
 }
 
 impl Requests {
@@ -114,14 +61,9 @@ impl Requests {
         unlisted_options: Bytes,
     ) -> Self {
         let _made_before_the_mount = shoal_client::Overflow::get();
-        Self {
-            names,
-            bytes,
-            bypass,
-            is_cached,
-            unlisted_options,
-            interrupts: Interrupts::default(),
-        }
+        let locks = Locks::new(names.clone());
+        let xattrs = Xattrs { names: names.clone(), bypass: bypass.clone(), unlisted_options };
+        Self { names, bytes, bypass, is_cached, locks, xattrs }
     }
 
     fn make(
@@ -145,60 +87,15 @@ impl Requests {
             vfs.attributes.get(asker, Ino(inode.0)).await
         });
     }
-
-    fn change_xattr(
-        &self,
-        request: &Request,
-        inode: INodeNo,
-        name: &OsStr,
-        value: Option<Bytes>,
-        flags: i32,
-        reply: ReplyEmpty,
-    ) {
-        let (ino, name) = (Ino(inode.0), Bytes::copy_from_slice(name.as_bytes()));
-        serve!(self.names, request, reply, |vfs, thread| {
-            let ino = vfs.claim_inode(ino).await?;
-            vfs.xattrs.set(thread, ino, name, value, convert::xattr_mode(flags)?).await
-        });
-    }
-
-    fn lock(
-        &self,
-        request: &Request,
-        handle: FileHandle,
-        lock: FileLock,
-        blocks: bool,
-        reply: ReplyEmpty,
-    ) {
-        let interrupted = self.interrupts.listen(request.request_id());
-        let thread = thread(request);
-        // This reader must not wait out a visit: fuser passes an early interrupt on only once this returns.
-        self.names.serve_thread(thread, reply, move |vfs| async move {
-            if lock.mode != LockMode::Unlocked {
-                admit(thread.id)?;
-            }
-            vfs.locks.set(thread, Handle(handle.0), lock, blocks, interrupted).await
-        });
-    }
-}
-
-fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32) -> FileLock {
-    let mode = convert::lock_mode(lock_type);
-    FileLock { family: LockFamily::Fcntl, mode, owner: owner.0, pid, first, last }
 }
 
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        // The first has a cached read ask, once the attributes have run out. Only on a read-only mount
-        // may a shared mapping use the pages of the file's own inode.
-        let cached = InitFlags::FUSE_AUTO_INVAL_DATA | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
-        // That leaves room for an overlay on top of this mount.
-        config.set_max_stack_depth(1).expect("the kernel allows two");
-        agree(config, WANTED | if self.is_cached { cached } else { InitFlags::FUSE_PASSTHROUGH })
+        features::agree_on(config, self.is_cached)
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
-        self.interrupts.interrupt(request);
+        self.locks.interrupt(request);
         Ok(())
     }
 
@@ -472,29 +369,10 @@ impl Filesystem for Requests {
         if inode == failing_file::INODE {
             return reply.error(fuser::Errno::EIO);
         }
-        if let Err(refusal) = admit(request.pid()) {
-            return reply.error(errno(refusal));
-        }
-        let (vfs, thread, handle) = (self.bytes.vfs(), thread(request), Handle(handle.0));
-        let (flags, is_unprivileged) =
-            (flags.0, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
-        let write =
-            vfs.writes.begin(WriteRequest { thread, handle, offset, flags, is_unprivileged });
-        let (ino, len) = (Ino(inode.0), bytes.len() as u32);
-        if len >= LENT_BYTES
-            && let Some(reader) = self.bytes.spare_reader()
-        {
-            self.bytes.serve_in_place(reader, thread, reply, |vfs| async move {
-                vfs.claim_inode(ino).await?;
-                vfs.writes.write(write, std::future::ready(Ok(bytes))).await.and(Ok(len))
-            });
-            return self.bytes.affinity().after_request(Some(thread.id));
-        }
-        let payload = Payload::take(vfs.user(thread.uid), write.is_sequel(), bytes);
-        serve!(self.bytes => Some(thread.id), request, reply, |vfs| {
-            vfs.claim_inode(ino).await?;
-            vfs.writes.write(write, payload?.load()).await.and(Ok(len))
-        });
+        let (thread, handle, flags) = (thread(request), Handle(handle.0), flags.0);
+        let is_unprivileged = origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let write = WriteRequest { thread, handle, offset, flags, is_unprivileged };
+        writes::serve(&self.bytes, Ino(inode.0), write, bytes, reply);
     }
 
     fn copy_file_range(
@@ -609,49 +487,10 @@ impl Filesystem for Requests {
         _buffer: u32,
         reply: fuser::ReplyIoctl,
     ) {
-        let handle = Handle(handle.0);
-        match (command, flags.contains(IoctlFlags::FUSE_IOCTL_DIR)) {
-            (shoal_scan::ioctl::BEGIN, true) => {
-                let options = codec::decode(argument).or(Err(Errno::Invalid));
-                serve!(self.names, request, reply, |vfs, thread| {
-                    vfs.directories.begin_scan(thread, handle, options?).await.and(Ok(Bytes::new()))
-                });
-            }
-            (shoal_scan::ioctl::UNDELETE, true) => {
-                let wanted = codec::decode(argument).or(Err(Errno::Invalid));
-                serve!(self.names, request, reply, |vfs, thread| {
-                    let begun = vfs.directories.begin_undelete(thread, handle, wanted?);
-                    begun.await.and(Ok(Bytes::new()))
-                });
-            }
-            (shoal_scan::ioctl::READ, true) => {
-                serve!(self.names => None, request, reply, |vfs| vfs.directories.read_scan(handle).await)
-            }
-            (shoal_bypass::message::EXPIRE, true) => {
-                let terms = codec::decode(argument).or(Err(Errno::Invalid));
-                serve!(self.names, request, reply, |vfs, thread| {
-                    vfs.directories.begin_purge(thread, handle, terms?).and(Ok(Bytes::new()))
-                });
-            }
-            (shoal_bypass::message::LEND, false) => {
-                let bytes = codec::decode(argument).or(Err(Errno::Invalid));
-                let id = request.pid();
-                serve!(self.bytes => None, request, reply, |vfs| {
-                    admit(id)?;
-                    let terms = vfs.bypass.lend(handle, bytes?).await.ok_or(Errno::WouldBlock)?;
-                    Ok(Bytes::from(codec::encode(&terms)))
-                });
-            }
-            _ if shoal_vfs::Flags::IOCTLS.contains(&command) => {
-                let argument = Bytes::copy_from_slice(argument);
-                serve!(self.names, request, reply, |vfs, thread| {
-                    vfs.flags
-                        .ioctl(thread, vfs.claim_inode(Ino(inode.0)).await?, command, argument)
-                        .await
-                });
-            }
-            _ => reply.error(fuser::Errno::ENOTTY),
-        }
+        let (ino, handle) = (Ino(inode.0), Handle(handle.0));
+        let is_directory = flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        let ioctl = Ioctl { ino, handle, is_directory, command, argument };
+        ioctl.serve(&self.names, &self.bytes, request, reply);
     }
 
     fn readdir(
@@ -699,27 +538,7 @@ impl Filesystem for Requests {
         buffer: u32,
         reply: ReplyXattr,
     ) {
-        if name == BYPASS_XATTR {
-            let address = self.bypass.get().and_then(|it| it.address());
-            return reply.send(address.map(|it| (it, buffer)).ok_or(Errno::NoAttribute));
-        }
-        if name == UNLISTED_XATTR {
-            return reply.send(Ok((self.unlisted_options.clone(), buffer)));
-        }
-        if let Some(connection) = name.as_bytes().strip_prefix(REMOVE_XATTR.as_bytes()) {
-            let bypass = self.bypass.get().cloned().ok_or(Errno::NoAttribute);
-            let connection = Vec::from(connection);
-            return serve!(self.names, request, reply, |_vfs, thread| {
-                Ok((bypass?.remove(thread, &connection).await?, buffer))
-            });
-        }
-        if let Err(unknown) = Xattrs::check_name(name.as_bytes()) {
-            return reply.send(Err(unknown));
-        }
-        let name = Vec::from(name.as_bytes());
-        serve!(self.names, request, reply, |vfs, thread| {
-            Ok((vfs.xattrs.get(thread, Ino(inode.0), &name).await?, buffer))
-        });
+        self.xattrs.get(request, Ino(inode.0), name, buffer, reply);
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer: u32, reply: ReplyXattr) {
@@ -738,22 +557,11 @@ impl Filesystem for Requests {
         _position: u32,
         reply: ReplyEmpty,
     ) {
-        let value = Bytes::copy_from_slice(value);
-        if name != BYPASS_XATTR {
-            return self.change_xattr(request, inode, name, Some(value), flags, reply);
-        }
-        let bypass = self.bypass.get().cloned().ok_or(Errno::NotPermitted);
-        serve!(self.names, request, reply, |_vfs, thread| {
-            bypass?.authenticate(thread, Ino(inode.0), &value).await
-        });
+        self.xattrs.set(request, Ino(inode.0), name, value, flags, reply);
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        if name == BARRIER_XATTR {
-            self.names.vfs().writes.barrier(Ino(inode.0));
-            return reply.send(Err(Errno::Unsupported));
-        }
-        self.change_xattr(request, inode, name, None, libc::XATTR_REPLACE, reply);
+        self.xattrs.remove(request, Ino(inode.0), name, reply);
     }
 
     fn getlk(
@@ -769,10 +577,7 @@ impl Filesystem for Requests {
         reply: ReplyLock,
     ) {
         let lock = range_lock(owner, first, last, lock_type, pid);
-        let interrupted = self.interrupts.listen(request.request_id());
-        self.names.serve_thread(thread(request), reply, move |vfs| async move {
-            vfs.locks.test(Handle(handle.0), lock, interrupted).await
-        });
+        self.locks.test(request, Handle(handle.0), lock, reply);
     }
 
     fn setlk(
@@ -788,7 +593,13 @@ impl Filesystem for Requests {
         blocks: bool,
         reply: ReplyEmpty,
     ) {
-        self.lock(request, handle, range_lock(owner, first, last, lock_type, pid), blocks, reply);
+        self.locks.set(
+            request,
+            Handle(handle.0),
+            range_lock(owner, first, last, lock_type, pid),
+            blocks,
+            reply,
+        );
     }
 
     fn flock(
@@ -803,6 +614,12 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let whole = range_lock(owner, 0, LOCK_END, lock_type, pid);
-        self.lock(request, handle, FileLock { family: LockFamily::Flock, ..whole }, blocks, reply);
+        self.locks.set(
+            request,
+            Handle(handle.0),
+            FileLock { family: LockFamily::Flock, ..whole },
+            blocks,
+            reply,
+        );
     }
 }
