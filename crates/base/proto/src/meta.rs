@@ -187,6 +187,7 @@ impl Body {
                 | Query::Deletions(_)
                 | Query::Forebears(_) => "scan",
                 Query::Snapshot { .. } => "backup",
+                Query::Feed { .. } | Query::FeedReaders => "changelog",
                 Query::Judge(_)
                 | Query::Garbage
                 | Query::RoomInTrash { .. }
@@ -217,6 +218,7 @@ impl Body {
                 Change::Order(..) => "order",
                 Change::SetLimit(_) => "setquota",
                 Change::Undelete { .. } => "undelete",
+                Change::Feed(_) => "changelog",
             },
         }
     }

@@ -10,6 +10,7 @@ mod content;
 mod delegations;
 mod export;
 mod fact;
+mod feed;
 mod fences;
 mod file_locks;
 mod forfeits;
@@ -34,6 +35,7 @@ pub use apply::Namespace;
 pub use delegations::{Delegate, Delegations};
 pub use export::{tree_prefixes, tree_row};
 pub use fact::{Fact, Probe, Summary};
+pub use feed::{Feed, Note};
 pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
 pub use prefetch::Prefetch;
 pub use record::{

@@ -152,6 +152,9 @@ pub enum Step {
         file: FileId,
         since: Timestamp,
     },
+    /// From level 6 on, as is the next. Only while the change feed has readers.
+    Note(crate::Note),
+    Feed(Box<shoal_proto::feed::Order>),
 }
 
 /// What only `fsck --repair` does.
@@ -315,6 +318,7 @@ impl Step {
                 holds(view.undoable(*id).is_ok_and(|it| it.entry.file == *file))
             }
             Self::Backup(step) => Ok(Backups::load(view.0).check(*step)?),
+            Self::Feed(order) => Ok(crate::Feed::check(view.0, order)?),
             // A first plan takes the inode for mutable, which saves it a round trip.
             Self::Unlink(file) | Self::Replaced(file) | Self::Renamed { file, .. } => {
                 holds(view.attr(*file).is_none_or(|attr| !attr.is_immutable))
@@ -322,6 +326,7 @@ impl Step {
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Keep(_)
+            | Self::Note(_)
             | Self::Purged { .. }
             | Self::Succeed { .. }
             | Self::Update(..)

@@ -131,7 +131,11 @@ impl Footprint {
                 | Repair::Parent(file, _),
             ) => self.take_whole(file),
             Step::Repair(Repair::DropName(..) | Repair::Usage(_) | Repair::WriteOff { .. }) => {}
-            Step::Backup(_) => {}
+            // Or a later change of the file could be told while this one is in doubt.
+            Step::Note(ref note) => self.claims.extend(
+                note.records.iter().map(|record| (Subject::Node(record.entry.file), Exclusive)),
+            ),
+            Step::Backup(_) | Step::Feed(_) => {}
             Step::Inherit(_) | Step::Swept(_) | Step::BarCompactions(_) | Step::SetLimit(_) => {}
         }
     }

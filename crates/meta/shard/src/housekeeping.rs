@@ -14,11 +14,18 @@ pub struct Housekeeping {
     folds: bool,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
     locks_freed_at: u64,
+    /// The same for a [`Record::TrimFeed`].
+    feed_trimmed_at: u64,
 }
 
 impl Housekeeping {
     pub fn new(namespace: &Namespace) -> Self {
-        Self { floors_links: namespace.floors_links(), folds: namespace.folds(), locks_freed_at: 0 }
+        Self {
+            floors_links: namespace.floors_links(),
+            folds: namespace.folds(),
+            locks_freed_at: 0,
+            feed_trimmed_at: 0,
+        }
     }
 }
 
@@ -26,7 +33,8 @@ impl Turn<'_, '_> {
     pub fn log_housekeeping(&mut self) {
         self.log_skipped_serials();
         let leader = &mut *self.leader;
-        let Housekeeping { floors_links, folds, locks_freed_at } = &mut leader.housekeeping;
+        let Housekeeping { floors_links, folds, locks_freed_at, feed_trimmed_at } =
+            &mut leader.housekeeping;
         if !std::mem::replace(floors_links, true) {
             leader.log.note(Record::FloorLinks);
         }
@@ -39,6 +47,12 @@ impl Turn<'_, '_> {
         if self.namespace.has_locks_to_free() && leader.log.has_applied(*locks_freed_at) {
             leader.log.note(Record::FreeLocks);
             *locks_freed_at = leader.log.end();
+        }
+        let is_cramped = self.cx.is_short_of_space;
+        if self.namespace.feed().needs_trim(is_cramped) && leader.log.has_applied(*feed_trimmed_at)
+        {
+            leader.log.note(Record::TrimFeed { is_cramped });
+            *feed_trimmed_at = leader.log.end();
         }
         let mut leftovers = leader.collector.leftovers(View(self.cx.store));
         if !leftovers.unlinked.is_empty() {

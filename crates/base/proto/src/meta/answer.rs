@@ -126,6 +126,8 @@ pub enum Answer {
     More(Name),
     /// By the leader's clock.
     Time(Timestamp),
+    Feed(Box<crate::feed::Page>),
+    FeedReaders(Vec<crate::feed::Standing>),
 }
 
 impl Answer {

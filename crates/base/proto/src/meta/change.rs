@@ -79,6 +79,8 @@ pub enum Change {
     /// From level 6 on, to any stripe of `dir`. Of a page of its names `after` this one, unlinks all that are no
     /// directories, or none. Answer: `More`, or `Done` at the stripe's end.
     Drain { dir: FileId, after: Option<Name> },
+    /// From level 6 on, for root. Answer: `Done`.
+    Feed(Box<crate::feed::Order>),
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be

@@ -203,6 +203,10 @@ pub enum Query {
     Time,
     /// Answer: `Done`, or `ETXTBSY` while a session runs the file.
     Writable(FileId),
+    /// From level 6 on and for root, as is the next. Answer: `Feed`, or `ENOENT` if the shard lacks that reader.
+    Feed { reader: Name, from: crate::feed::Mark, enough: u32 },
+    /// Answer: `FeedReaders`.
+    FeedReaders,
 }
 
 /// What a session has to say of a file's [lost writers](crate::LostWriters).
@@ -223,6 +227,7 @@ impl Query {
     /// Whether it is part of a long read that should give way to every job.
     pub fn is_background(&self) -> bool {
         matches!(self, Self::Snapshot { step: SnapshotStep::Rows(_) | SnapshotStep::Drift(_), .. })
+            || matches!(self, Self::Feed { .. })
             || matches!(
                 self,
                 Self::Scan { .. } | Self::ScanNames(_) | Self::ScanInodes(_) | Self::Deletions(_)

@@ -48,6 +48,7 @@ impl Cache {
             | Change::CreateUnnamed { .. }
             | Change::LendIds
             | Change::Drain { .. }
+            | Change::Feed(_)
             | Change::Swept(_)
             | Change::Order(..)
             | Change::BarCompactions { .. }

@@ -44,6 +44,7 @@ impl Writer<'_> {
     pub(super) fn make_way_for(&mut self, step: &Step) {
         let passes = match step {
             Step::Bind { .. } | Step::Expect(Probe::Node(_) | Probe::Name(..), _) => true,
+            Step::Note(_) => true,
             Step::Make(inode) => self.opened(inode.attr.file).is_none(),
             Step::Unlink(file) | Step::Commit { file, .. } => self.opened(*file).is_none(),
             _ => false,

@@ -190,7 +190,10 @@ impl Turn<'_, '_> {
 
     fn work_out(&mut self, id: OpId, op: &mut ChangeOp) -> Result<Work, Stop> {
         let Plan { steps, outcome } = match self.plan(op) {
-            Ok(plan) => plan,
+            Ok(mut plan) => {
+                self.namespace.feed().annotate(&mut plan, self.config.id, self.cx.wall);
+                plan
+            }
             Err(Halt::Needs(probes)) => {
                 self.await_equals(id, op).map_err(waits(Wait::Equals))?;
                 self.fetch(id, op, probes);

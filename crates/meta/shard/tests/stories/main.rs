@@ -4,6 +4,7 @@ mod bounds;
 mod damage;
 mod data;
 mod drains;
+mod feed;
 mod hot_spots;
 mod limits;
 mod locks;

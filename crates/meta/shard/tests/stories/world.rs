@@ -489,8 +489,12 @@ impl World {
             Change::SetLimit(_) => quota::QUOTA_MASTER,
             Change::Undelete { id, .. } => id.dir.shard(),
             Change::Drain { dir, .. } => dir.shard(),
-            Change::LendIds => ShardId(0),
+            Change::LendIds | Change::Feed(_) => ShardId(0),
         };
+        self.send_change(shard, change)
+    }
+
+    pub fn send_change(&mut self, shard: ShardId, change: Change) -> Call {
         self.send(shard, Body::Change(Slot(self.last_seq as u16), change))
     }
 
