@@ -46,9 +46,14 @@ pub fn mounts_in(table: &[u8]) -> impl Iterator<Item = Mounted> {
 
 /// The config of the cluster that `path` is in, or `None` if it is not on a Shoal mount.
 pub fn locate(path: &Path) -> io::Result<Option<PathBuf>> {
+    Ok(mount_of(path)?.map(|mount| mount.config))
+}
+
+/// The Shoal mount that `path` is on.
+pub fn mount_of(path: &Path) -> io::Result<Option<Mounted>> {
     let path = path.canonicalize()?;
     let within = mounts()?.into_iter().filter(|mount| path.starts_with(&mount.mountpoint));
-    Ok(within.max_by_key(|mount| mount.mountpoint.as_os_str().len()).map(|mount| mount.config))
+    Ok(within.max_by_key(|mount| mount.mountpoint.as_os_str().len()))
 }
 
 /// Takes a mount out of the tree at once, even if it is busy or its daemon is paused or dead.

@@ -5,9 +5,12 @@
 //!
 //! It goes depth first, and so remembers only the directories that it has found and not yet read.
 //! `round` asks the shards, `tree` gives the names their paths, and `ioctl` is the way through a mount.
-//! `undelete` walks a tree to restore what was deleted in it.
+//! `undelete` walks a tree to restore what was deleted in it. `feed` reads the changes, which spares a scan,
+//! and `paths` finds the names of the inodes that those tell of.
 
+pub mod feed;
 pub mod ioctl;
+mod paths;
 mod round;
 mod tree;
 pub mod undelete;
@@ -18,6 +21,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
+pub use paths::paths_of;
 use round::{Progress, Reader, Snapshot};
 use serde::{Deserialize, Serialize};
 use shoal_client::{Client, ListingMemory};

@@ -54,6 +54,11 @@ pub fn escaped(path: &Path) -> String {
     }
 }
 
+/// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
+pub fn for_json(path: &Path) -> String {
+    path.to_str().map_or_else(|| escaped(path), Into::into)
+}
+
 /// As RFC 3339 has it, to the second.
 pub fn utc(time: Timestamp) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.millis())).to_string()

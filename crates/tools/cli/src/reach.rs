@@ -100,6 +100,15 @@ pub fn with_client<T>(
     })
 }
 
+/// As [`with_client`] for the cluster of a mounted path, in a command that shows all users' names.
+pub fn as_root<T>(
+    mounted: &Path,
+    work: impl AsyncFnOnce(&Client, &Caller) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    anyhow::ensure!(geteuid().is_root(), "only root may, since this shows the names of all users");
+    with_client(&locate(mounted)?, work)
+}
+
 pub async fn directory(client: &Client, caller: &Caller, path: &Path) -> anyhow::Result<FileId> {
     let found = client.paths(caller).directory(path.as_os_str().as_bytes()).await;
     found.with_context(|| path.display().to_string())
@@ -107,7 +116,11 @@ pub async fn directory(client: &Client, caller: &Caller, path: &Path) -> anyhow:
 
 /// The config of the cluster that a mounted path is in.
 pub fn locate(path: &Path) -> anyhow::Result<PathBuf> {
-    let located = shoal_mounts::locate(path).with_context(|| path.display().to_string())?;
+    Ok(mount_of(path)?.config)
+}
+
+pub fn mount_of(path: &Path) -> anyhow::Result<shoal_mounts::Mounted> {
+    let located = shoal_mounts::mount_of(path).with_context(|| path.display().to_string())?;
     located.with_context(|| format!("{} is not on a Shoal mount", path.display()))
 }
 

@@ -8,7 +8,7 @@ use shoal_fsck::{Findings, Objects, Options, Repairs};
 use shoal_proto::FileId;
 use shoal_proto::object::Depth;
 
-use crate::output::{Output, escaped, progress_to};
+use crate::output::{Output, escaped, for_json, progress_to};
 use crate::reach::Reach;
 
 /// Check names, inodes and objects against each other, while the file system is in use.
@@ -129,11 +129,8 @@ struct Report {
     reset_directories: BTreeMap<PathBuf, FileId>,
 }
 
-/// JSON takes only UTF-8, so any other path is quoted and escaped. A lossy one could stand for several files.
 fn as_paths<S: Serializer>(files: &BTreeMap<PathBuf, FileId>, out: S) -> Result<S::Ok, S::Error> {
-    out.collect_seq(
-        files.keys().map(|path| path.to_str().map_or_else(|| escaped(path), Into::into)),
-    )
+    out.collect_seq(files.keys().map(|path| for_json(path)))
 }
 
 /// A line for each path of the `files`, and for each of them that has none.

@@ -20,11 +20,13 @@ macro_rules! commands {
 
 mod backup;
 mod bench;
+mod changelog;
 mod clients;
 mod completions;
 mod df;
 mod du;
 mod evict;
+mod fid2path;
 pub mod find;
 mod fsck;
 mod getdirstripe;
@@ -65,6 +67,8 @@ commands! {
     Rm => rm,
     Purge => purge,
     Undelete => undelete,
+    Changelog => changelog,
+    Fid2path => fid2path,
     Getstripe => getstripe,
     Setstripe => setstripe,
     Migrate => migrate,

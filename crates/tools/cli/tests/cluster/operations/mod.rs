@@ -1,5 +1,6 @@
 //! What an operator does and sees: `docs/admin/`, on real processes.
 
+mod changelog;
 mod install;
 mod jobs;
 mod levels;
