@@ -21,6 +21,7 @@ mod delegations;
 #[cfg(test)]
 mod eviction;
 mod faults;
+mod feed;
 #[cfg(test)]
 mod growth;
 mod history;
@@ -126,6 +127,8 @@ pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 pub const WIDENING_SEEDS: Range<u64> = 2_800_000..3_000_000;
 /// In these of those, clients make their files under lent ids, as a mount does in a crowd.
 pub const LENDING_SEEDS: Range<u64> = 2_900_000..2_950_000;
+/// In these, a reader follows the change feed. They lie among the last two kinds.
+pub const FEED_SEEDS: [Range<u64>; 2] = [2_890_000..2_900_000, 2_940_000..2_950_000];
 /// In these, an operator takes backups and repairs all along. In the end the last backup is restored.
 pub const BACKUP_SEEDS: Range<u64> = 2_950_000..3_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
@@ -183,6 +186,8 @@ pub enum Failure {
     SharedFile(String),
     #[error("a cache hid a change that a new leader had acknowledged: {0}")]
     StaleCache(String),
+    #[error("the change feed has misled its reader: {0}")]
+    Feed(String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
     #[error("work did not go on under {fault}: {call}")]
@@ -279,6 +284,8 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let mut cluster = Cluster::boot(seed);
     // Evictions, replacements and collection take minutes, so only some runs wait for them.
     let is_patient = seed.is_multiple_of(4);
+    let is_followed = FEED_SEEDS.iter().any(|seeds| seeds.contains(&seed));
+    let follower = is_followed.then(|| feed::Follower::start(&mut cluster));
     let job = job::Habit::of(seed).map(|habit| cluster.add_job(habit));
     let shared_files = SHARED_FILE_SEEDS
         .contains(&seed)
@@ -328,6 +335,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     };
     let backup = routine.as_ref().map(|routine| routine.stop(&mut cluster)).transpose()?;
     let aftermath = wind_down(&mut cluster, is_patient)
+        .and_then(|()| follower.iter().try_for_each(|it| it.verdict(&mut cluster)))
         .and_then(|()| backup.iter().try_for_each(|it| backups::check_restore(&mut cluster, it)));
     if packer.is_some() && aftermath.is_ok() {
         User::on_new_host(&mut cluster, "reader").run(&mut cluster, sparse_pack::assert_survivors);

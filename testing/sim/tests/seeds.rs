@@ -2,11 +2,11 @@
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    BACKUP_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
-    FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK,
-    FIRST_SLOW_SEED_OF_FIVE, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS, FULL_DISK_SEEDS, Fault,
-    JOB_SEEDS, LENDING_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS,
-    SLOW_SEEDS, Summary, WIDENING_SEEDS,
+    BACKUP_SEEDS, FEED_SEEDS, FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW,
+    FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_RECOUNT, FIRST_SEED_TO_SLIP_OBJECTS,
+    FIRST_SEED_TO_UNLOCK, FIRST_SLOW_SEED_OF_FIVE, FIRST_STRAINED_SEED, FIVE_REPLICA_SEEDS,
+    FULL_DISK_SEEDS, Fault, JOB_SEEDS, LENDING_SEEDS, OLD_LEASE_SEEDS, PACK_SEEDS,
+    SHARED_FILE_SEEDS, SLIP_SEEDS, SLOW_SEEDS, Summary, WIDENING_SEEDS,
 };
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
@@ -39,6 +39,14 @@ fn every_promise_is_kept_while_the_count_of_replicas_changes() {
 fn a_backup_that_is_taken_amid_faults_is_a_sound_tree_and_a_repair_does_no_harm() {
     let total = pass(BACKUP_SEEDS.start..BACKUP_SEEDS.start + 24);
     assert!(total.changes > 1000 && total.checkpointed > 1000, "it did too little: {total:?}");
+}
+
+#[test]
+fn a_reader_of_the_change_feed_comes_to_know_the_tree_amid_faults() {
+    for seeds in FEED_SEEDS {
+        let total = pass(seeds.start..seeds.start + 6);
+        assert!(total.changes > 200 && total.checkpointed > 200, "it did too little: {total:?}");
+    }
 }
 
 #[test]
