@@ -138,7 +138,10 @@ impl Connection {
     ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
         let topic = Topic::of_query(&query);
         self.meter.count_request(caller);
-        let released = self.with_cache(|cache, _| cache.take_releases(shard));
+        let released = self.with_cache(|cache, now| {
+            cache.prepare_request(now, shard);
+            cache.take_releases(shard)
+        });
         self.learn(shard, topic, false, self.session.query(shard, caller.clone(), released, query))
     }
 
@@ -161,8 +164,9 @@ impl Connection {
         }
         let topic = Topic::of_change(change);
         self.meter.count_request(caller);
-        let released = self.with_cache(|cache, _| {
+        let released = self.with_cache(|cache, now| {
             cache.make_way_for(change);
+            cache.prepare_request(now, shard);
             let released = cache.take_releases(shard);
             if self.session.map().has_level(Level::SIX) {
                 while let Some((other, locks)) = cache.poll_release() {

@@ -80,7 +80,7 @@ impl Cache {
         }
     }
 
-    fn give_up_now(&mut self, shard: ShardId, key: LockKey) {
+    pub(super) fn give_up_now(&mut self, shard: ShardId, key: LockKey) {
         if self.give_up(shard, key) {
             self.urgent.push(shard);
         }

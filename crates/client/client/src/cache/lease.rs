@@ -10,6 +10,7 @@ use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::LEASE;
 
 use super::fact::Fact;
+use super::passing::Passing;
 
 /// A lease counts as in use for this long after it has answered a lookup.
 const IN_USE: Duration = Duration::from_secs(5);
@@ -40,6 +41,7 @@ pub struct Lease {
     in_use_until: Time,
     /// The last reply came after the end of the lease that it brought.
     pub is_outrun: bool,
+    pub passing: Passing,
 }
 
 impl Lease {

@@ -9,6 +9,7 @@ mod habits;
 mod hints;
 mod lease;
 mod listings;
+mod passing;
 mod publisher;
 #[cfg(test)]
 mod tests;
@@ -44,6 +45,8 @@ pub struct Cache {
     next_renewal: Time,
     /// The answers to requests that were sent up to this time are not kept.
     distrusted: Option<Time>,
+    /// The directory of the last file that was met in passing, and then recalled.
+    last_recalled_from: Option<FileId>,
     publisher: Option<Publisher>,
 }
 
@@ -60,6 +63,7 @@ impl Cache {
             capacity,
             next_renewal: Time::default(),
             distrusted: None,
+            last_recalled_from: None,
             publisher: None,
         }
     }
@@ -115,7 +119,7 @@ impl Cache {
             return Vec::new();
         }
         self.next_renewal = now + (SHORT_LEASE - RENEWAL_LEAD);
-        in_use().map(|(shard, _)| *shard).collect()
+        in_use().filter(|(_, lease)| !lease.awaits_request(now)).map(|(shard, _)| *shard).collect()
     }
 
     /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
@@ -267,6 +271,9 @@ impl Cache {
     }
 
     fn keep(&mut self, shard: ShardId, key: LockKey, grant: &Grant, fact: Fact) {
+        if self.held(shard, key).is_none() {
+            self.note_passing(shard, key, &fact);
+        }
         let mut new = Held { stamp: grant.stamp, fact };
         let locks = &mut self.leases.entry(shard).or_default().locks;
         if let Some(old) = locks.remove(&key) {
@@ -291,6 +298,7 @@ impl Cache {
         self.leases.entry(shard).or_default().ignore_grants_through(recall.stamp);
         if self.stamp(shard, recall.key).is_some_and(|stamp| stamp <= recall.stamp) {
             self.remove(shard, recall.key);
+            self.forestall_recalls(shard, recall.key);
         }
     }
 
