@@ -19,7 +19,7 @@ const RANKS: usize = 21;
 const NEW_FILE: OpenFlags = OpenFlags::READ_WRITE.create_new(0o644);
 
 /// Clients' requests by verb, and the shards' recalls.
-type Counts = BTreeMap<String, u64>;
+pub type Counts = BTreeMap<String, u64>;
 
 fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     tell_of(0..4, |cluster| {
@@ -29,7 +29,7 @@ fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     });
 }
 
-async fn counts_so_far(observer: &Client) -> Counts {
+pub async fn counts_so_far(observer: &Client) -> Counts {
     let mut counts = Counts::new();
     for shard in observer.map().shard_ids() {
         let report = observer.query(shard, &Caller::root(), Query::Report).await;
@@ -50,7 +50,7 @@ fn cost(cluster: &mut Cluster, observer: &User, act: impl FnOnce(&mut Cluster)) 
     counts_since(cluster, observer, &before)
 }
 
-fn counts_since(cluster: &mut Cluster, observer: &User, before: &Counts) -> Counts {
+pub fn counts_since(cluster: &mut Cluster, observer: &User, before: &Counts) -> Counts {
     let mut counts = observer.run(cluster, counts_so_far);
     counts.retain(|verb, count| {
         *count -= before.get(verb).unwrap_or(&0);

@@ -6,6 +6,7 @@ mod crowds;
 mod locks;
 mod names;
 mod pages;
+mod unlinks;
 
 use std::time::Duration;
 

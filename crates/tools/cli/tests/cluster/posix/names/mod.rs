@@ -11,6 +11,7 @@ mod moves;
 mod outsiders;
 mod races;
 mod split;
+mod unlinks;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
