@@ -7,30 +7,14 @@ Each server gets its full-scale share of clients, files and operations. Idling i
 whole network namespace, so give the cluster one of its own. RATE, WARM_UP and SECONDS change the load.
 """
 
-import contextlib
 import json
 import subprocess
 import time
-from collections import Counter
-from pathlib import Path
 
-from local_cluster import DIR, SHOAL, cpu_s, metas, setting
+from local_cluster import DIR, SHOAL, meter, metas, setting
 
 SERVERS = metas()
 RATE, WARM_UP, SECONDS = setting("RATE", 6250) * len(SERVERS), setting("WARM_UP", 9), setting("SECONDS", 7)
-
-
-def meter() -> Counter[str]:
-    """Microseconds of CPU and the times that threads were run, by the threads' names, and TCP segments."""
-    reading = Counter({"cpu_us": int(cpu_s(SERVERS) * 1e6), "time_us": time.monotonic_ns() // 1000})
-    for task in (task for server in SERVERS for task in Path(f"/proc/{server['pid']}/task").iterdir()):
-        with contextlib.suppress(OSError):
-            name = (task / "comm").read_text().strip().split("-")[0]
-            ran_ns, _, runs = map(int, (task / "schedstat").read_text().split())
-            reading.update({f"{name}_us": ran_ns // 1000, "runs": runs})
-    names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
-    reading["packets"] = int(counts[names.index("OutSegs")])
-    return reading
 
 
 def main() -> None:
@@ -41,7 +25,7 @@ def main() -> None:
     readings = []
     with subprocess.Popen([SHOAL, "bench", *flags.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as bench:
         while bench.poll() is None:
-            readings.append(meter())
+            readings.append(meter(SERVERS))
             time.sleep(0.5)
         report = json.loads(bench.communicate()[0])
     # The last readings are of the generator's end.

@@ -1,9 +1,12 @@
 """What the scripts share whose first two arguments are the program and the folder of a `shoal local` cluster."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +31,19 @@ def metas() -> list[Json]:
 def cpu_s(nodes: list[Json]) -> float:
     fields = (Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split() for node in nodes)
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def meter(servers: list[Json]) -> Counter[str]:
+    """Microseconds of CPU and the times that threads were run, by the threads' names, and TCP segments."""
+    reading = Counter({"cpu_us": int(cpu_s(servers) * 1e6), "time_us": time.monotonic_ns() // 1000})
+    for task in (task for server in servers for task in Path(f"/proc/{server['pid']}/task").iterdir()):
+        with contextlib.suppress(OSError):
+            name = (task / "comm").read_text().strip().split("-")[0]
+            ran_ns, _, runs = map(int, (task / "schedstat").read_text().split())
+            reading.update({f"{name}_us": ran_ns // 1000, "runs": runs})
+    names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    reading["packets"] = int(counts[names.index("OutSegs")])
+    return reading
 
 
 def peak_mib(role: str) -> int:
