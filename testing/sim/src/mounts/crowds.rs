@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use libc::{O_CREAT, O_EXCL, O_RDONLY, O_WRONLY};
+use libc::{O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use shoal_kernel_model::{Hints, ModelMount};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno, Name};
@@ -192,5 +192,50 @@ fn a_crowd_stays_side_by_side_when_a_round_trip_outlasts_a_lease() {
             stalls += 1;
         }
         assert!(stalls < RANKS, "{stalls} stalls in {:?}", crowd.try_recv());
+    });
+}
+
+/// HDF5's calls. Each close waits for the other files too, as its lock may have guarded them.
+#[test]
+fn a_rank_that_locks_its_new_file_sends_a_lookup_a_create_a_commit_and_the_locks_return() {
+    crate::eviction::tell(|cluster, user, _| {
+        user.run(cluster, async |client| {
+            let mount = ModelMount::new(client.clone(), Caller::root());
+            mount.mkdir("run", 0o755).await.unwrap();
+            save_all(&mount, "run", 0, 1).await;
+            let (mount, before) = (&mount, client.session().sent());
+            let rank = async |rank| {
+                let path = format!("run/{rank}.nc");
+                assert_eq!(mount.open(&path, O_RDWR, 0).await.err(), Some(Errno::NotFound));
+                let file = mount.open(&path, O_RDWR | O_CREAT | O_TRUNC, 0o644).await.unwrap();
+                mount.try_flock(&file).await.and(mount.write(&file, 0, b"HDF").await).unwrap();
+                mount.close(file).await.unwrap();
+            };
+            join_all((0..RANKS).map(rank)).await;
+            sleep(4 * LEASE).await;
+            let sent = client.session().sent() - before;
+            assert!(sent <= 4 * RANKS as u64 + 4, "{sent} messages");
+        });
+    });
+}
+
+/// The commit has taken up the first write, and the second waits for its end.
+#[test]
+fn the_close_of_a_locked_file_waits_for_a_write_that_anothers_commit_has_left_behind() {
+    crate::eviction::tell(|cluster, user, _| {
+        user.run(cluster, async |client| {
+            let mount = ModelMount::new(client.clone(), Caller::root());
+            let open = async |path| mount.open(path, O_RDWR | O_CREAT, 0o644).await.unwrap();
+            let (lock, data) = (open("lock").await, open("data").await);
+            let file = shoal_proto::FileId(mount.fstat(&data).await.unwrap().ino.0);
+            mount.try_flock(&lock).await.and(mount.write(&data, 0, b"first").await).unwrap();
+            let close = async {
+                mount.close(lock).await.unwrap();
+                assert!(!client.has_unsettled_times(file));
+            };
+            let (synced, written, ()) =
+                tokio::join!(biased; mount.fsync(&data), mount.write(&data, 5, b"second"), close);
+            synced.and(written).and(mount.close(data).await).unwrap();
+        });
     });
 }

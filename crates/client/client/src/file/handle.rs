@@ -269,10 +269,12 @@ impl File {
 
     /// What the present session has of the file, through any handle. Asks nobody.
     pub(super) fn present(&self) -> Option<Arc<OpenInode>> {
-        let binding = self.bound();
-        if !binding.has_ended() {
-            return Some(binding.inode.clone());
+        let inode = self.state.lock().binding.inode.clone();
+        if !inode.connection().session.is_ended() {
+            return Some(inode);
         }
+        // What went with the session must be on record first.
+        self.bound();
         let inode = self.client.current().files.get(self.id())?;
         (!inode.note_if_ended()).then_some(inode)
     }

@@ -138,15 +138,16 @@ impl HeldLocks {
 
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
-        let table = self.table.lock();
-        let has_lock =
-            |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| it.1.handle == handle);
-        table.owners.get(&handle).into_iter().flatten().copied().filter(has_lock).collect()
+        self.table.lock().owners_through(handle).collect()
+    }
+
+    pub fn has_any_through(&self, handle: HandleId) -> bool {
+        self.table.lock().owners_through(handle).next().is_some()
     }
 
     /// Of a session that has ended: whether it then had a lock through `handle`.
     pub fn was_held(&self, handle: HandleId) -> bool {
-        !self.owners(handle).is_empty() || self.table.lock().forfeited.contains(&handle)
+        self.has_any_through(handle) || self.table.lock().forfeited.contains(&handle)
     }
 
     pub async fn turn(&self, owner: Owner) -> Turn<'_> {
@@ -165,6 +166,12 @@ impl HeldLocks {
 }
 
 impl Table {
+    fn owners_through(&self, handle: HandleId) -> impl Iterator<Item = Owner> {
+        let has_lock =
+            move |owner: &Owner| self.holdings[owner].bytes.iter().any(|it| it.1.handle == handle);
+        self.owners.get(&handle).into_iter().flatten().copied().filter(has_lock)
+    }
+
     fn overlapping(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = FileLock> {
         self.holdings.iter().flat_map(move |(owner, holding)| {
             holding.bytes.overlapping(range.clone()).map(|(bytes, by)| by.as_lock(*owner, bytes))

@@ -207,7 +207,7 @@ impl File {
 
 impl Binding {
     pub(super) fn holds_locks(&self) -> bool {
-        !self.inode.locks.held.owners(self.handle).is_empty()
+        self.inode.locks.held.has_any_through(self.handle)
     }
 
     async fn lock(&self, turn: Turn<'_>, lock: FileLock) -> Result<(), Errno> {
@@ -246,14 +246,30 @@ impl Binding {
 
 impl OpenFiles {
     /// Those that have been written `since` then. Tasks do it, since a commit that is dropped loses its writes.
+    ///
+    /// A node's ranks close their locked files together, and each waits for all. So a commit that is under way is
+    /// only watched, and followed by another only if it has left writes behind.
     pub(super) async fn commit_others(&self, locked: FileId, since: Time) {
         let commit = |inode: Arc<OpenInode>| {
             inode.connection().runtime.clone().spawn(async move { inode.commit(None).await })
         };
-        let unsettled = self.written().into_iter().filter(|it| {
-            it.file != locked && it.is_unsettled() && since <= it.state.lock().written_at()
-        });
-        let _told_to_writers = join_all(unsettled.map(commit)).await;
+        let (mut commits, mut watched) = (Vec::new(), Vec::new());
+        for inode in self.written().into_iter().filter(|it| it.file != locked) {
+            let state = inode.state.lock();
+            let (is_guarded, is_committing) = (since <= state.written_at(), state.is_committing());
+            drop(state);
+            if is_guarded && is_committing {
+                watched.push(inode);
+            } else if is_guarded && inode.data.is_dirty() {
+                commits.push(commit(inode));
+            }
+        }
+        for inode in watched {
+            if inode.data.is_dirty_after_commits().await {
+                commits.push(commit(inode));
+            }
+        }
+        let _told_to_writers = join_all(commits).await;
     }
 }
 
