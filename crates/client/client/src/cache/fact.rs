@@ -104,6 +104,10 @@ impl Fact {
         (LockKey::Inode(node.attr.file), Self::Inode(Box::new(Inode { node, writable })))
     }
 
+    fn of_access(attr: &Attr) -> (LockKey, Self) {
+        (LockKey::Access(attr.file), Self::Access(attr.access.clone()))
+    }
+
     fn of_attr(attr: &Attr) -> (LockKey, Self) {
         Self::of_node(&Node::new(attr.clone(), Bytes::new()), Time::default())
     }
@@ -150,7 +154,10 @@ impl Topic {
             (Self::Name(dir, name), Answer::Found(found) | Answer::Exists(found)) => {
                 facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access.clone())));
                 facts.push(of_name(*dir, name, found.entry));
-                facts.extend(found.node.as_ref().map(|it| Fact::of_node(it, sent)));
+                if let Some(node @ Node { attr, .. }) = &found.node {
+                    facts.extend((attr.kind == Kind::Directory).then(|| Fact::of_access(attr)));
+                    facts.push(Fact::of_node(node, sent));
+                }
                 if !found.siblings.is_empty() {
                     facts.push((LockKey::Subdirs(*dir), Fact::Subdirs(found.siblings[..].into())));
                 }
@@ -168,10 +175,7 @@ impl Topic {
             }
             (Self::Watch(file), _) => facts.push((LockKey::Watch(*file), Fact::Watch)),
             (_, Answer::Node(node)) => {
-                facts.push((
-                    LockKey::Access(node.attr.file),
-                    Fact::Access(node.attr.access.clone()),
-                ));
+                facts.push(Fact::of_access(&node.attr));
                 facts.push(Fact::of_node(node, sent));
             }
             (_, Answer::Emptied { attr, .. }) => facts.push(Fact::of_attr(attr)),

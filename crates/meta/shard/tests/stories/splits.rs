@@ -95,6 +95,11 @@ fn visit(world: &mut World, text: &str, sessions: u64) -> usize {
         let Ok(Answer::Found(found)) = world.query(ROOT.shard(), lookup.clone()) else {
             panic!("{text} is not found")
         };
+        assert_eq!(
+            found.node.map(|it| it.attr.stripes),
+            found.subdir_stripes,
+            "its mode comes along"
+        );
         found.subdir_stripes.is_some()
     };
     (1..=sessions).filter(is_told).count()
