@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use shoal_proto::{Caller, Errno, Kind, Name};
+use shoal_proto::{Caller, Errno, Kind, Name, Rights};
 use shoal_vfs::Vfs;
 use shoal_vfs::ports::{Intent, PathCall, Purpose};
 use tokio::sync::{RwLock, RwLockWriteGuard};
@@ -95,8 +95,12 @@ impl Call<'_> {
         let (above, last) = split_last(path).ok_or(Errno::Exists)?;
         let intent = self.intent();
         // From the step into the parent the daemon prefetches each thread's own name, if that is to be looked up.
-        let is_create = matches!(intent, Some(Intent::Create(_) | Intent::CreateNew));
-        let dir = match split_last(above).filter(|_| !is_create) {
+        // Those that are about to write would wait for the first one's answer, which tells whether the parent has split.
+        let is_writer = !matches!(
+            intent,
+            None | Some(Intent::Look | Intent::Open(Rights::READ) | Intent::Change)
+        );
+        let dir = match split_last(above).filter(|_| !is_writer) {
             None => self.walk_together(above).await?,
             Some((above, parent)) => {
                 let (above, parent) = (self.walk_together(above).await?, Name::new(parent)?);
