@@ -20,7 +20,8 @@ pub const READ_BYTES: usize = 16_000;
 const OPTIONS_BYTES: usize = 32;
 const WANTED_BYTES: usize = 8192;
 
-/// Takes encoded [`Options`]. If it fails, the caller must go through the kernel instead.
+/// Takes encoded [`Options`], and then whether the caller knows level 6, where a command of 0.5 has a zero. If it fails,
+/// the caller must go through the kernel instead.
 pub const BEGIN: u32 = libc::_IOW::<[u8; OPTIONS_BYTES]>(b'S' as u32, 0xa0) as u32;
 /// Gives the next bytes of the [framed](frame_into) pages, and returns their number: 0 at the end.
 pub const READ: u32 = libc::_IOR::<[u8; READ_BYTES]>(b'S' as u32, 0xa1) as u32;
@@ -45,7 +46,7 @@ struct Directory(File);
 impl Pages {
     pub fn begin(dir: File, options: Options) -> io::Result<Self> {
         // SAFETY: the request names this size.
-        unsafe { Self::start(dir, BEGIN, OPTIONS_BYTES, &options) }
+        unsafe { Self::start(dir, BEGIN, OPTIONS_BYTES, &(options, true)) }
     }
 }
 

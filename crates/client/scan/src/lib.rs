@@ -102,6 +102,15 @@ struct Scanned {
     number: Option<u64>,
 }
 
+impl Page {
+    /// For a command of 0.5, which cannot skip the facts that it does not know.
+    pub fn cut_to_level_5(&mut self) {
+        for facts in self.names.iter_mut().flatten().filter_map(|it| it.facts.as_mut()) {
+            (facts.storage, facts.placement) = (None, None);
+        }
+    }
+}
+
 /// A directory that is not yet read to its end.
 struct Unread {
     cursor: Cursor,

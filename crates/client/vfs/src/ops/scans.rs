@@ -22,12 +22,20 @@ pub struct Feed {
 /// Takes the runs of a [`Feed`].
 type Reader = mpsc::Sender<Result<Bytes, Errno>>;
 
-async fn feed(mut scan: Scan, memory: &ListingMemory, reader: &Reader) -> Result<(), Errno> {
+async fn feed(
+    mut scan: Scan,
+    memory: &ListingMemory,
+    reader: &Reader,
+    knows_level_6: bool,
+) -> Result<(), Errno> {
     loop {
         let (_charge, mut run) = (memory.charge(ROUND_BYTES + scan.unread_bytes())?, Vec::new());
         while run.len() < READ_BYTES
-            && let Some(page) = scan.next().await
+            && let Some(mut page) = scan.next().await
         {
+            if !knows_level_6 {
+                page.cut_to_level_5();
+            }
             frame_into(&page, &mut run);
         }
         if run.is_empty() || reader.send(Ok(run.into())).await.is_err() {
@@ -38,11 +46,11 @@ async fn feed(mut scan: Scan, memory: &ListingMemory, reader: &Reader) -> Result
 
 impl Feed {
     /// A caller who has no memory for a scan can still go through the kernel.
-    pub fn start(scan: Scan, memory: ListingMemory) -> Result<Self, Errno> {
+    pub fn start(scan: Scan, memory: ListingMemory, knows_level_6: bool) -> Result<Self, Errno> {
         memory.charge(ROUND_BYTES)?;
         let (reader, mut runs) = mpsc::channel(RUNS_AHEAD);
         tokio::spawn(async move {
-            if let Err(errno) = feed(scan, &memory, &reader).await {
+            if let Err(errno) = feed(scan, &memory, &reader, knows_level_6).await {
                 let _unless_closed = reader.send(Err(errno)).await;
             }
         });

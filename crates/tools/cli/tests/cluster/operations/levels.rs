@@ -170,8 +170,11 @@ fn all_that_the_release_before_has_stored_is_whole_at_each_step_of_an_upgrade_un
             let dir = cluster.mount(mount).join(name);
             run(Command::new("diff").arg("-r").args([&cluster.scratch(name), &dir]));
             assert_eq!(attributes(&dir), *expected, "{dir:?}");
-            let found = run(Command::new(program).arg("find").arg(&dir).args(["-mmin", "+9999"]));
-            assert_eq!(found.lines().count(), 21, "{dir:?}");
+            for release in [program, cluster.local().program()] {
+                let found =
+                    run(Command::new(release).arg("find").arg(&dir).args(["-mmin", "+9999"]));
+                assert_eq!(found.lines().count(), 21, "{dir:?}");
+            }
         }
     };
 
