@@ -1,13 +1,13 @@
 //! What a purge is told to spare.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use shoal_proto::{FileId, HashSet};
 
-use crate::tree::{Found, Held, Item};
+use crate::tree::{Found, Held, Item, path_of};
 
 #[derive(clap::Args)]
 #[group(id = "exclusions")]
@@ -30,14 +30,21 @@ pub struct Exclusions<'a> {
 impl Args {
     /// The `tree` must be canonical. A path that is mistyped must not cost the files that it was meant to spare.
     pub fn resolve<'a>(&'a self, tree: &'a Held) -> anyhow::Result<Exclusions<'a>> {
-        let (device, mut inodes) = (tree.top_file().metadata()?.dev(), HashSet::default());
+        let look =
+            |path: &Path| statx(CWD, path, AtFlags::empty(), StatxFlags::INO | StatxFlags::MNT_ID);
+        let (top, mut inodes) = (look(&path_of(tree.top_file()))?, HashSet::default());
         for given in &self.exclude {
             let about = || format!("--exclude {}", given.display());
             let path = fs::canonicalize(given).with_context(about)?;
-            let found = path.metadata().with_context(about)?;
+            let found = look(&path).with_context(about)?;
             ensure!(!tree.top.path().starts_with(&path), "{} spares the whole tree", about());
-            ensure!(found.dev() == device, "{} is on another mount than the tree", about());
-            inodes.insert(FileId(found.ino()));
+            // Across a bind mount, no path tells whether the tree lies in what is to be spared.
+            ensure!(
+                found.stx_mnt_id == top.stx_mnt_id,
+                "{} is on another mount than the tree",
+                about()
+            );
+            inodes.insert(FileId(found.stx_ino));
         }
         Ok(Exclusions { tree, inodes, projects: &self.exclude_project })
     }
