@@ -46,8 +46,9 @@ fn of_jobs() -> String {
     ::metrics::with_local_recorder(&recorder, || {
         for (job, counts) in shoal_manager::active_jobs() {
             // Prometheus has a label `job` of its own.
-            let labels =
-                [("uid", job.uid.to_string()), ("batch_job", crate::jobs::shown(&job.name))];
+            let name = crate::jobs::shown(&job.name);
+            // The exporter takes a backslash for an escape, and would give two names one series.
+            let labels = [("uid", job.uid.to_string()), ("batch_job", name.replace('\\', r"\\"))];
             counter!("shoal_job_read_bytes_total", &labels).absolute(counts.read_bytes);
             counter!("shoal_job_written_bytes_total", &labels).absolute(counts.written_bytes);
             counter!("shoal_job_requests_total", &labels).absolute(counts.requests);

@@ -26,7 +26,10 @@ pub fn run(Args { session, host, reach, output }: Args) -> anyhow::Result<()> {
     let mut sessions = Vec::from_iter(session.map(SessionId));
     if let Some(host) = &host {
         let clients = crate::jobs::clients(&reach, None)?.into_iter();
-        let found = Vec::from_iter(clients.filter(|it| is_named(&it.host, host)));
+        let mut found = Vec::from_iter(clients.filter(|it| is_named(&it.host, host)));
+        if found.iter().any(|it| it.host.eq_ignore_ascii_case(host)) {
+            found.retain(|it| it.host.eq_ignore_ascii_case(host));
+        }
         ensure!(!found.is_empty(), "no client is on {host}; `shoal clients` lists their hosts");
         if let Some(other) = found.iter().find(|it| !it.host.eq_ignore_ascii_case(&found[0].host)) {
             bail!("{host} may be {:?} or {:?}; give the whole name", found[0].host, other.host);

@@ -103,7 +103,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !args.list {
         jobs::await_reports();
     }
-    limits.retain(|it| whom.as_ref().is_none_or(|whom| it.whom == *whom));
+    // What a `--clear` leaves shows a name that was mistyped.
+    limits.retain(|it| args.clear || whom.as_ref().is_none_or(|whom| it.whom == *whom));
     args.output.print(&Limits { limits: limits.into_iter().map(Row::from).collect() })
 }
 
