@@ -24,7 +24,7 @@ use crate::Client;
 /// So much is reported at once. Beside it, a report costs the servers nothing.
 const HEAVY: ByMeasure<u64> = [64 << 20, 500];
 /// How much of its share a job may save up.
-const BURST: Duration = Duration::from_millis(50);
+const BURST: Duration = Duration::from_millis(100);
 /// How long a mount that stops waits for the managers to take its last report.
 const LAST_WORD: Duration = Duration::from_secs(1);
 

@@ -1,14 +1,14 @@
 //! The bytes of writes that the kernel has handed over, and that are not done.
 //!
 //! They cannot be left with the kernel: to stop taking requests would stop everybody's, and those that
-//! the writes wait for. So what a user has no memory for waits in a file.
+//! the writes wait for. So what a user has no memory for waits in a file, as does what a limit delays.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_client::{Overflow, Spilled};
 use shoal_proto::Errno;
-use shoal_vfs::{IO_BYTES, User, WriteMemory};
+use shoal_vfs::{IO_BYTES, PendingWrite, User, WriteMemory};
 use tokio::time::timeout;
 
 /// As long as a call that no server answers. Otherwise, in an outage, the writes that fill the memory
@@ -28,16 +28,23 @@ pub struct Loaded {
 }
 
 impl Payload {
-    /// Copies `bytes` to where there is room, and never waits for that. A request that `is_sequel` goes on
-    /// with a long write.
-    pub fn take(user: Arc<User>, is_sequel: bool, bytes: &[u8]) -> Result<Self, Errno> {
-        if let Some(_memory) = user.try_write_memory(bytes.len(), is_sequel) {
-            return Ok(Self::InMemory(Loaded { bytes: bytes.into(), _memory }));
-        }
-        let charge = user.charge_overflow(bytes.len());
-        let spilled =
-            Overflow::get().zip(charge).and_then(|(file, charge)| file.put(bytes, charge));
-        Ok(Self::OnDisk { spilled: spilled.ok_or(Errno::NoMemory)?, user, is_sequel })
+    /// Copies `bytes` to where there is room, and never waits for that.
+    pub fn take(user: Arc<User>, write: &PendingWrite, bytes: &[u8]) -> Result<Self, Errno> {
+        let is_sequel = write.is_sequel();
+        let in_memory = || {
+            let _memory = user.try_write_memory(bytes.len(), is_sequel)?;
+            Some(Self::InMemory(Loaded { bytes: bytes.into(), _memory }))
+        };
+        let on_disk = || {
+            let spilled = Overflow::get()?.put(bytes, user.charge_overflow(bytes.len())?)?;
+            Some(Self::OnDisk { spilled, user: user.clone(), is_sequel })
+        };
+        let taken = if write.is_delayed() {
+            on_disk().or_else(in_memory)
+        } else {
+            in_memory().or_else(on_disk)
+        };
+        taken.ok_or(Errno::NoMemory)
     }
 
     pub async fn load(self) -> Result<Loaded, Errno> {

@@ -55,6 +55,7 @@ struct Progress {
     /// Its program has been let go, or is about to be.
     is_unwanted: bool,
     subjects: Vec<Subject>,
+    saves: Option<FileId>,
 }
 
 tokio::task_local!(static PROGRESS: RefCell<Progress>);
@@ -62,6 +63,7 @@ tokio::task_local!(static PROGRESS: RefCell<Progress>);
 struct Stray {
     thread: u32,
     subjects: Vec<Subject>,
+    saves: Option<FileId>,
 }
 
 pub(crate) struct Killed {
@@ -104,8 +106,8 @@ impl Killed {
             () = self.until_overdue(thread) => {}
         }
         let unwanted = Progress { thread, is_unwanted: true, ..Progress::default() };
-        let Progress { stage, subjects, .. } = PROGRESS.with(|it| it.replace(unwanted));
-        let stray = (stage == Stage::Changing).then(|| Arc::new(Stray { thread, subjects }));
+        let Progress { stage, subjects, saves, .. } = PROGRESS.with(|it| it.replace(unwanted));
+        let stray = (stage == Stage::Changing).then(|| Arc::new(Stray { thread, subjects, saves }));
         if let Some(stray) = &stray {
             if !self.has_stray(|it| it.thread == thread) {
                 tracing::warn!(
@@ -126,8 +128,11 @@ impl Killed {
     async fn until_overdue(&self, thread: u32) {
         // The first poll is on the thread that has read the request, whose timer would wake the runtime once more.
         yield_now().await;
-        // An exit closes its files one by one, and has had its wait.
-        if is_unwanted() && self.has_stray(|it| it.thread == thread) {
+        // An exit closes its files one by one, and ranks save a shared file one by one. The first has had the wait.
+        let saves = PROGRESS.with(|it| it.borrow().saves);
+        if is_unwanted()
+            && self.has_stray(|it| it.thread == thread || saves.is_some() && it.saves == saves)
+        {
             return;
         }
         let mut deadline = None;
@@ -187,8 +192,9 @@ pub(crate) fn begin_change() -> Result<(), Errno> {
     as_heard(Ok(())).map(|()| advance(Stage::Changing))
 }
 
-/// Before a request saves what has been written. That is wanted though its program has gone.
-pub(crate) fn begin_saving() {
+/// Before a request saves what has been written to `file`. That is wanted though its program has gone.
+pub(crate) fn begin_saving(file: FileId) {
+    let _outside_a_request = PROGRESS.try_with(|it| it.borrow_mut().saves = Some(file));
     advance(Stage::Changing);
 }
 

@@ -24,6 +24,7 @@ pub fn serve(
     }
     let write = vfs.writes.begin(write);
     if len >= LENT_BYTES
+        && !write.is_delayed()
         && let Some(reader) = dispatcher.spare_reader()
     {
         dispatcher.serve_in_place(reader, thread, reply, |vfs| async move {
@@ -31,7 +32,7 @@ pub fn serve(
             vfs.writes.write(write, std::future::ready(Ok(bytes))).await.and(Ok(len))
         });
     } else {
-        let payload = Payload::take(vfs.user(thread.uid), write.is_sequel(), bytes);
+        let payload = Payload::take(vfs.user(thread.uid), &write, bytes);
         dispatcher.serve_thread(thread, reply, move |vfs| async move {
             vfs.claim_inode(ino).await?;
             vfs.writes.write(write, payload?.load()).await.and(Ok(len))

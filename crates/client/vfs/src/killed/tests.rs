@@ -45,8 +45,8 @@ async fn a_stray_holds_up_its_name_and_every_unlock_but_no_killed_program() {
         outage().await;
         Ok(())
     };
-    let save = async || {
-        begin_saving();
+    let save = async |file| {
+        begin_saving(FileId(file));
         outage().await;
         Ok(())
     };
@@ -71,8 +71,9 @@ async fn a_stray_holds_up_its_name_and_every_unlock_but_no_killed_program() {
         call(0, 2, Box::pin(change("a"))),
         call(0, 3, Box::pin(change_after_query)),
         call(0, ALIVE, Box::pin(change("b"))),
-        call(50, 2, Box::pin(save())),
-        call(50, 4, Box::pin(save())),
+        call(50, 2, Box::pin(save(10))),
+        call(50, 4, Box::pin(save(11))),
+        call(60, 6, Box::pin(save(11))),
         call(50, 5, Box::pin(change("c"))),
         call(50, ALIVE, Box::pin(killed.claim(name("a")))),
         call(50, ALIVE, Box::pin(killed.claim(name("late")))),
@@ -85,6 +86,7 @@ async fn a_stray_holds_up_its_name_and_every_unlock_but_no_killed_program() {
         done(300),
         done(50),
         done(55),
+        done(60),
         refused(50),
         done(300),
         done(50),

@@ -4,6 +4,7 @@ mod changelog;
 mod install;
 mod jobs;
 mod levels;
+mod limits;
 mod managers;
 mod monitoring;
 mod networks;
