@@ -36,3 +36,18 @@ A mount trusted what it had read of a thread for a second. A launcher forks, cha
 ## `job_metrics` is off by default
 
 It puts the busiest jobs on the dashboard. Metrics need no key, and otherwise name no user, so it is for sites that keep users away from that port. The process's recorder never forgets a series, so each scrape gets the jobs from a recorder of its own.
+
+## What a tester tried
+
+A model that had written none of this attacked it on real processes, on a busy machine.
+
+| tried | result |
+|---|---|
+| Eight loads on three mounts for 20 s, with 1 to 32 threads on each: misses, creates, opens, listings, reads, and writes to a shared file | 0.96 to 1.01 of their limits. `copy_file_range` and the preload library's reads were held too. `sendfile` is not, as documented. |
+| Loops of calls through a descriptor | [They passed the limit](bugs/descriptors-pass-a-limit.md). |
+| Eleven calls of another job, on this node and another, beside a delayed `read`, `write` or `close` | [Four waited for the `write` on its own node](bugs/limited-write-holds-its-file.md). None waited on another node. |
+| 700 delayed threads, 2,048 asynchronous reads, and a limit on root | Only delayed writes held others up, [by their memory](bugs/limited-writes-take-their-users-memory.md). Waiting calls also woke together, so all could pass at once. They now wake over 40 ms, and a job may save up 100 ms of its share. |
+| `jobstats` and `limit` as another user, as a user namespace's root, and as root without `CAP_SYS_ADMIN` | Nothing of others' showed, and no limit changed. A user who takes another's job id does share its limit, and has a row of their own in root's `jobstats`. |
+| The upgrade from 0.5, `evict --host`, paused managers, and a restore | Each command refused clearly below level 6. Limits and totals outlasted the eviction and the pause, and a restore forgot them, as documented. |
+| Job ids with quotes, newlines, escapes and broken UTF-8, and the variables of all four batch systems | Two ids that differed in a backslash gave one series twice in the metrics. That is mended, without a test. |
+| Twenty bad command lines | Each was refused clearly, or did what it said. But `--clear` with a mistyped job said that no limit is set. It now lists those that remain. |

@@ -37,3 +37,18 @@ After a remount `tar -g` dumped 20 of 20 unchanged files, as the mount took the 
 ## `find` and `purge`
 
 The scan already fetched each inode, so the new tests and `-printf` cost the servers nothing more. `--exclude` goes by inodes and refuses a path that does not exist: a pattern that matches nothing would have cost the files that it was meant to spare.
+
+## What a tester tried
+
+A model that had written none of this attacked it on real processes, on a busy machine.
+
+| tried | result |
+|---|---|
+| Programs in 40 kinds of call were killed, with the metadata servers, the object servers or all servers paused | 39 ended at once or after 45 s. Afterwards no lock was left, both mounts agreed, and `fsck` was clean. A program with an unsaved store in a shared mapping was still in `fuse_vma_close` after 75 s, unless only object servers were away. |
+| 300 killed ranks in one directory, or at one file | They ended in 56 s at most, [except in `fsync`](bugs/killed-crowd-goes-one-by-one.md). |
+| Lock holders were killed in a `rename`, `write`, `ftruncate` or `unlink` while their node was cut off | The next holder's bytes stayed, on both mounts. |
+| `tar -g` after the daemon was killed and started, three times; bad and taken values of `fsid` | Nothing unchanged was dumped, and each value was refused clearly. `f_fsid` is 0 on every mount, as FUSE passes none on. |
+| About 280 command lines beside GNU find's: odd names, special files, times from 1811 to 11476, time zones, widths and trailing slashes | No file was chosen differently by a new test. Directives that `--help` does not list, arguments that are no UTF-8, and years beyond 9999 are refused. `%.0d` and `%.0m` print a 0, `%Tz` keeps a zone's odd seconds, and a test after `-print` still applies. |
+| `--exclude` with symlinks, hard links, relative paths and slashes; files and directories that were moved, swapped or filled during the purge; `--emptied-dirs` with undelete; a mount of 0.5 | All held, [but for a bind mount](bugs/purge-in-a-bind-mount-spares-nothing.md). Undelete brought a directory back with its owner, mode and ACL. |
+| Commands of 0.5 on a new mount | [`du` and `find` failed](bugs/old-du-fails-on-a-new-mount.md). |
+| The package's 371 links and anchors; 40 runs of `status --wait 0` under load, and one with the managers paused | None was dead. The check gave no false alarm, and exited 1 for the outage. |

@@ -32,3 +32,19 @@ All this lies beneath `rpc`'s connections, whose owners already dial again and r
 | 3 | 0.49 s | 0.51 s | 1.46 s | 0 |
 
 Why the checked load stalls for longer was not looked into. Only a dialer moves a connection, so a recall to an idle client waits until that client next sends.
+
+## What a tester tried
+
+A model that had written none of this put three server hosts and two clients into network namespaces, joined by two bridges, and configured them by `shoal init`. The load wrote files of 4 KiB to 6 MiB on one mount, compared them on the other, and raised a counter under a lock from both. The machine was busy.
+
+| fault | slowest call |
+|---|---|
+| None. The two cards carried 79 and 87 MiB. | 0.6 s |
+| Either network silent | 1.5 s |
+| One card of a client or of a server down, or silent | 1.3 s |
+| One network drops packets of over 600 bytes, unless they are offloaded | 3.7 s |
+| Either network silent after 20 idle seconds, with unsaved writes and a waiter for a lock | 0.7 s |
+| Suffixes, a fallback network and TLS, with each network silent and a card down | 1.7 s, and 2.3 s for a contended lock during one return, when the machine was overloaded |
+
+No call failed, no byte or step was lost, and nobody was evicted. Both cards were in use again 16 s after each fault. A host's servers also restarted while its second address was missing.
+`shoal status` does not name a silent network: only the nodes' logs do. Just after a cut, `status --wait 0` twice found a replica behind.

@@ -19,6 +19,7 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state |
 |---|---|---|
+| [purge-in-a-bind-mount-spares-nothing](purge-in-a-bind-mount-spares-nothing.md) | new | fixed in 0.6 |
 | [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |
 | [evicted-holders-child-overwrites](evicted-holders-child-overwrites.md) | new | fixed in 0.6 |
@@ -202,6 +203,8 @@ A crash, a hang, or a stall beyond a promise.
 
 | bug | source | state |
 |---|---|---|
+| [killed-crowd-goes-one-by-one](killed-crowd-goes-one-by-one.md) | new | fixed in 0.6 |
+| [limited-writes-take-their-users-memory](limited-writes-take-their-users-memory.md) | new | fixed in 0.6 |
 | [even-disks-stood-down](even-disks-stood-down.md) | list | fixed in 0.6 |
 | [resting-follower-frees-replaced-objects](resting-follower-frees-replaced-objects.md) | new | fixed in 0.6, by reading; it has no test |
 | [good-restore-aborts-at-exit](good-restore-aborts-at-exit.md) | new | fixed in 0.6; it has no test of its own |
@@ -263,6 +266,8 @@ A wrong error, or another broken promise.
 
 | bug | source | state |
 |---|---|---|
+| [descriptors-pass-a-limit](descriptors-pass-a-limit.md) | new | fixed in 0.6 |
+| [old-du-fails-on-a-new-mount](old-du-fails-on-a-new-mount.md) | new | fixed in 0.6 |
 | [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | list | fixed in 0.6 |
 | [sweeps-copy-what-snapshots-keep](sweeps-copy-what-snapshots-keep.md) | new | fixed in 0.6 |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |

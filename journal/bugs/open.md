@@ -128,6 +128,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | bug | rank | source | state | expected failure |
 |---|---|---|---|---|
 | [preloaded-copy-is-stale-at-the-descriptor-limit](preloaded-copy-is-stale-at-the-descriptor-limit.md) | 2 | new | open for a case that its page names; the rest is fixed | none |
+| [limited-write-holds-its-file](limited-write-holds-its-file.md) | 3 | new | open | yes |
 | [killed-daemon-hangs-sync](killed-daemon-hangs-sync.md) | 3 | list | open; a part is fixed | none |
 | [realtime-thread-stops-mount](../crossings.md) | 3 | list | open | none |
 | [walk-stalls-on-6.1](../results/release-checks.md) | 3 | list | open | none |
