@@ -27,7 +27,9 @@ The kernel holds a directory's lock over a lookup and a create, so to delay thos
 
 The leader divides a limit by max-min fairness, and tells all mounts the same number: the most that any one may use. So one answer serves a proxy's whole batch. A mount's first report cannot tell how much the job wants, and counts as wanting everything.
 
-`a_limited_job_stays_within_a_tenth_of_its_limit_and_slows_no_other` runs three limited programs on two mounts, for bytes and for requests, beside a job without a limit on the same file and directory.
+**A wrong idea:** a mount at first charged a job for what it had used while the limit was on its way. A reader of cached bytes ran up 25 MiB in that moment, and under a limit of 4 MiB/s then stood still for 6 s. Four of twelve starts had such a pause, of 0.4 to 5.8 s, and CI met one. That use is now free.
+
+A busy machine lowers every rate, so the simulator checks that a job gets its limit (`limits.rs`). Real mounts check that it gets no more, and that a job which is stopped holds up no other.
 
 ## Whose job it is
 

@@ -34,6 +34,8 @@ mod job;
 mod launches;
 #[cfg(test)]
 mod leases;
+#[cfg(test)]
+mod limits;
 mod linearize;
 #[cfg(test)]
 mod lookups;

@@ -90,6 +90,7 @@ impl Tally {
         has_room(&job, MOST_REPORTED).then(|| self.unreported.entry(job).or_default())
     }
 
+    /// What a job has used before the mount heard of its limit is no debt: at full speed it would take minutes to pay.
     fn adopt(&mut self, now: Instant, shares: Vec<Limit>) {
         let mut old = std::mem::take(&mut self.brakes);
         for Limit { whom, per_second, lasts } in shares {
@@ -99,12 +100,6 @@ impl Tally {
             if let Some(old) = old.iter_mut().find(|it| it.whom == brake.whom) {
                 old.settle(now);
                 brake.debt = old.debt;
-            } else {
-                // What has slipped by while the answer was on its way. The managers may have been away for long.
-                let is_recent = self.since.is_some_and(|it| now - it < SHORTEST_PERIOD);
-                let slipped =
-                    self.unreported.iter().filter(|it| is_recent && brake.whom.covers(it.0));
-                Vec::from_iter(slipped).into_iter().for_each(|it| brake.charge(now, it.1.counts));
             }
             self.brakes.push(brake);
         }

@@ -1,6 +1,7 @@
 //! Finding the job that hurts, and slowing it: `docs/admin/jobs.md`.
 
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
 
@@ -30,15 +31,15 @@ fn start(dir: &Path, uid: u32, job: (&str, &str), statement: &str) -> Child {
     python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
 }
 
-/// How many repeats these programs have made in the `span` that has begun at `from`.
-fn stop(programs: impl IntoIterator<Item = Child>, from: f64, span: Duration) -> f64 {
+/// How many repeats these programs have made in `span`.
+fn stop(programs: impl IntoIterator<Item = Child>, span: &Range<f64>) -> usize {
     let count = |mut program: Child| {
         drop(program.stdin.take());
         let ends = BufReader::new(program.stdout.take().unwrap()).lines();
-        let is_within = |end: &f64| (from..from + span.as_secs_f64()).contains(end);
-        let count = ends.map(|it| it.unwrap().parse().unwrap_or(0.0)).filter(is_within).count();
+        let ends = ends.filter_map(|it| it.unwrap().parse().ok());
+        let count = ends.filter(|it| span.contains(it)).count();
         assert!(program.wait().unwrap().success());
-        count as f64
+        count
     };
     programs.into_iter().map(count).sum()
 }
@@ -66,6 +67,10 @@ fn json_by(cluster: &TestCluster, uid: u32, arguments: &str) -> Value {
     serde_json::from_str(&run(by(cluster, uid, arguments).arg("--json"))).unwrap()
 }
 
+fn total(cluster: &TestCluster, job: &str, figure: &str) -> u64 {
+    json_by(cluster, 0, &format!("jobstats {job}"))[figure].as_u64().unwrap()
+}
+
 /// It restarts each manager, so the lead changes too.
 pub fn switch_on_job_metrics(cluster: &TestCluster) {
     for config in cluster.local().server_configs().unwrap() {
@@ -77,9 +82,9 @@ pub fn switch_on_job_metrics(cluster: &TestCluster) {
     }
 }
 
+/// A slow machine only lowers the rates. That a job gets all of its limit is for the simulator to show.
 #[test]
-fn a_limited_job_stays_within_a_tenth_of_its_limit_and_slows_no_other() {
-    const SPAN: Duration = Duration::from_secs(10);
+fn a_limited_job_goes_on_at_no_more_than_its_limit() {
     let cluster = cluster_with_data();
     json_by(&cluster, 0, "limit --job 7 --bytes 4M");
     json_by(&cluster, 0, &format!("limit -u {BOB} --requests 20 --for 1h"));
@@ -87,24 +92,55 @@ fn a_limited_job_stays_within_a_tenth_of_its_limit_and_slows_no_other() {
         [0, 1, 1].map(|mount| start(&cluster.mount(mount), uid, ("SLURM_JOB_ID", job), statement))
     };
     let (readers, makers) = (on_both(ALICE, "7", READ), on_both(BOB, "8", MAKE));
-    let others = [READ, MAKE].map(|it| start(&cluster.mount(1), ALICE, ("SLURM_JOB_ID", "9"), it));
-    thread::sleep(Duration::from_secs(3));
-    let requests = || json_by(&cluster, 0, "jobstats 8")["requests"].as_f64().unwrap();
-    let (before, from) = (requests(), now());
-    thread::sleep(SPAN);
-    let request_rate = (requests() - before) / (now() - from);
+    let other = start(&cluster.mount(1), ALICE, ("SLURM_JOB_ID", "9"), READ);
+    eventually("top shows the jobs on their nodes", TIMEOUT, || {
+        let top = cluster.json("top --delay 1");
+        [("7", 2, true), ("8", 2, true), ("9", 1, false)].iter().all(|&(job, nodes, is_limited)| {
+            let row = top["jobs"].as_array().unwrap().iter().find(|it| it["job"] == job);
+            row.is_some_and(|it| {
+                let reads = job == "8" || it["read_bytes"].as_u64() > Some(MIB);
+                reads && it["nodes"] == nodes && it["is_limited"] == is_limited
+            })
+        })
+    });
+    let requests = || total(&cluster, "8", "requests");
+    let go_on_for = |seconds: u64| {
+        let bytes = || total(&cluster, "7", "read_bytes");
+        let (enough_bytes, enough) = (bytes() + seconds * 4 * MIB, requests() + seconds * 20);
+        eventually("the jobs go on", TIMEOUT, || bytes() >= enough_bytes && requests() >= enough);
+    };
+    // What a job has used before its mounts had their shares is then reported.
+    go_on_for(2);
+    let (from, before) = (now(), requests());
+    go_on_for(6);
+    let (sent, span) = (requests() - before, from..now());
 
-    let top = cluster.json("top --delay 1");
-    let row = |job| top["jobs"].as_array().unwrap().iter().find(|it| it["job"] == job).unwrap();
-    assert_eq!([&row("7")["is_limited"], &row("9")["is_limited"]], [true, false], "{top}");
-    assert!(row("7")["read_bytes"].as_u64() > Some(MIB) && row("7")["nodes"] == 2, "{top}");
+    let counts = [stop(readers, &span) as f64 / 16.0, stop(makers, &span) as f64 / 20.0];
+    let shares = [counts[0], counts[1], sent as f64 / 20.0].map(|it| it / (span.end - span.start));
+    stop([other], &span);
+    assert!(shares.iter().all(|it| *it > 0.0 && *it <= 1.1), "{shares:?} of the limits");
+}
 
-    let (reads, made) = (stop(readers, from, SPAN), stop(makers, from, SPAN));
-    let [other_reads, other_made] = others.map(|it| stop([it], from, SPAN));
-    let shares = [reads / 4.0 / SPAN.as_secs_f64() / 4.0, request_rate / 20.0];
-    assert!(shares.iter().all(|it| (0.8..=1.1).contains(it)), "{shares:?} of the limits");
-    assert!(made > 20.0 && made <= 220.0, "{made} names were made");
-    assert!(other_reads > 2.0 * reads && other_made > made, "{other_reads} and {other_made}");
+#[test]
+fn a_job_that_its_limit_has_stopped_holds_up_no_other_in_the_same_file_and_directory() {
+    let cluster = cluster_with_data();
+    json_by(&cluster, 0, "limit --job 7 --bytes 1");
+    json_by(&cluster, 0, &format!("limit -u {BOB} --requests 1"));
+    let on_one = |uid, job, it| start(&cluster.mount(1), uid, ("SLURM_JOB_ID", job), it);
+    let mut limited = Vec::from_iter((0..4).map(|_| on_one(BOB, "8", MAKE)));
+    limited.push(on_one(ALICE, "7", READ));
+    let has_begun = || total(&cluster, "7", "read_bytes").min(total(&cluster, "8", "requests")) > 0;
+    eventually("the limited jobs begin", TIMEOUT, has_begun);
+    // In step with the limited jobs, this would take over five minutes.
+    let script = "for n in $(seq 300); do ln -s x $n; cat data; done > /dev/null";
+    let mut other = Command::new("sh");
+    other.args(["-ec", script]).current_dir(cluster.mount(1)).uid(ALICE).gid(ALICE);
+    let mut other = other.env("SLURM_JOB_ID", "9").spawn().unwrap();
+    eventually("the other job ends", TIMEOUT, || other.try_wait().unwrap().is_some());
+    assert!(other.wait().unwrap().success());
+    json_by(&cluster, 0, "limit --clear --job 7");
+    json_by(&cluster, 0, &format!("limit --clear -u {BOB}"));
+    stop(limited, &(0.0..0.0));
 }
 
 #[test]
@@ -117,8 +153,16 @@ fn a_limit_outlasts_the_managers_holds_no_killed_program_and_ends_when_it_is_cle
         dd.args(["if=/dev/zero", "bs=64k", "count=2000", "status=none", &format!("of={name}")]);
         dd.current_dir(cluster.mount(1)).env("SLURM_JOB_ID", "7").spawn().unwrap()
     };
+    // A mount sends its second report only once the answer to the first has told it of the limit.
+    for job in ["first", "second"] {
+        let mut cp = Command::new("cp");
+        run(cp.args(["data", job]).current_dir(cluster.mount(1)).env("SLURM_JOB_ID", job));
+        eventually("the mount reports", TIMEOUT, || total(&cluster, job, "requests") > 0);
+    }
     let [mut killed, mut cleared] = ["killed", "cleared"].map(copy);
-    thread::sleep(Duration::from_secs(3));
+    let have_begun = || ["killed", "cleared"].iter().all(|it| cluster.mount(1).join(it).exists());
+    eventually("both have begun", TIMEOUT, have_begun);
+    thread::sleep(Duration::from_secs(2));
     // Another node gets what the job has written so far, and may write there itself.
     File::options()
         .append(true)

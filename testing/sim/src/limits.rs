@@ -1,0 +1,56 @@
+//! A limit gives a job its rate, on the simulator's clock.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join;
+use shoal_client::Meter;
+use shoal_proto::jobs::{Counts, Job, Limit, Measure, Request, Whom};
+use tokio::time::sleep;
+
+use crate::user::{User, tell_of, users};
+
+/// Makes 64 calls in a millisecond, unless it is delayed.
+async fn work(meter: &Meter, (measure, call): (Measure, Counts), calls: &Cell<u64>) {
+    let job = Job { uid: 5, name: "7".into() };
+    loop {
+        for _ in 0..64 {
+            while let Some(delay) = meter.delay(&job, measure) {
+                // The simulator's clock has no finer steps.
+                sleep(delay.max(Duration::from_millis(1))).await;
+            }
+            meter.count(job.clone(), call);
+            calls.set(calls.get() + 1);
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// What the job has used before its mounts heard of the limit is no debt.
+#[test]
+fn a_job_that_is_limited_at_full_speed_goes_on_within_a_tenth_of_its_limit() {
+    let read = (Measure::Bytes, Counts { read_bytes: 1 << 18, ..Counts::default() });
+    let request = (Measure::Requests, Counts { requests: 1, ..Counts::default() });
+    for (kind, per_second, allowed) in
+        [(read, [Some(4 << 20), None], 160), (request, [None, Some(20)], 200)]
+    {
+        tell_of(0..2, |cluster| {
+            let (calls, root) = (Rc::new(Cell::new(0)), User::on_new_host(cluster, "root"));
+            for user in users::<2>(cluster) {
+                let calls = calls.clone();
+                user.begin(async move |client| {
+                    join(client.report_jobs(), work(client.meter(), kind, &calls)).await
+                });
+            }
+            cluster.world.run_for(1000);
+            let limit = Limit { whom: Whom::Job("7".into()), per_second, lasts: None };
+            root.run(cluster, async |it| it.ask_about_jobs(Request::SetLimit(limit)).await)
+                .unwrap();
+            cluster.world.run_for(2000);
+            calls.set(0);
+            cluster.world.run_for(10_000);
+            assert!(calls.get().abs_diff(allowed) <= allowed / 10, "{calls:?} of {allowed} calls");
+        });
+    }
+}
