@@ -179,7 +179,9 @@ impl Filesystem for Requests {
         let through =
             handle.map(|it| Through { handle: Handle(it.0), is_unprivileged: kill_setuid });
         serve!(self.names, request, reply, |vfs, thread| {
-            vfs.attributes.set(thread, vfs.claim_inode(Ino(inode.0)).await?, through, set).await
+            let ino = vfs.claim_inode(Ino(inode.0)).await?;
+            let set = || vfs.attributes.set(thread, ino, through, set.clone());
+            vfs.with_new_powers(thread, set).await
         });
     }
 

@@ -47,7 +47,8 @@ impl Xattrs {
         }
         let name = Vec::from(name.as_bytes());
         serve!(self.names, request, reply, |vfs, thread| {
-            Ok((vfs.xattrs.get(thread, ino, &name).await?, buffer))
+            let get = || vfs.xattrs.get(thread, ino, &name);
+            Ok((vfs.with_new_powers(thread, get).await?, buffer))
         });
     }
 
@@ -90,7 +91,9 @@ impl Xattrs {
         let name = Bytes::copy_from_slice(name.as_bytes());
         serve!(self.names, request, reply, |vfs, thread| {
             let ino = vfs.claim_inode(ino).await?;
-            vfs.xattrs.set(thread, ino, name, value, convert::xattr_mode(flags)?).await
+            let mode = convert::xattr_mode(flags)?;
+            let set = || vfs.xattrs.set(thread, ino, name.clone(), value.clone(), mode);
+            vfs.with_new_powers(thread, set).await
         });
     }
 }

@@ -89,7 +89,8 @@ impl Planner<'_> {
         let is_for_owners = is_chown && !may_give || set.mode.is_some();
         require(caller.owns(old) || !is_for_owners, Errno::NotPermitted)?;
         require(caller.is_root() || may_give || uid == old.uid, Errno::NotPermitted)?;
-        require(gid == old.gid || may_give || self.may_lend(gid), Errno::NotPermitted)?;
+        let is_member = caller.is_root() || caller.is_in(gid);
+        require(gid == old.gid || may_give || is_member, Errno::NotPermitted)?;
 
         let mode = match set.mode {
             Some(_) if node.kind == Kind::Symlink => return Err(Errno::Unsupported.into()),
@@ -123,7 +124,7 @@ impl Planner<'_> {
         require(acl.names() <= Acl::MAX_NAMES, Errno::NoSpace)
     }
 
-    /// Whether the caller may give a file this group, or have it run with this group's rights.
+    /// Whether the caller may have a file run with this group's rights.
     pub(super) fn may_lend(&self, gid: u32) -> bool {
         self.caller.is_root() || self.caller.is_in(gid) || self.caller.may_keep_setgid(gid)
     }
