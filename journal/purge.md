@@ -54,7 +54,7 @@ Opens are not logged, and a client opens from its cache with no request. Every 1
 | **Watch the candidates** | The shard recalls a file's cache lock, and notes any open or report of it. After the 45 s in which a client reports or is evicted, it may go. |
 
 The watch costs an open one lookup in a table that is nearly always empty. The price is that a purge takes 45 s at least. Watches overlap, so it is paid once.
-A watch lives in the leader's memory; after a failover the command begins another. The three times are checked in the record that unlinks.
+A watch lives in the leader's memory; after a failover the command begins another, as often as it takes. It once gave up with `EAGAIN` at the third, after 137 s, in two runs with over a dozen faults in 150 s. A handover loses watches too, so a purge ends only once a shard keeps its leader for 45 s. The three times are checked in the record that unlinks.
 
 **Wrong guess.** A file whose inode is on another shard was at first tried only once, since that shard's refusal looks like a lost race. A story showed a removal
 lose to the rehearsal just before it. It is now tried five times.

@@ -73,8 +73,6 @@ const FILES_WATCHED: usize = 4 << 20;
 const FILES_WATCHED_IN_TURN: usize = 32 << 10;
 /// A batch itself takes as much memory as so many files.
 const BATCH_WEIGHT: usize = 8;
-/// A watch is lost with its shard's leader, and lasts longer while the managers are away.
-const ATTEMPTS: usize = 3;
 
 #[derive(Default, Serialize)]
 struct Tally {
@@ -212,7 +210,8 @@ impl Args {
                 (room.acquire_many((BATCH_WEIGHT + batch.0.len()) as u32).await, batch)
             });
             let ends = admitted.map(async |(_watched, batch)| {
-                self.expire(remover, record, batch, since, stop.clone()).await
+                let ask = async |batch, expiry| remover.expire(batch, expiry).await;
+                expire(ask, record, batch, (since, self.dry_run), stop.clone()).await
             });
             let mut ends = pin!(ends.buffer_unordered(usize::MAX));
             while let Some(outcomes) = ends.next().await {
@@ -237,51 +236,51 @@ impl Args {
         let (failed, excluded) = (tally.failed + unread.get(), excluded.get());
         Ok(Tally { failed, excluded, was_stopped: stop.peek().is_some(), ..tally })
     }
+}
 
-    /// Has the servers watch these files, and then judge them, unless the `stop` comes first.
-    async fn expire(
-        &self,
-        remover: &Remover,
-        record: Option<&Record>,
-        mut batch: Batch,
-        since: Timestamp,
-        mut stop: impl Future<Output = ()> + Unpin,
-    ) -> io::Result<Vec<Outcome>> {
-        let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
-        let (mut ended, mut recorded) = (Vec::new(), HashMap::default());
-        for attempt in 1..=ATTEMPTS {
-            let watched = remover.expire(batch, Expiry::Watch).await;
-            let Some(mut due) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
-            if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
-                break;
-            }
-            let mut judged = Vec::new();
-            if let Some(record) = record {
-                // This keeps nearly all files that are in use out of the record.
-                let rehearsed = remover.expire(due, Expiry::Rehearse { since }).await;
-                due = go_on_with(rehearsed, io::Result::is_ok, &mut judged).unwrap_or_default();
-                let new = due
-                    .0
-                    .iter()
-                    .filter(|it| recorded.insert(it.name.clone(), Arc::clone(it)).is_none());
-                record.add(&Vec::from_iter(new.cloned())).await?;
-            }
-            judged.extend(remover.expire(due, last).await);
-            let is_early = |outcome: &io::Result<()>| {
-                attempt < ATTEMPTS
-                    && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-            };
-            let Some(early) = go_on_with(judged, is_early, &mut ended) else { break };
-            batch = early;
+/// Has the servers watch these files, and then judge them, unless the `stop` comes first.
+///
+/// A watch is lost whenever its shard changes leaders, and lasts longer while the managers are away. Then it asks again.
+async fn expire(
+    ask: impl AsyncFn(Batch, Expiry) -> Vec<Outcome>,
+    record: Option<&Record>,
+    mut batch: Batch,
+    (since, is_dry_run): (Timestamp, bool),
+    mut stop: impl Future<Output = ()> + Unpin,
+) -> io::Result<Vec<Outcome>> {
+    let last = if is_dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
+    let (mut ended, mut recorded) = (Vec::new(), HashMap::default());
+    loop {
+        let watched = ask(batch, Expiry::Watch).await;
+        let Some(mut due) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
+        if tokio::time::timeout(READER_GRACE, &mut stop).await.is_ok() {
+            break;
         }
+        let mut judged = Vec::new();
         if let Some(record) = record {
-            for (item, _) in ended.iter().filter(|(_, outcome)| !is_refusal(outcome)) {
-                recorded.remove(&item.name);
-            }
-            record.take_back(&Vec::from_iter(recorded.into_values())).await?;
+            // This keeps nearly all files that are in use out of the record.
+            let rehearsed = ask(due, Expiry::Rehearse { since }).await;
+            due = go_on_with(rehearsed, io::Result::is_ok, &mut judged).unwrap_or_default();
+            let new = due
+                .0
+                .iter()
+                .filter(|it| recorded.insert(it.name.clone(), Arc::clone(it)).is_none());
+            record.add(&Vec::from_iter(new.cloned())).await?;
         }
-        Ok(ended)
+        judged.extend(ask(due, last).await);
+        let is_early = |outcome: &io::Result<()>| {
+            outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+        };
+        let Some(early) = go_on_with(judged, is_early, &mut ended) else { break };
+        batch = early;
     }
+    if let Some(record) = record {
+        for (item, _) in ended.iter().filter(|(_, outcome)| !is_refusal(outcome)) {
+            recorded.remove(&item.name);
+        }
+        record.take_back(&Vec::from_iter(recorded.into_values())).await?;
+    }
+    Ok(ended)
 }
 
 /// After any other error, the file may be gone: the daemon may have died, or another purge may have come first.
@@ -348,6 +347,22 @@ mod tests {
         assert!(is_old(false, 73, 49) && !is_old(false, 73, 47));
         assert!(Cutoff::new(now, 47 * HOUR, false).is_err());
         assert!(Cutoff::new(now, Duration::ZERO, true).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_file_goes_however_often_its_watch_is_lost() {
+        let entry = shoal_proto::Entry { file: shoal_proto::FileId::ROOT, kind: Kind::File };
+        let item = Arc::new(Item { parent: None, name: "old".into(), entry, facts: None });
+        let watches = Cell::new(0);
+        let ask = async |Batch(items), expiry| {
+            watches.update(|it| it + u32::from(expiry == Expiry::Watch));
+            let is_lost = expiry != Expiry::Watch && watches.get() < 20;
+            let outcome = || if is_lost { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) };
+            items.into_iter().map(|it| (it, outcome())).collect()
+        };
+        let (terms, never) = ((Timestamp::default(), false), std::future::pending());
+        let ended = expire(ask, None, Batch(vec![item]), terms, never).await.unwrap();
+        assert!(matches!(ended[..], [(_, Ok(()))]) && watches.get() == 20);
     }
 
     #[test]
