@@ -23,6 +23,12 @@ use rustix::mount::{
 /// A mount's type is `fuse.shoal` or `fuseblk.shoal`, and its source is the path of its client config.
 pub const SUBTYPE: &str = "shoal";
 
+/// The index of the device that a cluster's mounts take if it is free. Lower indexes go to other programs. Higher ones
+/// have no minor number if a loop may have 255 partitions.
+pub fn usual_loop_device(cluster: [u8; 16]) -> u16 {
+    2048 + u16::from_le_bytes([cluster[0], cluster[1]]) % 2048
+}
+
 /// One line of the table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mounted {

@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use nix::sys::signal::Signal;
 use serde::Deserialize;
-use shoal_config::NodeConfig;
+use shoal_config::{ClientConfig, NodeConfig};
 use shoal_proto::ReplicaCount;
 use shoal_proto::manager::Status;
 use shoal_proto::pool::PoolName;
@@ -214,7 +214,11 @@ impl Cluster {
         let everyone: Vec<_> = self.nodes.iter().collect();
         self.signal(&everyone, Signal::SIGCONT)?;
         let unmounted = self.unmount(&self.of_role(Role::Mount).collect::<Vec<_>>());
-        self.end(&everyone).and(unmounted)
+        let ended = self.end(&everyone);
+        if let Ok(config) = ClientConfig::load(&self.client_config()) {
+            crate::remove_loop_device(shoal_mounts::usual_loop_device(config.cluster.0));
+        }
+        ended.and(unmounted)
     }
 
     /// Ends a node as a crash would, and returns once it is gone.

@@ -12,9 +12,11 @@
 mod cluster;
 mod error;
 mod folder;
+mod loop_device;
 mod plan;
 mod process;
 
 pub use cluster::Cluster;
 pub use error::Error;
+pub use loop_device::remove_loop_device;
 pub use plan::{Node, Place, Role, Shape};

@@ -36,9 +36,8 @@ pub enum Fsid {
 }
 
 impl Fsid {
-    /// Lower indexes go to other programs. Higher ones have no minor number if a loop may have 255 partitions.
     pub fn of_cluster(id: [u8; 16]) -> Self {
-        Self::Usual(2048 + u16::from_le_bytes([id[0], id[1]]) % 2048)
+        Self::Usual(shoal_mounts::usual_loop_device(id))
     }
 
     /// A node's second mount of a file system need not wait for the first one's device.

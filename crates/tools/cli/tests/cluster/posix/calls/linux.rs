@@ -1,13 +1,12 @@
 //! The calls that Linux has beyond POSIX.
 
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use shoal_fuse::Fsid;
-use shoal_testkit::{TestCluster, cluster, run};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use crate::posix::{fixture, kernel_is_at_least, remount};
 
@@ -15,9 +14,9 @@ use crate::posix::{fixture, kernel_is_at_least, remount};
 struct UnusedLoop(u16);
 
 impl UnusedLoop {
-    /// Higher indexes have no minor number on a machine whose loops may have 255 partitions.
+    /// No cluster draws one of these.
     fn new() -> Self {
-        let mut indexes = std::iter::repeat_with(|| fastrand::u16(2048..4096));
+        let mut indexes = std::iter::repeat_with(|| fastrand::u16(1024..2048));
         Self(indexes.find(|it| !Self::in_sysfs(*it).exists()).unwrap())
     }
 
@@ -27,17 +26,8 @@ impl UnusedLoop {
 }
 
 impl Drop for UnusedLoop {
-    /// The kernel refuses while the device is in use, and may have given it to another program for good.
     fn drop(&mut self) {
-        const LOOP_CTL_REMOVE: libc::Ioctl = 0x4C81;
-        let Ok(control) = std::fs::File::open("/dev/loop-control") else { return };
-        for _ in (0..100).take_while(|_| Self::in_sysfs(self.0).exists()) {
-            // SAFETY: this request takes a number.
-            unsafe {
-                libc::ioctl(control.as_raw_fd(), LOOP_CTL_REMOVE, libc::c_ulong::from(self.0))
-            };
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        shoal_local::remove_loop_device(self.0);
     }
 }
 
@@ -92,7 +82,15 @@ fn an_incremental_tar_after_a_remount_dumps_only_what_has_changed() {
             .current_dir(cluster.mount(0)))
     };
     let first = dump("mkdir tree; echo >tree/old; sleep 0.1");
-    let _daemon = remount(&cluster, "rw");
+    let daemon = remount(&cluster, "rw");
     assert!(first.contains("tree/old"), "{first}");
     assert_eq!(dump("echo >tree/new"), first.replace("tree/old", "tree/new"));
+
+    drop(daemon);
+    let id = shoal_config::ClientConfig::load(&cluster.config()).unwrap().cluster.0;
+    let device = UnusedLoop::in_sysfs(shoal_mounts::usual_loop_device(id));
+    eventually("a cluster that is down leaves no device", Duration::from_secs(120), || {
+        cluster.local().down().unwrap();
+        !device.exists()
+    });
 }
