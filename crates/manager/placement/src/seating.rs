@@ -290,7 +290,8 @@ impl<'a> Seating<'a> {
                     group.holders(at).filter(move |it| !is_settled || Some(it) == owner)
                 };
                 let taken = Vec::from_iter((0..MAX_WIDTH as u8).flat_map(holders_of));
-                let nodes = &self.map.nodes;
+                // But only the group's audit proves them spare, so a server that has none comes first.
+                let (listed, nodes) = (holders(group), &self.map.nodes);
                 let in_use =
                     self.groups.iter().flat_map(holders).chain(self.servers.keys().copied());
                 let has_room = |id| self.map.groups.servers.get(&id).is_some_and(|it| !it.is_full);
@@ -302,7 +303,7 @@ impl<'a> Seating<'a> {
                 let able = others.chain(group.holders(position)).filter(|it| self.map.is_up(*it));
                 let heir = able.filter(|it| !is_unfit(*it)).min_by_key(|it| {
                     let lot = xxh3_64_with_seed(&it.0.to_le_bytes(), id as u64);
-                    (!taken.contains(it), company(it), nodes[it].draining, lot)
+                    (!taken.contains(it), listed.contains(it), company(it), nodes[it].draining, lot)
                 });
                 let Some(heir) = heir else { continue };
                 let group = &mut self.groups[id];

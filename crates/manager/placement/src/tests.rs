@@ -334,6 +334,33 @@ fn groups_narrow_for_a_drain_and_give_up_no_position_that_has_fragments() {
 }
 
 #[test]
+fn a_former_owner_inherits_a_retired_position_only_if_no_server_is_free_of_the_group() {
+    const LOST: u32 = 99;
+    for has_free_servers in [true, false] {
+        let mut cluster = Cluster::new(if has_free_servers { 14 } else { 4 }, 14);
+        cluster.add(LOST, LOST, DISK);
+        cluster.reports.remove(&NodeId(LOST));
+        (cluster.node(LOST).up, cluster.node(LOST).gone) = (false, true);
+        let (epoch, servers) = (cluster.map.epoch, Vec::from_iter(cluster.reports.keys().copied()));
+        for group in &mut cluster.map.groups.list {
+            let former = group.owners.pop().unwrap();
+            let free = servers.iter().filter(|it| **it != former && !group.owners.contains(it));
+            let earlier = free.filter(|_| !has_free_servers).map(|it| (1, *it));
+            group.former = [(0, former)].into_iter().chain(earlier).collect();
+            group.former.push((group.owners.len() as u8, NodeId(LOST)));
+            group.unaudited_since = Some(epoch);
+        }
+        let mut arranged = cluster.map.groups.clone();
+        pools::arrange(&cluster.map, &mut arranged, &cluster.reports);
+        for (old, new) in cluster.map.groups.list.iter().zip(&arranged.list) {
+            let heir = new.rebuilder(old.owners.len() as u8).unwrap();
+            assert!(heir != NodeId(LOST) && !old.owners.contains(&heir), "{new:?}");
+            assert_eq!(old.former.iter().any(|it| it.1 == heir), !has_free_servers, "{new:?}");
+        }
+    }
+}
+
+#[test]
 fn a_drain_waits_until_the_other_disks_have_room_but_a_rebuild_does_not() {
     for frees_room in [true, false] {
         let mut cluster = Cluster::new(6, 6);

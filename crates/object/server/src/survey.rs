@@ -54,8 +54,7 @@ async fn survey(server: &Server, id: PlacementGroupId, turns: &Semaphore) -> Res
     let mut turn = turns.acquire().await;
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
-    let holders = (0..MAX_WIDTH as u8).flat_map(|position| group.holders(position));
-    let holders: Vec<_> = holders.filter(|&holder| map.is_up(holder)).collect();
+    let holders = Vec::from_iter(holders(group).filter(|&holder| map.is_up(holder)));
     let mut after = None;
     while server.duties.lock().group_epoch(id) == Some(group.epoch) {
         if !server.duties.lock().has_room_for_survey(id) {
@@ -88,6 +87,12 @@ async fn survey(server: &Server, id: PlacementGroupId, turns: &Semaphore) -> Res
     Ok(())
 }
 
+/// Each once, or one that has two positions would count its objects twice.
+fn holders(group: &Group) -> impl Iterator<Item = NodeId> {
+    let mut seen = BTreeSet::new();
+    (0..MAX_WIDTH as u8).flat_map(|it| group.holders(it)).filter(move |it| seen.insert(*it))
+}
+
 /// The fragments that their [rebuilders](Group::rebuilder) did not list, of all objects that anyone did.
 fn lacking(group: &Group, lists: &[(NodeId, Vec<Part>)]) -> Vec<Part> {
     let mut objects = BTreeMap::<ObjectId, (Object, u16)>::new();
@@ -102,4 +107,12 @@ fn lacking(group: &Group, lists: &[(NodeId, Vec<Part>)]) -> Vec<Part> {
         Part::all(object).filter(move |part| owned & (1 << part.index) == 0)
     });
     absent.filter(|part| group.rebuilder(part.position()).is_some_and(has_listed)).collect()
+}
+
+#[test]
+fn a_former_owner_that_has_inherited_a_retired_position_is_asked_once() {
+    let [first, second, heir] = [1, 2, 3].map(NodeId);
+    let (owners, former) = ([first, second][..].into(), vec![(0, heir), (2, heir)]);
+    let group = Group { owners, former, ..Group::default() };
+    assert_eq!(Vec::from_iter(holders(&group)), [first, heir, second]);
 }
