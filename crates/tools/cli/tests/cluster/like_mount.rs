@@ -14,10 +14,13 @@ use shoal_bench::program::Program;
 use shoal_client::Client;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster, run};
+use shoal_testkit::{Starvation, TestCluster, cluster, run};
 
 use self::apart::{call_alone, has_run_apart};
 use crate::library::{Counts, LeaseWindow, ROOT, root, write_new};
+
+/// Each scene must match exactly in the end.
+const MOST_LOST_HINTS: u32 = 5;
 
 pub async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
@@ -81,6 +84,7 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
         Some((results, caused_since(&observer, &before).await))
     };
     let (mut scene, mut trials) = (0, 0u16..);
+    let mut lost_hints = 0;
     while scene < scenes("").len() {
         let trial = trials.next().unwrap();
         let owners = ["real", "like"].map(|door| format!("/run/{door}{trial}."));
@@ -93,9 +97,21 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
         let mode = Some(0o755 ^ (trial % 2));
         root(&observer).set_attr("/run", SetAttr { mode, ..SetAttr::default() }).await.unwrap();
         let [real, like] = owners.map(|owner| scenes(&owner).swap_remove(scene));
+        let starvation = Starvation::watch(&cluster);
         if let (Some(of_real), Some(of_like)) =
             (cost(&doors[0], &real).await, cost(&doors[1], &like).await)
         {
+            // A daemon gives up a slow look at its caller's path, and then asks one more question.
+            let has_one_more = |verb: &str| {
+                let mut costlier = of_like.clone();
+                *costlier.1.entry(verb.into()).or_default() += 1;
+                costlier == of_real
+            };
+            if lost_hints < MOST_LOST_HINTS && ["lookup", "getattr"].into_iter().any(has_one_more) {
+                starvation.must_explain(&format!("{real:?} cost {of_real:?}, not {of_like:?}"));
+                lost_hints += 1;
+                continue;
+            }
             assert_eq!(of_like, of_real, "{real:?}");
             assert!(!of_real.1.is_empty());
             scene += 1;

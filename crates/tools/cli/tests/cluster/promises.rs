@@ -10,6 +10,8 @@ use std::time::Duration;
 use serde_json::Value;
 use shoal_testkit::{Room, cluster, eventually, run};
 
+const MOST_RUNS: usize = 4;
+
 /// `shoal-check ARGUMENTS`, on the `shoal` of this build.
 fn shoal_check(arguments: &str) -> Command {
     let shoal = Path::new(env!("CARGO_BIN_EXE_shoal"));
@@ -41,25 +43,44 @@ fn assert_at_least(verdict: &Value, what: &str, least: u64) {
     assert!(verdict["counts"][what].as_u64() >= Some(least), "too few {what}: {verdict:#}");
 }
 
+/// Runs a scenario until its runs together have done so much. A slow machine needs more of them, and each must keep
+/// every promise.
+#[track_caller]
+fn check_enough<const N: usize>(scenario: &str, mut lacking: [(&str, u64); N]) {
+    for _ in 0..MOST_RUNS {
+        let counts = &check(scenario)["counts"];
+        for (what, left) in &mut lacking {
+            *left = left.saturating_sub(counts[*what].as_u64().unwrap_or(0));
+        }
+        if lacking.iter().all(|(_, left)| *left == 0) {
+            return;
+        }
+    }
+    panic!("after {MOST_RUNS} runs it lacks {lacking:?}");
+}
+
 #[test]
 fn contended_histories_from_four_mounts_are_linearizable() {
-    let verdict = check("contention --seconds 16");
-    assert_at_least(&verdict, "calls on names", 2000);
-    assert_at_least(&verdict, "listings of many pages", 5);
+    check_enough(
+        "contention --seconds 16",
+        [("calls on names", 2000), ("listings of many pages", 5)],
+    );
 }
 
 #[test]
 fn random_overlapping_faults_cost_only_time() {
-    let verdict = check("faults --count 16 --brief");
-    assert_at_least(&verdict, "calls on names", 2000);
-    assert_at_least(&verdict, "checkpoint files verified", 1000);
+    check_enough(
+        "faults --count 16 --brief",
+        [("calls on names", 2000), ("checkpoint files verified", 1000)],
+    );
 }
 
 #[test]
 fn truncations_labels_and_range_locks_hold_under_faults_while_servers_come_and_go() {
-    let verdict = check("faults --count 12 --brief --wide");
-    assert_at_least(&verdict, "reads of truncated and labelled files", 100);
-    assert_at_least(&verdict, "counts raised under a range lock", 30);
+    check_enough(
+        "faults --count 12 --brief --wide",
+        [("reads of truncated and labelled files", 100), ("counts raised under a range lock", 30)],
+    );
 }
 
 #[test]
@@ -167,9 +188,10 @@ fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
 #[test]
 fn an_upgrade_and_a_roll_back_cost_only_time_and_old_mounts_work_on() {
     let previous = crate::previous_release();
-    let verdict = check(&format!("upgrade --previous {}", previous.display()));
-    assert_at_least(&verdict, "calls on names", 2000);
-    assert_at_least(&verdict, "checkpoint files verified", 1000);
+    check_enough(
+        &format!("upgrade --previous {}", previous.display()),
+        [("calls on names", 2000), ("checkpoint files verified", 1000)],
+    );
 }
 
 #[test]

@@ -159,20 +159,27 @@ fn a_purge_that_is_stopped_has_recorded_every_file_that_it_removed() {
 #[test]
 fn a_purge_spares_what_is_excluded_and_removes_only_the_directories_that_it_has_emptied() {
     let cluster = cluster!(mounts: 1);
-    let top = cluster.mount(0);
-    let shell = |script: &str| {
+    // Each has its own tree, so the purge takes nothing from a rehearsal that is late.
+    let tops @ [top, twin] = &["purged", "rehearsed"].map(|it| cluster.mount(0).join(it));
+    let shell = |top: &Path, script: &str| {
         run(Command::new("sh")
             .args(["-ec", script])
             .arg(cluster.local().program())
-            .current_dir(&top))
+            .current_dir(top))
     };
-    shell(
-        r#"mkdir -p run/a/b run/c inputs/deep inputs2 mixed/empty kept; "$0" project -p 17 -s kept; ln -s inputs alias
-        touch run/a/b/1 run/c/2 inputs/deep/3 inputs2/4 mixed/5 kept/6 7 8"#,
-    );
+    for top in tops {
+        fs::create_dir(top).unwrap();
+        shell(
+            top,
+            r#"mkdir -p run/a/b run/c inputs/deep inputs2 mixed/empty kept; "$0" project -p 17 -s kept; ln -s inputs alias
+            touch run/a/b/1 run/c/2 inputs/deep/3 inputs2/4 mixed/5 kept/6 7 8"#,
+        );
+    }
+    let list = |top| shell(top, "find . -mindepth 1 -printf '%P\\n' | LC_ALL=C sort | xargs");
+    let all = list(twin);
     let purge = |flags: &str| {
         let mut purge = cluster.tool(&format!("purge --even-if-read --older-than 0s {flags} ."));
-        purge.current_dir(&top).stdout(Stdio::piped());
+        purge.current_dir(top).stdout(Stdio::piped());
         purge
     };
     assert!(complaint(&mut purge("--exclude inptus")).contains("--exclude inptus"));
@@ -184,15 +191,15 @@ fn a_purge_spares_what_is_excluded_and_removes_only_the_directories_that_it_has_
     assert!(complaint(&mut unshare).contains("another mount"));
     let flags =
         "--exclude alias --exclude 7 --exclude-project 3 --exclude-project 17 --emptied-dirs";
-    let rehearsal = purge(&format!("{flags} --dry-run")).spawn().unwrap();
-    thread::sleep(Duration::from_secs(10));
+    let rehearsal = purge(&format!("{flags} --dry-run")).current_dir(twin).spawn().unwrap();
     let removed = run(&mut purge(flags));
     let rehearsed = String::from_utf8(rehearsal.wait_with_output().unwrap().stdout).unwrap();
+    let rehearsed = rehearsed.replace("/rehearsed/", "/purged/");
     assert_eq!(removed.lines().count(), 10, "{removed}");
     assert_eq!(BTreeSet::from_iter(rehearsed.lines()), BTreeSet::from_iter(removed.lines()));
-    let left = shell("find . -mindepth 1 -printf '%P\\n' | LC_ALL=C sort | xargs");
+    assert_eq!(list(twin), all);
     assert_eq!(
-        left.trim(),
+        list(top).trim(),
         "7 alias inputs inputs/deep inputs/deep/3 kept kept/6 mixed mixed/empty"
     );
 }

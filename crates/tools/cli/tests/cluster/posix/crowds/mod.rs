@@ -247,6 +247,9 @@ fn an_evicted_crowd_gets_its_files_or_eio() {
             });
         }
         for _ in 0..5 {
+            // A mount goes on for a moment after its eviction, and only then gets a new session.
+            let has_session = || cluster.json("clients")["clients"][0].is_object();
+            eventually("the mount has a session", Duration::from_secs(60), has_session);
             scene.await_early_creates(far.early_creates() + 24);
             cluster.json(&format!("evict --host {host}"));
         }

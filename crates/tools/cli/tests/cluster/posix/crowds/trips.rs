@@ -1,9 +1,9 @@
-//! How many round trips a node's ranks take to save, when each is far longer than all else.
+//! How many round trips a node's ranks take to save.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Barrier;
+use std::sync::{Barrier, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,11 +11,12 @@ use rustix::fs::{Mode, OFlags, openat};
 use shoal_bench::door::Mount;
 use shoal_bench::op::Op;
 use shoal_bench::program::Program;
-use shoal_testkit::{Starvation, TestCluster, cluster, hold};
+use shoal_testkit::{TestCluster, cluster, hold};
 
 use super::far::FarMount;
 
-const ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A busy machine, or a lease that lapses, can only add to a count. So the lowest is the true one.
+const MOST_TRIALS: u32 = 12;
 pub const RANKS: usize = 21;
 const BYTES: [u8; 4096] = [7; 4096];
 
@@ -36,7 +37,7 @@ impl Stage {
         Self { far: FarMount::new(&cluster), cluster }
     }
 
-    /// Expects all `ranks` to have saved within so many round trips more than they take without a delay.
+    /// Expects all `ranks` to have saved within so many round trips.
     /// Before each run, `prepare` is given each rank's path on the other node.
     fn expect(
         &self,
@@ -44,31 +45,42 @@ impl Stage {
         prepare: fn(&Path),
         save: impl Fn(&Place) + Sync,
     ) {
-        for trial in 0.. {
-            let starvation = Starvation::watch(&self.cluster);
-            let [near, far] = [Duration::ZERO, ROUND_TRIP].map(|round_trip| {
-                let name = format!("{title}.{ranks}.{trial}.{}", round_trip.as_millis());
-                let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
-                fs::create_dir(&here).unwrap();
-                (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
-                let dir = hold(&here);
-                self.far.set_round_trip(round_trip);
-                let time = slowest(ranks, |it| {
-                    save(&Place { dir: &dir, path: here.join(it.to_string()) })
-                });
-                self.far.set_round_trip(Duration::ZERO);
-                time
-            });
-            let trips = far.saturating_sub(near).div_duration_f64(ROUND_TRIP).round();
-            let outcome =
-                format!("{ranks} ranks, {title}: {trips} round trips, in {far:?} and not {near:?}");
+        for trial in 1.. {
+            let name = format!("{title}.{ranks}.{trial}");
+            let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
+            fs::create_dir(&here).unwrap();
+            (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
+            let dir = hold(&here);
+            let trips =
+                self.count(ranks, |it| save(&Place { dir: &dir, path: here.join(it.to_string()) }));
+            let outcome = format!("{ranks} ranks, {title}: {trips} round trips");
             println!("{outcome}");
-            if trips <= most.into() {
+            if trips <= most {
                 return;
             }
-            assert!(trial < 5, "{outcome}");
-            starvation.must_explain(&outcome);
+            assert!(trial < MOST_TRIALS, "{outcome}");
         }
+    }
+
+    fn count(&self, ranks: usize, save: impl Fn(usize) + Sync) -> u32 {
+        let (barrier, save, (tell, told)) = (&Barrier::new(ranks + 1), &save, mpsc::channel());
+        thread::scope(|threads| {
+            let rank = |rank| {
+                let tell = tell.clone();
+                threads.spawn(move || {
+                    tell.send(fs::canonicalize("/proc/thread-self").unwrap()).unwrap();
+                    barrier.wait();
+                    save(rank);
+                })
+            };
+            let all = Vec::from_iter((0..ranks).map(rank));
+            let callers = Vec::from_iter(told.iter().take(ranks));
+            let start = || {
+                barrier.wait();
+                callers
+            };
+            self.far.count_trips(&self.cluster, start, || all.iter().all(|it| it.is_finished()))
+        })
     }
 }
 
