@@ -8,6 +8,6 @@ Rank 3. Fixed in 0.6. Found by tests on a machine with a load of 300.
 
 **Fix.** A process that has opened a table exits without those destructors, and with the status that it was given (`raft::native::exit`, c7c79a9c).
 
-**Test.** None stages the race. The three tests meet it only by chance.
+**Test.** `a_process_that_has_opened_a_table_exits_without_the_destructors_that_are_older`. None stages the race itself.
 
 **Cost.** Exit handlers that were registered before the first table was opened do not run, and the C library's buffered output is not flushed.

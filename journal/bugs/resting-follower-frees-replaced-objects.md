@@ -9,6 +9,6 @@ Rank 3. Fixed in 0.6, and in no release. Found and fixed by reading, and never s
 **Fix.** A follower keeps up only if it has applied what was committed a second ago, with an excuse or without.
 Our first fix (3df4582b) left out every follower with an excuse, also one that had caught up since. In `replaced_objects_go_once_the_member_is_back_or_their_disks_are_tight` the objects then stayed until the lead was handed back, and so for another grace of 45 s.
 
-**Test.** None shows the bug itself. That story shows a fix that holds too much.
+**Test.** `replaced_objects_are_held_while_the_spare_follower_lags_and_no_longer`.
 
 **Cost.** Replaced objects are held for as long as a resting follower lags.

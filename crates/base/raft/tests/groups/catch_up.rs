@@ -112,6 +112,18 @@ fn a_surge_of_data_feeds_only_a_quorum_and_the_spare_follower_is_not_blamed() {
 }
 
 #[test]
+fn replaced_objects_are_held_while_the_spare_follower_lags_and_no_longer() {
+    let (mut cluster, _) = lacking_in_a_surge(|cluster| assert!(cluster.do_all_keep_up));
+    cluster.run(1000);
+    assert!(cluster.logged(0).1 - cluster.logged(2).1 > 20);
+    assert!(!cluster.do_all_keep_up && cluster.leader().unwrap().1.caught_up.len() == 3);
+    // The surge goes on, and the follower's excuse outlasts its rest.
+    cluster.run_until(|it| it.logged(0).1 - it.logged(2).1 < 5);
+    cluster.run(300);
+    assert!(cluster.do_all_keep_up);
+}
+
+#[test]
 fn the_spare_follower_is_fed_as_soon_as_the_other_stops() {
     let (mut cluster, _) = lacking_in_a_surge(|_| ());
     cluster.nodes[1].is_disk_stalled = true;

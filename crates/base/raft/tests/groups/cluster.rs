@@ -87,6 +87,8 @@ pub struct Cluster {
     history: BTreeMap<u64, Vec<u8>>,
     pub acknowledged: u64,
     pub reads: u64,
+    /// As the leader of the last read was told.
+    pub do_all_keep_up: bool,
     /// Of each leader: since when it was told that the office was vacant.
     pub terms: BTreeMap<Term, Duration>,
     /// When each term's leader last answered a read.
@@ -131,6 +133,7 @@ impl Cluster {
             history: BTreeMap::new(),
             acknowledged: 0,
             reads: 0,
+            do_all_keep_up: false,
             terms: BTreeMap::new(),
             last_reads: BTreeMap::new(),
             lease_ends: BTreeMap::new(),
@@ -451,6 +454,10 @@ impl Cluster {
                 }
                 let first = self.history.entry(line).or_insert_with(|| text.clone());
                 (*first != text).then_some(Breach::LostEntry { line })
+            }
+            Output::DoAllKeepUp(is_so) => {
+                self.do_all_keep_up = is_so;
+                None
             }
             Output::Length(term, answered) => {
                 self.last_reads.insert(term, self.now);

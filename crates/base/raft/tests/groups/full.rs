@@ -11,13 +11,57 @@ use std::time::{Duration, Instant};
 
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::{Signal, raise};
+use shoal_proto::level::Level;
 use shoal_raft::disk::{
     Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Staging, Table,
 };
 use shoal_raft::{GroupId, Platform};
+use shoal_state_machine::BULK;
 use tempfile::TempDir;
 
 use crate::native::{eventually, open, wait_until_closed};
+
+/// Makes two tests of each story. Level 5 keeps large values in RocksDB's blobs, and level 6 in files of its own.
+macro_rules! at_both_levels {
+    ($($story:ident),* $(,)?) => {
+        mod level_5 {
+            $(#[test] fn $story() { super::$story(super::Level::FIVE) })*
+        }
+        mod level_6 {
+            $(#[test] fn $story() { super::$story(super::Level::SIX) })*
+        }
+    };
+}
+
+at_both_levels!(
+    a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room,
+    a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole,
+    deleting_half_of_the_small_files_on_a_full_disk_makes_room,
+    files_that_are_wholly_dead_are_freed_where_there_is_no_room_to_copy_another,
+    a_log_survives_a_kill_and_a_start_on_a_full_disk,
+    a_log_survives_a_kill_after_its_disk_has_been_full,
+    a_full_disks_log_takes_no_more_room_than_it_writes,
+    a_member_with_less_than_a_step_free_comes_to_replace_its_table,
+    a_surge_is_stopped_while_the_table_still_has_room_for_it,
+    a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time,
+    snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short,
+    a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_its_rows,
+    a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows,
+    deleting_half_of_the_names_on_a_full_disk_makes_room,
+);
+
+fn open_at(folder: &Path, level: Level) -> Arc<dyn Disk> {
+    if level >= Level::SIX {
+        fs::create_dir_all(folder).unwrap();
+        shoal_datadir::pledge(folder, level).unwrap();
+    }
+    open(folder, "ours", 1).unwrap().disk()
+}
+
+/// Only a bulk row's value leaves RocksDB.
+fn key(level: Level, row: u64) -> Vec<u8> {
+    (level >= Level::SIX).then_some(BULK).into_iter().chain(row.to_be_bytes()).collect()
+}
 
 pub struct SmallDisk(TempDir);
 
@@ -50,11 +94,10 @@ impl Drop for SmallDisk {
     }
 }
 
-#[test]
-fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
+fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room(level: Level) {
     let small = SmallDisk::mount();
     let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
-    let disk = open(&folder, "ours", 1).unwrap().disk();
+    let disk = open_at(&folder, level);
     let mut file = File::create(&ballast).unwrap();
     let mut fill = || io::copy(&mut io::repeat(0), &mut file).unwrap_err();
     fill();
@@ -71,14 +114,13 @@ fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
     eventually(|| installing.is_finished().then_some(()));
 }
 
-#[test]
-fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole() {
+fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole(level: Level) {
     const KEPT: u64 = 10;
     let small = SmallDisk::mount();
     let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
     let text = |index: u64| vec![index as u8; [3, 4096, 70_001, 700_001][index as usize % 4]];
     for indexes in [1..101, 101..201, 201..301] {
-        let disk = open(&folder, "ours", 1).unwrap().disk();
+        let disk = open_at(&folder, level);
         let mut log = disk.log(GroupId(1), Waker::noop().clone());
         for (count, index) in (1..).zip(indexes.clone()) {
             let base = Position { term: 1, index: u64::saturating_sub(index, KEPT) };
@@ -100,18 +142,18 @@ fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole(
         drop((log, disk));
         wait_until_closed(&folder);
 
-        let log = open(&folder, "ours", 1).unwrap().disk().log(GroupId(1), Waker::noop().clone());
+        let log = open_at(&folder, level).log(GroupId(1), Waker::noop().clone());
         assert_eq!(log.recover().1, indexes.end - KEPT..indexes.end);
         assert!(log.recover().1.all(|index| log.read(index..index + 1, 0)[0].data == text(index)));
     }
 }
 
 /// Fills a table with rows of `bytes` until space is short, and deletes some from every file.
-fn deleting_makes_room(bytes: usize) {
+fn deleting_makes_room(level: Level, bytes: usize) {
     let small = SmallDisk::mount();
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let disk = open_at(small.path(), level);
     let mut table = disk.table(GroupId(1));
-    let row = |number: u64| (number.to_be_bytes(), noise(number, bytes));
+    let row = |number: u64| (key(level, number), noise(number, bytes));
     let save = |table: &mut dyn Table| {
         table.advance(&Applied::default());
         table.checkpoint();
@@ -128,31 +170,28 @@ fn deleting_makes_room(bytes: usize) {
     }
 
     let (kept, doomed): (Vec<_>, Vec<_>) = (0..rows).partition(|it| *it < rows / 4 || it % 3 == 0);
-    doomed.into_iter().for_each(|number| table.delete(&number.to_be_bytes()));
+    doomed.into_iter().for_each(|number| table.delete(&key(level, number)));
     // A save waits for the one before. After these nothing is written, as in a shard that is full.
     (0..10).for_each(|_| save(&mut *table));
     eventually(|| (!disk.is_short_of_space()).then_some(()));
     assert!(kept.into_iter().map(row).all(|(key, value)| table.get(&key) == Some(value.into())));
 }
 
-#[test]
-fn deleting_half_of_the_small_files_on_a_full_disk_makes_room() {
-    deleting_makes_room(60_000);
+fn deleting_half_of_the_small_files_on_a_full_disk_makes_room(level: Level) {
+    deleting_makes_room(level, 60_000);
 }
 
-#[test]
-fn deleting_half_of_the_names_on_a_full_disk_makes_room() {
-    deleting_makes_room(500);
+fn deleting_half_of_the_names_on_a_full_disk_makes_room(level: Level) {
+    deleting_makes_room(level, 500);
 }
 
-#[test]
-fn files_that_are_wholly_dead_are_freed_where_there_is_no_room_to_copy_another() {
+fn files_that_are_wholly_dead_are_freed_where_there_is_no_room_to_copy_another(level: Level) {
     let small = SmallDisk::mount();
     let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
-    let disk = open(&folder, "ours", 1).unwrap().disk();
+    let disk = open_at(&folder, level);
     let mut table = disk.table(GroupId(1));
-    let key = |row: u64| row.to_be_bytes();
-    (0..400).for_each(|row| table.stage(&[(key(row).to_vec().into(), noise(row, 60_000).into())]));
+    let key = |row| key(level, row);
+    (0..400).for_each(|row| table.stage(&[(key(row).into(), noise(row, 60_000).into())]));
     table.install(&Applied::default());
     fill(&*disk, &ballast);
     let ballast = File::options().write(true).open(ballast).unwrap();
@@ -178,9 +217,8 @@ pub fn fill(disk: &dyn Disk, ballast: &Path) {
 }
 
 /// Logs until the disk is full, goes on if it is to be freed, prints the last synced index, and dies.
-fn be_killed(root: &Path, is_freed: bool) {
-    let (disk, ballast) =
-        (open(&root.join("data"), "ours", 1).unwrap().disk(), root.join("ballast"));
+fn be_killed(level: Level, root: &Path, is_freed: bool) {
+    let (disk, ballast) = (open_at(&root.join("data"), level), root.join("ballast"));
     let mut log = disk.log(GroupId(1), Waker::noop().clone());
     let mut is_logged = |index: u64, len| {
         let entries = vec![Entry { term: 1, index, data: vec![7; len].into(), ..Entry::default() }];
@@ -200,20 +238,21 @@ fn be_killed(root: &Path, is_freed: bool) {
     raise(Signal::SIGKILL).unwrap();
 }
 
-/// `test` is the caller's name, by which it is run again as the process that dies.
-fn survives_a_kill(test: &str, is_freed: bool) {
+/// The calling test is run again as the process that dies.
+fn survives_a_kill(level: Level, is_freed: bool) {
     const ROOT: &str = "SHOAL_SMALL_DISK";
     if let Some(root) = std::env::var_os(ROOT) {
-        return be_killed(root.as_ref(), is_freed);
+        return be_killed(level, root.as_ref(), is_freed);
     }
     let small = SmallDisk::mount();
     let mut server = Command::new(std::env::current_exe().unwrap());
-    let output = server.args([test, "--nocapture"]).env(ROOT, small.path()).output().unwrap();
+    server.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
+    let output = server.env(ROOT, small.path()).output().unwrap();
     let synced: u64 = String::from_utf8_lossy(&output.stderr).parse().expect("it was killed");
 
     let folder = small.path().join("data");
     let ballast = small.path().join("ballast");
-    let opening = thread::spawn(move || open(&folder, "ours", 1).unwrap().disk());
+    let opening = thread::spawn(move || open_at(&folder, level));
     if !is_freed {
         sleep(Duration::from_secs(2));
         fs::remove_file(ballast).unwrap();
@@ -223,14 +262,12 @@ fn survives_a_kill(test: &str, is_freed: bool) {
     assert!(!disk.has_replaced_damage());
 }
 
-#[test]
-fn a_log_survives_a_kill_and_a_start_on_a_full_disk() {
-    survives_a_kill("a_log_survives_a_kill_and_a_start", false);
+fn a_log_survives_a_kill_and_a_start_on_a_full_disk(level: Level) {
+    survives_a_kill(level, false);
 }
 
-#[test]
-fn a_log_survives_a_kill_after_its_disk_has_been_full() {
-    survives_a_kill("a_log_survives_a_kill_after", true);
+fn a_log_survives_a_kill_after_its_disk_has_been_full(level: Level) {
+    survives_a_kill(level, true);
 }
 
 #[test]
@@ -256,12 +293,13 @@ struct Rows {
     log: Box<dyn Log>,
     table: Box<dyn Table>,
     last: u64,
+    level: Level,
 }
 
 impl Rows {
-    fn open(disk: &dyn Disk) -> Self {
+    fn open(disk: &dyn Disk, level: Level) -> Self {
         let log = disk.log(GroupId(1), Waker::noop().clone());
-        Self { last: log.recover().1.end.max(1) - 1, log, table: disk.table(GroupId(1)) }
+        Self { last: log.recover().1.end.max(1) - 1, log, table: disk.table(GroupId(1)), level }
     }
 
     /// Says whether the write was synced within `patience`.
@@ -284,7 +322,9 @@ impl Rows {
     }
 
     fn apply(&mut self, index: u64) {
-        self.table.put(&index.to_be_bytes(), &self.log.read(index..index + 1, 0)[0].data);
+        let entry = self.log.read(index..index + 1, 0).remove(0);
+        self.table.enter(&entry);
+        self.table.put_quoting(&key(self.level, index), &entry.data, 0, &entry.data);
         let position = Position { term: 1, index };
         self.table.advance(&Applied { position, ..Applied::default() });
     }
@@ -300,21 +340,19 @@ impl Rows {
 }
 
 /// Dropping a table takes a write too, and the log would have taken the room for that ahead of need.
-#[test]
-fn a_full_disks_log_takes_no_more_room_than_it_writes() {
+fn a_full_disks_log_takes_no_more_room_than_it_writes(level: Level) {
     let small = SmallDisk::mount();
     let ballast = vec![1; small.free_bytes() as usize - (1200 << 10)];
     fs::write(small.path().join("ballast"), ballast).unwrap();
-    let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
-    Rows::open(&*disk).append();
+    let disk = open_at(&small.path().join("data"), level);
+    Rows::open(&*disk, level).append();
     assert!(small.free_bytes() > 600 << 10, "{} free", small.free_bytes());
 }
 
 /// A step is 64 KiB here, and 1 MiB on a large disk.
-#[test]
-fn a_member_with_less_than_a_step_free_comes_to_replace_its_table() {
+fn a_member_with_less_than_a_step_free_comes_to_replace_its_table(level: Level) {
     let small = SmallDisk::mount();
-    let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
+    let disk = open_at(&small.path().join("data"), level);
     let mut table = disk.table(GroupId(1));
     let mut ballast =
         File::options().create(true).append(true).open(small.path().join("ballast")).unwrap();
@@ -347,11 +385,10 @@ fn a_member_with_nothing_free_waits_for_a_few_pages_and_then_replaces_its_table(
     eventually(|| (table.ask_to_stage(false) != Staging::Later).then_some(()));
 }
 
-#[test]
-fn a_surge_is_stopped_while_the_table_still_has_room_for_it() {
+fn a_surge_is_stopped_while_the_table_still_has_room_for_it(level: Level) {
     let small = SmallDisk::mount();
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
-    let mut rows = Rows::open(&*disk);
+    let disk = open_at(small.path(), level);
+    let mut rows = Rows::open(&*disk, level);
     while !disk.is_short_of_space() {
         rows.append();
         rows.table.expect(rows.last as usize * 60_000);
@@ -360,11 +397,10 @@ fn a_surge_is_stopped_while_the_table_still_has_room_for_it() {
     assert!(rows.last > 300 && free > rows.last * 60_000, "{} rows, {free} free", rows.last);
 }
 
-#[test]
-fn a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time() {
+fn a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time(level: Level) {
     let small = SmallDisk::mount();
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
-    let mut rows = Rows::open(&*disk);
+    let disk = open_at(small.path(), level);
+    let mut rows = Rows::open(&*disk, level);
     while !disk.is_short_of_space() || small.free_bytes() > 5 << 20 {
         rows.append();
     }
@@ -375,15 +411,14 @@ fn a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time() {
     }
     eventually(|| rows.cut().then_some(()));
 
-    (1..=rows.last).for_each(|index| rows.table.delete(&index.to_be_bytes()));
+    (1..=rows.last).for_each(|index| rows.table.delete(&key(level, index)));
     rows.table.advance(&rows.table.recover());
     eventually(|| (rows.cut() && !disk.is_short_of_space()).then_some(()));
 }
 
-#[test]
-fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short() {
+fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short(level: Level) {
     let small = SmallDisk::mount();
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let disk = open_at(small.path(), level);
     let (mut table, mut rival) = (disk.table(GroupId(1)), disk.table(GroupId(2)));
     let mut rows = 0u64;
     let mut stage_all = |table: &mut dyn Table, is_due| {
@@ -391,7 +426,7 @@ fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short
             == Staging::Now
         {
             rows += 1;
-            table.stage(&[(rows.to_be_bytes().to_vec().into(), noise(rows, 200_000).into())]);
+            table.stage(&[(key(level, rows).into(), noise(rows, 200_000).into())]);
         }
         rows
     };
@@ -406,9 +441,9 @@ fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short
 }
 
 /// A table of 500 rows, and a log of the later ones that leaves less room than one of its files takes.
-fn wedge(small: &SmallDisk) -> (Arc<dyn Disk>, Rows) {
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
-    let mut rows = Rows::open(&*disk);
+fn wedge(small: &SmallDisk, level: Level) -> (Arc<dyn Disk>, Rows) {
+    let disk = open_at(small.path(), level);
+    let mut rows = Rows::open(&*disk, level);
     for index in 1..=500 {
         rows.append();
         rows.apply(index);
@@ -426,48 +461,48 @@ fn wedge(small: &SmallDisk) -> (Arc<dyn Disk>, Rows) {
 
 /// Applies the rest of the log, deletes the rows that `is_doomed` picks, and waits until space is back.
 fn recover_by_deleting(disk: &dyn Disk, mut rows: Rows, is_doomed: fn(u64) -> bool) {
+    let level = rows.level;
     for index in 501..=rows.last {
         eventually(|| (!rows.table.is_backlogged() || rows.cut()).then_some(()));
         rows.apply(index);
     }
-    (1..=rows.last).filter(|it| is_doomed(*it)).for_each(|it| rows.table.delete(&it.to_be_bytes()));
+    (1..=rows.last).filter(|it| is_doomed(*it)).for_each(|it| rows.table.delete(&key(level, it)));
     rows.table.advance(&rows.table.recover());
     eventually(|| (rows.cut() && !disk.is_short_of_space()).then_some(()));
     let mut kept = (1..=rows.last).filter(|row| !is_doomed(*row));
-    assert!(kept.all(|row| rows.table.get(&row.to_be_bytes()) == Some(noise(row, 60_000).into())));
+    assert!(kept.all(|row| rows.table.get(&key(level, row)) == Some(noise(row, 60_000).into())));
 }
 
-#[test]
-fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_its_rows() {
+fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_its_rows(level: Level) {
     let small = SmallDisk::mount();
-    let (disk, rows) = wedge(&small);
+    let (disk, rows) = wedge(&small, level);
     recover_by_deleting(&*disk, rows, |row| row > 500);
 }
 
 /// Those deletions can only be saved after the log. So a group that cannot borrow a table needs room
 /// for a step, and a restart to drop what it has applied in memory.
-#[test]
-fn a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows() {
+fn a_log_that_is_given_room_for_a_step_is_freed_by_deleting_older_rows(level: Level) {
     let small = SmallDisk::mount();
-    drop(wedge(&small));
+    drop(wedge(&small, level));
     small.resize(MsFlags::MS_REMOUNT, SmallDisk::MIB + 4);
-    let disk = open(small.path(), "ours", 1).unwrap().disk();
-    recover_by_deleting(&*disk, Rows::open(&*disk), |row| row <= 500);
+    let disk = open_at(small.path(), level);
+    recover_by_deleting(&*disk, Rows::open(&*disk, level), |row| row <= 500);
 }
 
 /// The same without that room. Whatever comes free before the deletions is taken, so the log has none for a step.
 #[test]
 fn a_log_that_has_no_room_for_a_step_is_freed_by_deleting_older_rows() {
     let small = SmallDisk::mount();
+    let level = Level::FIVE;
     let mut ballast = File::create(small.path().join("ballast")).unwrap();
-    let (disk, mut rows) = wedge(&small);
+    let (disk, mut rows) = wedge(&small, level);
     for index in 501..=rows.last {
         let spare = small.free_bytes().saturating_sub(256 << 10);
         // The disk's own threads may take a part of it first.
         _ = io::copy(&mut io::repeat(0).take(spare), &mut ballast);
         rows.apply(index);
     }
-    (1..=500u64).for_each(|row| rows.table.delete(&row.to_be_bytes()));
+    (1..=500u64).for_each(|row| rows.table.delete(&key(level, row)));
     rows.table.advance(&rows.table.recover());
     shoal_testkit::known_bug::always("wedged-log-needs-its-files-deleted", || {
         let mut looks = (0..10).inspect(|_| sleep(Duration::from_millis(500)));

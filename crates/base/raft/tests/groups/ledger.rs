@@ -44,6 +44,8 @@ pub enum Output {
         is_acknowledged: bool,
     },
     Length(Term, u64),
+    /// Whether what no member needs any more may be deleted.
+    DoAllKeepUp(bool),
     /// It could have granted a lease until then.
     Lease(Term, Time),
 }
@@ -113,6 +115,7 @@ impl Machine for Ledger {
             Input::Length if cx.is_confirmed => {
                 let lease_end = cx.leases.granted_until.min(cx.now + shoal_proto::timeouts::LEASE);
                 cx.outputs.push(Output::Lease(self.last_term, lease_end));
+                cx.outputs.push(Output::DoAllKeepUp(cx.do_all_keep_up));
                 cx.outputs.push(Output::Length(self.last_term, self.length))
             }
             Input::Misapply(text) => self.slip = Some(text),

@@ -749,3 +749,18 @@ fn a_table_keeps_few_files_open_and_merges_the_small_ones() {
     };
     assert_eq!(tell("a_table_keeps_few_files_open", prepare, story), 1);
 }
+
+/// The handler stands for RocksDB's static objects, under which a thread may still be closing the table.
+#[test]
+fn a_process_that_has_opened_a_table_exits_without_the_destructors_that_are_older() {
+    extern "C" fn destroy() {
+        std::process::abort();
+    }
+    let story = |root: &Path, _| {
+        // SAFETY: it only notes the handler.
+        assert_eq!(unsafe { libc::atexit(destroy) }, 0);
+        drop(disk(root));
+        std::process::exit(0);
+    };
+    assert_eq!(tell("a_process_that_has_opened_a_table", |_| {}, story), 1);
+}
