@@ -206,8 +206,8 @@ A crash, a hang, or a stall beyond a promise.
 | [killed-crowd-goes-one-by-one](killed-crowd-goes-one-by-one.md) | new | fixed in 0.6 |
 | [limited-writes-take-their-users-memory](limited-writes-take-their-users-memory.md) | new | fixed in 0.6 |
 | [even-disks-stood-down](even-disks-stood-down.md) | list | fixed in 0.6 |
-| [resting-follower-frees-replaced-objects](resting-follower-frees-replaced-objects.md) | new | fixed in 0.6, by reading; it has no test |
-| [good-restore-aborts-at-exit](good-restore-aborts-at-exit.md) | new | fixed in 0.6; it has no test of its own |
+| [resting-follower-frees-replaced-objects](resting-follower-frees-replaced-objects.md) | new | fixed in 0.6 |
+| [good-restore-aborts-at-exit](good-restore-aborts-at-exit.md) | new | fixed in 0.6 |
 | [early-create-outlives-its-program](early-create-outlives-its-program.md) | new | fixed in 0.6 |
 | [watch-waits-for-a-fifo](watch-waits-for-a-fifo.md) | new | fixed in 0.6 |
 | [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | fixed in 0.6 |
@@ -268,6 +268,7 @@ A wrong error, or another broken promise.
 |---|---|---|
 | [descriptors-pass-a-limit](descriptors-pass-a-limit.md) | new | fixed in 0.6 |
 | [old-du-fails-on-a-new-mount](old-du-fails-on-a-new-mount.md) | new | fixed in 0.6 |
+| [new-powers-give-estale](new-powers-give-estale.md) | new | fixed in 0.6, but for two small differences from ext4 |
 | [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | list | fixed in 0.6 |
 | [sweeps-copy-what-snapshots-keep](sweeps-copy-what-snapshots-keep.md) | new | fixed in 0.6 |
 | [backup-stalls-the-upgrade](backup-stalls-the-upgrade.md) | new | gone; release 0.6 serves no level below 5, and no mount before 0.5 |

@@ -19,3 +19,5 @@ So the tests that compare with a real mount now run in a process with its own na
 **Cost.** None.
 
 **Since release 0.6** no such test repeats without end. Three of `library::requests` count on the simulator's clock, and the count of recalls needs no window. The rest need a real kernel, and fail after 100 windows in a row that were too short.
+
+`the_servers_count_the_same_requests` still saw one question more from the real mount, at loads of over 200. It now repeats such a scene, at most five times in all and only if threads have waited for a CPU. Each scene must then match exactly. The cause is still unproven.

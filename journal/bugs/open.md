@@ -68,7 +68,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [unlinked-fifo](unlinked-fifo.md) | 4 | list | given up | yes |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | 4 | list | open | yes |
 | [stale-owner-and-acl](stale-owner-and-acl.md) | 4 | list | given up | yes |
-| [new-powers-give-estale](new-powers-give-estale.md) | 4 | new | open | none |
 
 ## Reads and writes
 

@@ -16,9 +16,5 @@ The test then showed a second fault: the lost server's own positions went to hol
 **It came back in release 0.6,** when other work changed the story's timing. A drain had moved one position just before the narrowing, and its former owner still counted as having a position in the group, so no server was left to be the heir.
 A former owner whose heir has caught up now counts as free. The test is unchanged.
 
-A second reader (a model) found no way for that to lose a fragment: holders are released, and strays erased, by position. It left two points, both untested.
-A former owner stays listed until the group's audit, so its copies are not yet proven spare. Unless it drains, it can win the lot against a server that has nothing of the group, and may then hold two needed fragments of an object.
-And a survey lists such a server twice, so it counts its exposed objects twice.
-
-A second reader (a model) raised two points, and both are mended. A former owner's copies are not proven spare before the group's audit, so a server that has nothing of the group now inherits first. And a survey asked a server with two positions twice, so that it counted its exposed objects twice.
+A second reader (a model) found no way for that to lose a fragment: holders are released, and strays erased, by position. It raised two points, and both are mended. A former owner's copies are not proven spare before the group's audit, so a server that has nothing of the group now inherits first. And a survey asked a server with two positions twice, so that it counted its exposed objects twice.
 The tests are `a_former_owner_inherits_a_retired_position_only_if_no_server_is_free_of_the_group` and `a_former_owner_that_has_inherited_a_retired_position_is_asked_once`.

@@ -17,7 +17,7 @@ use shoal_proto::level::Level;
 
 use crate::native::{eventually, wait_until_closed};
 use crate::reading::{files, tell};
-use crate::values::{Replica, stored, switch};
+use crate::values::{Replica, spills, stored, switch};
 
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
 static DURABLE: Mutex<Durable> = Mutex::new(Durable {
@@ -121,12 +121,17 @@ fn work(root: &Path) -> BTreeMap<u64, BTreeSet<u64>> {
     step(&mut replica, 0..50, |_| true);
     switch(root, Level::SIX);
     eventually(|| files(root, "table", "blob").is_empty().then_some(()));
+    let converted = files(root, "table", "values");
     step(&mut replica, 50..350, |_| true);
     // One file of the log dies whole, and the others become thin.
     step(&mut replica, 350..700, |file| (file % 5 == 0) && !(250..600).contains(file));
-    let before = files(root, "table", "values");
     replica.outgrow_log(root);
-    eventually(|| before.iter().all(|it| !it.exists()).then_some(()));
+    // A sweep may have made some of the last spills already.
+    let is_swept = || {
+        let (left, spills) = (files(root, "table", "values"), spills(root));
+        left.iter().all(|it| spills.contains(it) && !converted.contains(it))
+    };
+    eventually(|| is_swept().then_some(()));
     history
 }
 

@@ -69,7 +69,7 @@ fn used_bytes(root: &Path) -> u64 {
 }
 
 /// The value files that were never files of the log, which begin with its header.
-fn spills(root: &Path) -> Vec<PathBuf> {
+pub fn spills(root: &Path) -> Vec<PathBuf> {
     let is_spill = |path: &PathBuf| fs::read(path).is_ok_and(|it| !it.starts_with(b"RAFT-LOG"));
     files(root, "table", "values").into_iter().filter(is_spill).collect()
 }
@@ -304,10 +304,7 @@ fn a_checkpoint_that_dies_whole_is_freed_with_no_copy_but_not_under_a_snapshot()
 }
 
 /// Over half of the disk has files, and every other one is deleted under a snapshot.
-fn thin_out(
-    root: &Path,
-    take: fn(&mut dyn Table) -> Box<dyn Read + Send>,
-) -> (Replica, impl Sized) {
+fn thin_out<T>(root: &Path, take: impl FnOnce(&mut dyn Table) -> T) -> (Replica, T) {
     let mut replica = Replica::open(root, Level::SIX);
     for files in (0..8).map(|nth| nth * 1000..(nth + 1) * 1000) {
         replica.write(files);
@@ -335,12 +332,16 @@ fn a_listing_keeps_no_value_file() {
 fn sweeps_do_not_fill_the_disk_with_copies_of_what_a_backup_keeps() {
     let small = SmallDisk::mount();
     let root = small.path();
-    let (replica, snapshot) = thin_out(root, |table| table.whole_snapshot());
-    let (free, before) = (shoal_datadir::space(root).unwrap().free_bytes, used_bytes(root));
-    eventually(|| (used_bytes(root) > before + free / 16).then_some(()));
+    let copied = || spills(root).iter().filter_map(|it| Some(it.metadata().ok()?.len())).sum();
+    // The first sweep may be over by the time that the deletion is saved.
+    let (replica, (free, before, snapshot)) = thin_out(root, |table| {
+        (shoal_datadir::space(root).unwrap().free_bytes, copied(), table.whole_snapshot())
+    });
+    let copies = || u64::saturating_sub(copied(), before);
+    eventually(|| (copies() > 0).then_some(()));
     // A sweep that has files left goes on after a second.
     sleep(Duration::from_secs(5));
-    assert!(!replica.disk.is_short_of_space() && used_bytes(root) < before + free / 3);
+    assert!(!replica.disk.is_short_of_space() && copies() < free / 3, "{} of {free}", copies());
     drop(snapshot);
     await_room_of_the_deleted(root);
     assert_eq!(stored(&*replica.table), (1..8000).step_by(2).collect());
