@@ -187,7 +187,7 @@ fn a_purge_spares_what_is_excluded_and_removes_only_the_directories_that_it_has_
     assert!(complaint(&mut purge("--exclude ..")).contains("whole tree"));
     let bound = r#"mount --bind inputs/deep kept; "$0" purge --even-if-read --older-than 0s --exclude inputs kept"#;
     let mut unshare = Command::new("unshare");
-    unshare.args(["--mount", "sh", "-ec", bound]).arg(cluster.local().program()).current_dir(&top);
+    unshare.args(["--mount", "sh", "-ec", bound]).arg(cluster.local().program()).current_dir(top);
     assert!(complaint(&mut unshare).contains("another mount"));
     let flags =
         "--exclude alias --exclude 7 --exclude-project 3 --exclude-project 17 --emptied-dirs";
