@@ -40,7 +40,7 @@ def held(path: str, flags: int = os.O_NOFOLLOW) -> Iterator[str]:
     try:
         yield f"/proc/self/fd/{descriptor}"
     except OSError as error:
-        raise Moved if error.errno == errno.ESTALE else error
+        raise Moved if error.errno in (errno.ENOENT, errno.ESTALE) else error
     finally:
         os.close(descriptor)
 

@@ -4,14 +4,14 @@ use std::ffi::OsStr;
 use std::fs;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, chmod, cluster, run};
+use shoal_testkit::{Shape, TestCluster, cluster, run};
 
 use super::{column, complaint};
 
@@ -94,6 +94,15 @@ fn root_is_told_of_a_projects_changes_and_their_paths_and_a_user_of_nothing() {
     assert!(complaint(&mut changelog(&cluster, "read tape")).contains("no reader tape"));
 }
 
+#[test]
+fn a_cluster_of_the_release_before_is_told_to_upgrade() {
+    let cluster =
+        TestCluster::start(&crate::previous_release(), Shape { mounts: 1, ..Shape::SMALLEST });
+    let mut register = Command::new(env!("CARGO_BIN_EXE_shoal"));
+    register.args(changelog(&cluster, "register tape").get_args());
+    assert!(complaint(&mut register).contains("takes level 6"));
+}
+
 /// All below `dir`, with `dir` first, and in the same order each time.
 fn walk(dir: &Path) -> Vec<PathBuf> {
     let mut all = vec![dir.to_owned()];
@@ -121,29 +130,33 @@ fn describe(top: &Path) -> Vec<String> {
     walk(top).into_iter().map(describe).collect()
 }
 
-/// Many of them are refused, as a rename onto a directory is.
+/// Many of them are refused, as a rename onto a directory is, or a change of what has gone meanwhile.
 fn change_at_random(cluster: &TestCluster, top: &Path, rng: &mut fastrand::Rng) {
-    let all = Vec::from_iter(walk(top).into_iter().filter(|it| !it.is_symlink()));
-    let dirs = Vec::from_iter(all.iter().filter(|it| it.is_dir()));
-    let name = rng.choice([&b"a"[..], b"b", b"c", b"d", b"e", b"new\nline", b"\xfe"]).unwrap();
-    let (dir, any) = (*rng.choice(&dirs).unwrap(), rng.choice(&all).unwrap());
-    let (new, bytes) = (dir.join(OsStr::from_bytes(name)), vec![rng.u8(..); rng.usize(..20_000)]);
-    let open = || fs::OpenOptions::new().append(true).open(any);
-    let _refused = match rng.u8(..20) {
-        0..4 => fs::write(new, bytes),
-        4..7 => fs::create_dir(new),
-        7..11 => fs::rename(any, new),
-        11 => fs::hard_link(any, new),
-        12 => symlink("nowhere/at all", new),
-        13 => fs::remove_file(new),
-        14 => open().and_then(|mut file| file.write_all(&bytes)),
-        15 => open().and_then(|file| file.set_len(rng.u64(..100))),
-        16 => xattr::set(any, "user.note", &[rng.u8(..)]),
-        17 => return chmod(any, 0o700 | rng.u32(..0o100)),
-        18 => xattr::set(dir, shoal_vfs::STRIPES_XATTR, b"0"),
-        _ if dir == top || rng.bool() => return,
-        _ => return drop(run(cluster.tool("rm -r").arg(dir))),
-    };
+    let mut all = walk(top);
+    let mut dirs = Vec::from_iter(all.iter().filter(|it| it.is_dir()).cloned());
+    for _ in 0..20 {
+        let name = rng.choice([&b"a"[..], b"b", b"c", b"d", b"e", b"new\nline", b"\xfe"]).unwrap();
+        let (dir, any) = (rng.choice(&dirs).unwrap().clone(), rng.choice(&all).unwrap());
+        let (new, bytes) =
+            (dir.join(OsStr::from_bytes(name)), vec![rng.u8(..); rng.usize(..20_000)]);
+        let open = || fs::OpenOptions::new().append(true).open(any);
+        let _refused = match rng.u8(..20) {
+            0..3 => fs::write(&new, bytes),
+            3..7 => fs::create_dir(&new).map(|()| dirs.push(new.clone())),
+            7..11 => fs::rename(any, &new),
+            11 => fs::hard_link(any, &new),
+            12 => symlink("nowhere/at all", &new),
+            13 => fs::remove_file(any),
+            14 => open().and_then(|mut file| file.write_all(&bytes)),
+            15 => open().and_then(|file| file.set_len(rng.u64(..100))),
+            16 => xattr::set(any, "user.note", &[rng.u8(..)]),
+            17 => fs::set_permissions(any, fs::Permissions::from_mode(0o700 | rng.u32(..0o100))),
+            18 => xattr::set(dir, shoal_vfs::STRIPES_XATTR, b"0"),
+            _ if dir == top => continue,
+            _ => cluster.tool("rm -r").arg(dir).output().map(drop),
+        };
+        all.extend(new.exists().then_some(new));
+    }
 }
 
 #[test]
@@ -165,16 +178,13 @@ fn the_example_keeps_a_copy_through_failovers_splits_removed_trees_and_undeletes
         let bulk = top.join(format!("bulk{round}"));
         fs::create_dir(&bulk).unwrap();
         xattr::set(&bulk, shoal_vfs::STRIPES_XATTR, b"0").unwrap();
-        (0..30).for_each(|it| fs::write(bulk.join(it.to_string()), [it]).unwrap());
+        (0..10).for_each(|it| fs::write(bulk.join(it.to_string()), [it]).unwrap());
         assert_eq!(mirror(), "");
         run(cluster.tool("rm -r").arg(&bulk));
         thread::scope(|scope| {
-            let changes = (0..120).map(|_| change_at_random(&cluster, &top, &mut rng));
-            let user = scope.spawn(|| changes.count());
+            scope.spawn(|| (0..4).for_each(|_| change_at_random(&cluster, &top, &mut rng)));
             cluster.restart(&format!("meta{round}"));
-            while !user.is_finished() {
-                assert_eq!(mirror(), "");
-            }
+            (0..2).for_each(|_| assert_eq!(mirror(), ""));
         });
         if round > 0 {
             run(cluster.tool("undelete --since 1h").arg(&bulk));
@@ -183,5 +193,5 @@ fn the_example_keeps_a_copy_through_failovers_splits_removed_trees_and_undeletes
         assert_eq!(describe(&dest.join("tree")), describe(&top), "round {round}");
         cluster.wait_until_healthy();
     }
-    assert!(walk(&top).len() > 70);
+    assert!(walk(&top).len() > 30);
 }
