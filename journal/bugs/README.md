@@ -268,6 +268,7 @@ A wrong error, or another broken promise.
 |---|---|---|
 | [descriptors-pass-a-limit](descriptors-pass-a-limit.md) | new | fixed in 0.6 |
 | [old-du-fails-on-a-new-mount](old-du-fails-on-a-new-mount.md) | new | fixed in 0.6 |
+| [conversion-makes-room-short](conversion-makes-room-short.md) | new | fixed in 0.6 |
 | [new-powers-give-estale](new-powers-give-estale.md) | new | fixed in 0.6, but for two small differences from ext4 |
 | [start-discards-a-mappers-stores](start-discards-a-mappers-stores.md) | list | fixed in 0.6 |
 | [sweeps-copy-what-snapshots-keep](sweeps-copy-what-snapshots-keep.md) | new | fixed in 0.6 |

@@ -17,7 +17,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [table-stays-stopped](table-stays-stopped.md) | 3 | list | open | yes |
 | [slow-server-never-blamed](slow-server-never-blamed.md) | 3 | list | given up | yes |
 | [calls-over-a-minute](../results/reliability-0.4.md) | 3 | list | open | none |
-| [conversion-makes-room-short](conversion-makes-room-short.md) | 4 | new | open | yes |
 | [marks-false-alarm](marks-false-alarm.md) | 4 | list | given up | yes |
 | [sound-servers-stood-down](../busy-servers.md) | 4 | list | open | none |
 

@@ -1,7 +1,7 @@
 //! RocksDB's blob files, in which a table keeps its large values up to level 5.
 //!
-//! From level 6 on none is written. A [sweep](super::sweep) moves the values of bulk rows out of them, and a compaction
-//! then takes the rest into the tree. A release that serves no level 5 needs only the compaction that frees deleted rows.
+//! From level 6 on a [sweep](super::sweep) moves the values of bulk rows out of them. Then none is written any more, and
+//! a compaction takes the rest into the tree. A release that serves no level 5 needs only the compaction that frees deleted rows.
 
 use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, Options};
 use shoal_proto::manager::Space;

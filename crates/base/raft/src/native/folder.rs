@@ -112,12 +112,14 @@ impl Folder {
         self.keeps_values.load(Relaxed)
     }
 
-    /// Says whether the folder has just come to keep values: its marker now bars the release before.
-    pub fn read_level(&self) -> bool {
-        !self.keeps_values()
+    /// The folder keeps values once its marker bars the release before.
+    pub fn read_level(&self) {
+        if !self.keeps_values()
             && shoal_datadir::pledged(self.anchor()).is_ok_and(|it| it >= Some(Level::SIX))
             && self.dir.sync().is_ok()
-            && !self.keeps_values.swap(true, Relaxed)
+        {
+            self.keeps_values.store(true, Relaxed);
+        }
     }
 
     pub fn open_mark(&self, marks: &Path, role: Role) -> MarkFile {

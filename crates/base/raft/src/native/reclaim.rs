@@ -35,12 +35,14 @@ pub fn run(disk: &Weak<NativeDisk>) {
         if !disk.folder.room.is_wanted() {
             if began >= due && !disk.puts_off(merged) {
                 merged = disk.surge.logged();
+                // The blobs that have been converted make room for the next.
+                if sweeper.is_compaction_due(&disk) {
+                    while !disk.folder.room.is_wanted() && disk.table.reclaim(&mut collector) {}
+                }
                 let left =
                     sweeper.is_worthwhile(&disk).then(|| sweep(&disk, &mut sweeper)).flatten();
-                collector.is_converted |= left == Some(Left::Nothing);
-                if left == Some(Left::Values) {
-                    // The blobs that have been converted make room for the next.
-                    disk.table.reclaim(&mut collector);
+                if left == Some(Left::Nothing) && !collector.is_converted {
+                    collector.is_converted = disk.table.stop_writing_blobs();
                 }
                 if disk.table.merge(&mut collector) || left.is_some() {
                     due = began + 2 * began.elapsed();

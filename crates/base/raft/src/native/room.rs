@@ -100,6 +100,11 @@ impl Room {
         Space { total_bytes: self.total_bytes, free_bytes }
     }
 
+    /// How much more can be taken before space is short.
+    pub fn spare_bytes(&self) -> u64 {
+        self.available_bytes.load(Relaxed).saturating_sub(2 * self.reserve_bytes())
+    }
+
     /// For one group. The ten of a server then keep well under half of its room, which leaves the
     /// log enough to be purged in.
     pub fn spare_log_bytes(&self) -> usize {

@@ -39,6 +39,8 @@ pub struct Sweeper {
     last: Option<Census>,
     /// The snapshots for whose sake the last sweep left thin files alone.
     awaited: Option<Keepers>,
+    /// RocksDB's sequence number after values last moved out of it, until their old copies are compacted away.
+    moved_at: Option<u64>,
 }
 
 struct Census {
@@ -63,7 +65,7 @@ pub enum Left {
     Nothing,
     /// Files that the next can free, with the room that this one has made.
     Files,
-    /// Large values in RocksDB, for which there was no room.
+    /// Large values in RocksDB, or their old copies.
     Values,
 }
 
@@ -84,9 +86,18 @@ impl Sweeper {
         let new = files.iter().filter(|(file, _)| !last.files.contains_key(file));
         let new_rows: u64 = new.map(|(_, len)| len.div_ceil(ROW_BYTES)).sum();
         let changes = disk.table.bulk_changes() - last.changes + new_rows;
+        // Room for the values that are left may come without any change.
+        let changes = changes + if last.unmoved > 0 { last.rows.div_ceil(100) } else { 0 };
         let cost = last.rows as f64 * last.took.as_secs_f64();
         changes as f64 * last.ended.elapsed().as_secs_f64() > 4.0 * cost
             || changes > disk.folder.room.space().free_bytes / 4 / ROW_BYTES
+    }
+
+    /// Says once that no snapshot keeps the old copies of the values that last moved out of RocksDB. No more move until then.
+    pub fn is_compaction_due(&mut self, disk: &NativeDisk) -> bool {
+        let is_due = self.moved_at.take_if(|it| !disk.table.has_snapshot_before(*it)).is_some();
+        self.last.take_if(|_| is_due);
+        is_due
     }
 
     pub fn sweep(&mut self, disk: &NativeDisk) -> io::Result<Left> {
@@ -116,19 +127,24 @@ impl Sweeper {
             bytes += census.live[file];
             fits(bytes)
         }));
-        let halve = |bytes: &u64| Some(bytes / 2).filter(|half| *half >= file_bytes);
-        let mut quotas = std::iter::successors(Some(census.unmoved), halve);
-        let quota = quotas.find(|it| !is_scarce && fits(bytes + it)).unwrap_or(0);
+        let most = (disk.table.spare_bytes() / 2).saturating_sub(bytes);
+        let is_worth_a_step =
+            !is_scarce && self.moved_at.is_none() && most >= census.unmoved.min(file_bytes);
+        let quota = if is_worth_a_step { most.min(census.unmoved) } else { 0 };
         let left = if (1..thin.len()).contains(&chosen.len()) {
             Left::Files
-        } else if quota < census.unmoved {
+        } else if census.unmoved > 0 || self.moved_at.is_some() {
             Left::Values
         } else {
             Left::Nothing
         };
         let has_work = !chosen.is_empty() || quota > 0;
         if has_work {
-            evacuate(disk, &chosen, quota)?;
+            let outcome = evacuate(disk, &chosen, quota);
+            if quota > 0 {
+                self.moved_at = Some(disk.table.sequence());
+            }
+            outcome?;
             free(disk, chosen)?;
         }
         self.last = (left == Left::Nothing || !has_work).then_some(census);

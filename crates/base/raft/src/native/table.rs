@@ -29,6 +29,7 @@ use rocksdb::{
 };
 use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
+use shoal_proto::manager::Space;
 use shoal_state_machine::{Read, Store, Visitor, Waiter};
 
 use super::admission::{Admission, Verdict};
@@ -44,7 +45,7 @@ use super::prefetch::Prefetcher;
 use super::reference::{Reference, Run};
 use super::restore::Merged;
 use super::surge::{Logged, Surge};
-use super::tuning::{options, property};
+use super::tuning::{compaction_bytes, options, property};
 use super::values::{Claim, LARGE_BYTES, Reading, Values};
 use crate::GroupId;
 use crate::disk::{Applied, Entry, Position, Row, Staging, Table};
@@ -141,8 +142,8 @@ impl SharedTable {
         Ok(self.values.link_into(dir)?)
     }
 
-    pub fn stop_writing_blobs(&self) {
-        self.succeeded(blobs::stop_writing(&self.db));
+    pub fn stop_writing_blobs(&self) -> bool {
+        self.succeeded(blobs::stop_writing(&self.db))
     }
 
     pub fn start_flush(&self) {
@@ -167,9 +168,22 @@ impl SharedTable {
         self.succeeded(outcome.map(drop)) && has_merged
     }
 
+    /// What a chore that nobody needs may take for a while, beside a compaction, without making space short.
+    pub fn spare_bytes(&self) -> u64 {
+        let (room, tree_bytes) =
+            (&self.folder.room, property(&self.db, "rocksdb.live-sst-files-size"));
+        let compacted = compaction_bytes(room.total_bytes()).min(tree_bytes.unwrap_or(u64::MAX));
+        room.spare_bytes().saturating_sub(compacted)
+    }
+
     /// Frees some of what has been deleted. Says whether there is more to free.
     pub fn reclaim(&self, collector: &mut BlobCollector) -> bool {
-        let outcome = collector.force(&self.db, self.folder.room.space());
+        let room = &self.folder.room;
+        room.check();
+        let free_bytes =
+            if room.is_wanted() { room.space().free_bytes } else { self.spare_bytes() };
+        let space = Space { free_bytes, ..room.space() };
+        let outcome = collector.force(&self.db, space);
         let has_more = outcome == Ok(true);
         self.succeeded(outcome.map(drop)) && has_more
     }
@@ -270,7 +284,8 @@ impl SharedTable {
 
 fn open(folder: &Folder, dir: &Path) -> Result<(DB, Values), OpenError> {
     let mut options = options(folder.room.total_bytes());
-    blobs::configure(&mut options, folder.room.total_bytes(), !folder.keeps_values());
+    let has_blobs = files_in(dir).any(|it| it.extension() == Some("blob".as_ref()));
+    blobs::configure(&mut options, folder.room.total_bytes(), has_blobs || !folder.keeps_values());
     // Without its file `CURRENT`, RocksDB would begin anew, and delete all the others.
     options.create_if_missing(files_in(dir).all(|it| it.extension() != Some("sst".as_ref())));
     let db = DB::open(&options, dir)?;

@@ -40,9 +40,7 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
-        if disk.folder.read_level() {
-            disk.table.stop_writing_blobs();
-        }
+        disk.folder.read_level();
         disk.table.count_unflushed();
         disk.folder.room.check();
         disk.folder.review_what_is_aside();

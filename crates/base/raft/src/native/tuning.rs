@@ -23,8 +23,8 @@ pub fn options(disk_bytes: u64) -> Options {
     options.set_target_file_size_base(memtable_bytes);
     // A compaction frees nothing until it ends, so each must fit in what a full disk has left: twice
     // the reserve, which is four memtables or more. One from level 0 may rewrite all of the next.
-    options.set_max_compaction_bytes(3 * memtable_bytes);
-    options.set_max_bytes_for_level_base(3 * memtable_bytes);
+    options.set_max_compaction_bytes(compaction_bytes(disk_bytes));
+    options.set_max_bytes_for_level_base(compaction_bytes(disk_bytes));
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_max_background_jobs(4);
     // Compaction should follow a surge, not slow it.
@@ -52,6 +52,10 @@ pub fn options(disk_bytes: u64) -> Options {
 
 pub fn memtable_bytes(disk_bytes: u64) -> u64 {
     (disk_bytes / 32).clamp(1 << 20, 64 << 20)
+}
+
+pub fn compaction_bytes(disk_bytes: u64) -> u64 {
+    3 * memtable_bytes(disk_bytes)
 }
 
 pub fn property(db: &DB, name: &str) -> Result<u64, rocksdb::Error> {

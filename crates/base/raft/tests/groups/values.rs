@@ -464,21 +464,27 @@ fn level_5_keeps_blobs_which_the_switch_converts_across_restarts_and_in_little_r
 }
 
 #[test]
-fn the_conversion_under_a_snapshot_leaves_the_disk_room() {
+fn the_conversion_leaves_the_disk_room_under_a_backup_and_ends_after_it() {
     let small = SmallDisk::mount();
-    let mut replica = Replica::open(small.path(), Level::FIVE);
+    let root = small.path();
+    let mut replica = Replica::open(root, Level::FIVE);
     for files in (0..8).map(|nth| nth * 1000..(nth + 1) * 1000) {
-        replica.write(files);
+        replica.write(files.map(|it| it * 7 % 8000));
         replica.save();
     }
-    eventually(|| (!replica.disk.is_short_of_space()).then_some(()));
-    let _backup = replica.table.whole_snapshot();
-    switch(small.path(), Level::SIX);
-    shoal_testkit::known_bug::always("conversion-makes-room-short", || {
-        let mut looks = (0..6000).inspect(|_| sleep(Duration::from_millis(10)));
-        let has_room = looks.all(|_| !replica.disk.is_short_of_space());
-        has_room.then_some(()).ok_or("the disk is short of room".into())
-    });
+    let reserve = root.join("data/reserve");
+    eventually(|| (!replica.disk.is_short_of_space() && reserve.exists()).then_some(()));
+    // A disk that is short of room, for however brief a moment, deletes this file.
+    let reserve = fs::File::open(reserve).unwrap();
+    let backup = replica.table.whole_snapshot();
+    switch(root, Level::SIX);
+    eventually(|| (!spills(root).is_empty()).then_some(()));
+    sleep(Duration::from_secs(10));
+    assert_eq!(stored(&*backup), (0..8000).collect());
+    drop(backup);
+    eventually(|| files(root, "table", "blob").is_empty().then_some(()));
+    assert_eq!(reserve.metadata().unwrap().nlink(), 1);
+    assert_eq!(stored(&*replica.table), (0..8000).collect());
 }
 
 /// A table whose values are in one file, which the log has given up.

@@ -17,6 +17,7 @@ use crate::native::layer::{Key, Write};
 use crate::native::overlay::is_bulk;
 use crate::native::places::Places;
 use crate::native::reference::Reference;
+use crate::native::tuning::property;
 use crate::native::values::{LARGE_BYTES, Values};
 
 /// `key` is a machine's.
@@ -147,6 +148,16 @@ impl SharedTable {
             }
         }
         self.db.write_opt(batch, &unlogged()).map_err(io::Error::other)
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.db.latest_sequence_number()
+    }
+
+    pub fn has_snapshot_before(&self, sequence: u64) -> bool {
+        // RocksDB tells 0 if there is none.
+        let oldest = property(&self.db, "rocksdb.oldest-snapshot-sequence");
+        oldest.is_ok_and(|it| (1..sequence).contains(&it))
     }
 
     pub fn flush(&self) -> io::Result<()> {
