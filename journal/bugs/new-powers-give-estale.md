@@ -11,7 +11,7 @@ Rank 4. Breaks P50. Fixed in 0.6, and in no release. A tester (a model) found it
 **Other differences from ext4.** The tester compared 26 calls on files of 16 pairs of ids, under eight sets of capabilities. None of the differences gave a power over a file of an unmapped user.
 
 - Fixed: `chown(-1, -1)` of another mapped user's setuid file gave `EPERM`, in spite of `CAP_FOWNER`.
-- Fixed: `CAP_FSETID` let an owner give its file to any mapped group, without `CAP_CHOWN`.
+- Fixed: a shard took `CAP_FSETID` for the right to give one's file to any mapped group. A `chgrp` on a mount was refused all the same. The test is `giving_ones_file_to_a_foreign_group_takes_cap_chown_and_no_other_capability`.
 - A write or `chown` clears a setgid bit that has no execute bit beside it, in spite of `CAP_FSETID`.
 - With `CAP_CHOWN` alone, a `chown` of another mapped user's setuid or setgid file succeeds, and clears those bits. ext4 refuses it.
 

@@ -9,6 +9,7 @@ mod hot_spots;
 mod limits;
 mod locks;
 mod names;
+mod powers;
 mod purge;
 mod quotas;
 mod splits;
