@@ -174,6 +174,10 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
     let config = ClientConfig::load(&cluster.config()).unwrap();
     let (deaf, _unread_recalls) = Session::connect(&config).await.unwrap();
     let stripes = observer.stat(&ROOT, dir).await.unwrap().stripes;
+    // All wait for the daemon before the deaf client's lease begins, so only their creates must fit into that.
+    cluster.pause("mount0");
+    ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(number.to_string())));
+    ranks.iter().for_each(Rank::await_wait);
     let lookups = (0..20).map(|number: u8| {
         let name = Name::new(number.to_string()).unwrap();
         let hash = deaf.map().name_key.hash(&name);
@@ -188,8 +192,6 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
         async move { outcome.await.grant.unwrap().locks.contains(&LockKey::Name(dir, hash)) }
     });
     assert_eq!(join_all(lookups).await, [true; 20]);
-    cluster.pause("mount0");
-    ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(number.to_string())));
     cluster.resume("mount0");
     let all_succeed = spawn_blocking(move || ranks.iter_mut().all(|rank| rank.errno() == 0));
     let mut most = 0;
