@@ -4,8 +4,9 @@
     unlink-cost.py SHOAL CLUSTER_DIR [FLAG...]
 
 It runs a series of checkpoints like mounts twice, and gives what the second costs more, in which each round deletes
-the last. Packets are those of the whole network namespace, so give the cluster one of its own. A FLAG such as
-`--remove tree` goes to the second series. CLIENTS, ROUNDS, PAUSE and WAIT, which is for the reaping, change the load.
+the last. Idling is left out. Packets are those of the whole network namespace, so give the cluster one of its own.
+A FLAG such as `--remove tree` goes to the second series. CLIENTS, CLEANERS, ROUNDS and PAUSE change the load, and
+WAIT is the time that is left for the reaping.
 """
 
 import json
@@ -21,6 +22,7 @@ from local_cluster import Json, meter, metas, setting, shoal
 
 SERVERS = metas()
 CLIENTS, ROUNDS = setting("CLIENTS", 150 * len(SERVERS)), setting("ROUNDS", 4)
+CLEANERS = setting("CLEANERS", CLIENTS // 10)
 METRICS = {"recalls": "shoal_recalls_total", "syncs": "shoal_log_sync_seconds_count",
            "requests": "shoal_request_seconds_count"}
 
@@ -44,9 +46,13 @@ def series(*flags: object) -> tuple[Counter[str], Json]:
 
 
 def main() -> None:
-    (kept, alone), (deleted, beside) = series(), series("--cleaners", CLIENTS // 10, *sys.argv[3:])
+    (kept, alone), (deleted, beside) = series(), series("--cleaners", CLEANERS, *sys.argv[3:])
+    before = read()
+    time.sleep(3)
+    idle = read() - before
+    longer = (deleted["time_us"] - kept["time_us"]) / idle["time_us"]
     files = 21 * CLIENTS * (ROUNDS - 1)
-    each = {name: round((sum - kept[name]) / files, 2) for name, sum in deleted.most_common() if name != "time_us"}
+    each = {name: round((sum - kept[name] - longer * idle[name]) / files, 2) for name, sum in deleted.most_common()}
     print(json.dumps({**{name: cost for name, cost in each.items() if abs(cost) >= 0.5 or name in METRICS},
                       "rank_cpu_us": round(kept["cpu_us"] / (21 * CLIENTS * ROUNDS)),
                       "delete_s": [round(it["delete_s"], 2) for it in beside["rounds"][1:]],
