@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
-use shoal_proto::Time;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::LEASE;
+use shoal_proto::{FileId, Time};
 
 use super::fact::Fact;
-use super::passing::Passing;
 
 /// A lease counts as in use for this long after it has answered a lookup.
 const IN_USE: Duration = Duration::from_secs(5);
@@ -23,6 +22,14 @@ const MOST_RECENT: usize = 32;
 pub struct Held {
     pub stamp: Stamp,
     pub fact: Fact,
+}
+
+/// The files that were met in passing, each with the lock on its name, unless they have been too many since the
+/// lease last lapsed.
+#[derive(Default)]
+pub struct Passing {
+    pub files: Vec<(LockKey, FileId)>,
+    pub has_overflowed: bool,
 }
 
 #[derive(Default)]
@@ -71,6 +78,11 @@ impl Lease {
 
     pub fn is_in_use(&self, now: Time) -> bool {
         now < self.in_use_until
+    }
+
+    /// A renewal would revive the locks on passing files, as it carries no releases.
+    pub fn awaits_request(&self, now: Time) -> bool {
+        self.end <= now && !self.is_outrun && !self.passing.files.is_empty()
     }
 
     /// Whether the shard still knows of a lock with this stamp.

@@ -4,27 +4,13 @@
 //! several packets for each. A release that rides on a request costs none. Giving a lock back is always safe.
 
 use shoal_proto::lock::LockKey;
-use shoal_proto::{Entry, FileId, Kind, ShardId, Time};
+use shoal_proto::{Entry, Kind, ShardId, Time};
 
-use super::lease::Lease;
+use super::lease::{Lease, Passing};
 use super::{Cache, Fact};
 
-/// A node that has more such files on one shard works on them. That is half of the least that splits a directory.
+/// A node that has more such files on one shard works on them. A directory that has just split has twice as many on each.
 const MOST_PASSING: usize = 32;
-
-/// Each file with the lock on its name, unless they have been too many since the lease last lapsed.
-#[derive(Default)]
-pub struct Passing {
-    files: Vec<(LockKey, FileId)>,
-    has_overflowed: bool,
-}
-
-impl Lease {
-    /// A renewal would revive those locks, as it carries no releases.
-    pub(super) fn awaits_request(&self, now: Time) -> bool {
-        self.end <= now && !self.is_outrun && !self.passing.files.is_empty()
-    }
-}
 
 impl Cache {
     /// For a lock that is new to the cache.
