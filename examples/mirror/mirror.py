@@ -40,7 +40,9 @@ def held(path: str, flags: int = os.O_NOFOLLOW) -> Iterator[str]:
     try:
         yield f"/proc/self/fd/{descriptor}"
     except OSError as error:
-        raise Moved if error.errno in (errno.ENOENT, errno.ESTALE) else error
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            raise Moved from error
+        raise
     finally:
         os.close(descriptor)
 
@@ -98,7 +100,7 @@ class Copy:
     @contextlib.contextmanager
     def original(self, fid: int) -> Iterator[str]:
         """Holds the source's inode, if it is where the copy has it."""
-        ways = [[]] if fid == self.top else map(self.way, self.places[fid])
+        ways: list[list[Place]] = [[]] if fid == self.top else [self.way(it) for it in self.places[fid]]
         way = next((way for way in ways if not way or way[0][0] == self.top), None)
         if way is None:
             raise Moved
@@ -193,7 +195,7 @@ def begin_anew(source: str, dest: Path) -> Copy:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reader", help="as `shoal changelog register` was told, before the first run")
-    parser.add_argument("source", type=os.path.abspath)
+    parser.add_argument("source")
     parser.add_argument("dest", type=Path, help="a folder that only root can enter")
     args = parser.parse_args()
 
