@@ -1,5 +1,8 @@
 //! A reader of the change feed amid faults. In the end it must know the whole tree, though it has never scanned it.
 
+#[cfg(test)]
+mod stories;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
