@@ -50,7 +50,9 @@ pub async fn create_under_lent_id(
     let id = client.lend_id(root, (dir, name), false).await;
     match client.create_as(root, (dir, name), id, create, flags).await {
         Err(Errno::Stale) => client.open_at(root, dir, name, flags).await,
-        made => made.inspect(|file| assert!(id.is_none_or(|id| id.file == file.id()))),
+        made => made?
+            .or(Err(Errno::Exists))
+            .inspect(|file| assert!(id.is_none_or(|id| id.file == file.id()))),
     }
 }
 

@@ -15,6 +15,10 @@ use crate::file::Permit;
 use crate::request::{errno, unpack};
 use crate::session_state::SessionState;
 
+/// A create's name was taken. With what [`Client::walk`] would tell of the old file, if the refusal has brought that.
+#[derive(Debug)]
+pub struct Taken(pub Option<Box<Attr>>);
+
 impl Client {
     /// Makes a directory, symlink, special file or empty file.
     pub async fn make(
@@ -24,7 +28,7 @@ impl Client {
         name: &Name,
         node: NewNode,
     ) -> Result<Attr, Errno> {
-        Ok(self.create(caller, dir, name, node, None).await?.1.attr)
+        Ok(self.create(caller, dir, name, node, None).await?.or(Err(Errno::Exists))?.1.attr)
     }
 
     /// Also returns whether a lent id has put the file on another shard than its name.
@@ -35,18 +39,21 @@ impl Client {
         name: &Name,
         node: NewNode,
         open: Option<Rights>,
-    ) -> Result<(bool, Node), Errno> {
+    ) -> Result<Result<(bool, Node), Taken>, Errno> {
         let is_lent = node.id.is_some();
-        match self
-            .change_name(caller, &Change::Create { dir, name: name.clone(), node, open })
-            .await?
-        {
-            Answer::Found(Found { node: Some(node), dir: view, .. }) => {
+        let create = Change::Create { dir, name: name.clone(), node, open };
+        match self.change_name(caller, &create).await {
+            Ok(Answer::Found(Found { node: Some(node), dir: view, .. })) => {
                 let stripe = || view.stripes.locate(dir, self.map().name_key.hash(name));
-                Ok((is_lent && stripe() != node.attr.file.shard(), node))
+                Ok(Ok((is_lent && stripe() != node.attr.file.shard(), node)))
             }
-            Answer::Exists(_) => Err(Errno::Exists),
-            _ => Err(Errno::Io),
+            Ok(Answer::Exists(Found { node, .. })) => {
+                let mut old = node.map(|it| it.attr).filter(|it| it.kind != Kind::Directory);
+                old.iter_mut().for_each(|attr| self.current().files.reconcile(attr));
+                Ok(Err(Taken(old.map(Box::new))))
+            }
+            Err(Errno::Exists) => Ok(Err(Taken(None))),
+            other => other.and(Err(Errno::Io)),
         }
     }
 

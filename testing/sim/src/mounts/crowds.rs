@@ -219,6 +219,37 @@ fn a_rank_that_locks_its_new_file_sends_a_lookup_a_create_a_commit_and_the_locks
     });
 }
 
+/// The shard grants no cache lock on an empty file that it takes its creator to be writing.
+#[test]
+fn a_refused_create_brings_the_old_file_so_that_overwriting_takes_no_lookup() {
+    for (writes, most) in [(true, 3), (false, 4)] {
+        crate::eviction::tell(|cluster, user, other| {
+            other.run(cluster, async move |client| {
+                let mount = ModelMount::new(client.clone(), Caller::root());
+                for dir in ["warm", "run"] {
+                    mount.mkdir(dir, 0o755).await.unwrap();
+                }
+                if writes {
+                    save_all(&mount, "run", 0, 2).await;
+                }
+                for rank in (0..RANKS).filter(|_| !writes) {
+                    super::touch(&mount, &format!("run/{rank}")).await;
+                }
+            });
+            user.run(cluster, async move |client| {
+                let delay = Box::new(|| Duration::ZERO);
+                let mount = ModelMount::exact(client.clone(), Caller::root(), Hints::Known, delay);
+                save_all(&mount, "warm", 0, 1).await;
+                let before = client.session().sent();
+                assert!(save_all(&mount, "run", O_TRUNC, 1).await.iter().all(Result::is_ok));
+                let sent = client.session().sent() - before;
+                assert!(sent <= most * RANKS as u64 + 8, "{sent} messages");
+                assert_eq!(mount.lstat("run/0").await.unwrap().size, 2);
+            });
+        });
+    }
+}
+
 /// The commit has taken up the first write, and the second waits for its end.
 #[test]
 fn the_close_of_a_locked_file_waits_for_a_write_that_anothers_commit_has_left_behind() {

@@ -25,7 +25,7 @@ use crate::{
 pub enum Answer {
     Done,
     Found(Found),
-    /// `EEXIST` to a create that opens nothing, with what a lookup would find.
+    /// `EEXIST` to a create that opens nothing or would open the old file, with what a lookup would find.
     Exists(Found),
     Node(Node),
     Attrs(Vec<Attr>),
@@ -133,8 +133,10 @@ pub enum Answer {
 impl Answer {
     /// What the shard's clock read while it served the request, if this lets the session write a file.
     pub fn time_of_open(&self, is_create: bool) -> Option<Timestamp> {
-        let (Self::Node(node) | Self::Found(Found { node: Some(node), .. })) = self else {
-            return None;
+        let (node, is_create) = match self {
+            Self::Node(node) | Self::Found(Found { node: Some(node), .. }) => (node, is_create),
+            Self::Exists(Found { node: Some(node), .. }) => (node, false),
+            _ => return None,
         };
         node.opened.as_ref()?.now.or(is_create.then_some(node.attr.changed))
     }

@@ -118,9 +118,12 @@ pub struct NewNode {
     /// shard is not the name's, the file is opened only once that shard has answered a [`Query::Reopen`].
     #[serde(skip)]
     pub id: Option<LentId>,
+    /// From level 6 on. The caller will open the old file if the name is taken, so that is answered with `Exists`.
+    #[serde(skip)]
+    pub or_open: bool,
 }
 
-crate::optional_fields!(NewNode { is_delegated, stays_unnamed, id });
+crate::optional_fields!(NewNode { is_delegated, stays_unnamed, id, or_open });
 
 impl NewNode {
     pub fn new(kind: Kind, mode: u16) -> Self {
@@ -133,6 +136,7 @@ impl NewNode {
             is_delegated: false,
             stays_unnamed: false,
             id: None,
+            or_open: false,
         }
     }
 }

@@ -42,6 +42,11 @@ pub enum Intent {
 }
 
 impl Intent {
+    /// For the lookup of a file that is about to be opened with these rights.
+    pub fn walk_to(rights: Rights) -> Self {
+        if rights == Rights::READ { Self::WalkToRead } else { Self::WalkToWrite(rights) }
+    }
+
     /// Whoever passes through a directory has no use for its attributes.
     pub fn is_walk(self) -> bool {
         matches!(

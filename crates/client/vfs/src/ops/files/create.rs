@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_client::{Charge, Create, File, OpenFlags};
+use shoal_client::{Charge, Create, File, OpenFlags, Taken};
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, LentId, Name};
 
 use super::{Files, Origin};
@@ -116,25 +116,24 @@ impl Files {
     async fn make(&self, wanted: &Wanted, id: Option<LentId>) -> Result<File, Errno> {
         let Wanted { thread, caller, dir, name, create, flags } = wanted;
         let (client, how) = (&self.sb.client, open_flags(*flags));
-        let create_as = client.create_as(caller, (*dir, name), id, *create, how);
-        let (is_final, errno) = match self.fence.change(*thread, create_as).await {
-            Err(errno) if create.exclusive => (errno != Errno::Stale, errno),
-            Err(errno) => (errno == Errno::TimedOut, errno),
-            made => return made,
-        };
-        if is_final {
-            return Err(errno);
-        }
-        let mut lookups = RecentLookups::default();
-        if errno == Errno::Exists && id.is_some() {
-            let censuses = client.censuses();
-            if let Ok((_, Some(attr))) =
-                Box::pin(client.walk(caller, *dir, name, Some(how.rights))).await
-            {
-                lookups.old_file =
-                    Some(Box::new(OldFile { dir: *dir, name: name.clone(), attr, censuses }));
+        let (censuses, create_as) =
+            (client.censuses(), client.create_as(caller, (*dir, name), id, *create, how));
+        let old = match self.fence.change(*thread, create_as).await {
+            Ok(Ok(file)) => return Ok(file),
+            Ok(Err(Taken(_))) if create.exclusive => return Err(Errno::Exists),
+            // The second try would ask under the directory's lock.
+            Ok(Err(Taken(None))) if id.is_some() => {
+                let walk = Box::pin(client.walk(caller, *dir, name, Some(how.rights)));
+                walk.await.ok().and_then(|it| it.1.map(Box::new))
             }
-        }
+            Ok(Err(Taken(old))) => old,
+            Err(errno @ Errno::TimedOut) => return Err(errno),
+            Err(errno) if create.exclusive && errno != Errno::Stale => return Err(errno),
+            Err(_) => None,
+        };
+        let mut lookups = RecentLookups::default();
+        lookups.old_file =
+            old.map(|it| Box::new(OldFile { dir: *dir, name: name.clone(), attr: *it, censuses }));
         lookups.was_stale = true;
         self.sb.lookups.record(thread.id, lookups);
         Err(Errno::Stale)

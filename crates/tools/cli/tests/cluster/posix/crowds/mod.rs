@@ -251,6 +251,9 @@ fn an_evicted_crowd_gets_its_files_or_eio() {
             let has_session = || cluster.json("clients")["clients"][0].is_object();
             eventually("the mount has a session", Duration::from_secs(60), has_session);
             scene.await_early_creates(far.early_creates() + 24);
+            // Creates go on in an evicted session until its shards have heard of that.
+            let is_back = || cluster.json("clients")["clients"][0]["host"] == host.as_str();
+            eventually("the mount has a session", Duration::from_secs(60), is_back);
             cluster.json(&format!("evict --host {host}"));
         }
         scene.await_early_creates(far.early_creates() + 24);

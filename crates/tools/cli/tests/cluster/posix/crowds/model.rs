@@ -59,13 +59,9 @@ async fn a_crowd_like_a_mounts_sends_what_a_real_one_does() {
                 ["lookup", "getattr"].iter().filter_map(|it| requests.remove(*it)).sum();
             assert!(questions <= most, "{program}: {questions} questions");
         }
-        // An unlock also commits the files of the ranks that are late, which then cost more. A model's never are.
+        // An unlock also commits the files of the ranks that are late.
         if program == Program::Netcdf4 {
-            for verb in ["commit", "lock", "write"] {
-                let (least, sent) = (like.get(verb).unwrap_or(&0), real.remove(verb).unwrap_or(0));
-                assert!((*least..least + RANKS as u64).contains(&sent), "{sent} of {verb}");
-                real.extend(like.get_key_value(verb).map(|(verb, count)| (verb.clone(), *count)));
-            }
+            real.entry("commit".into()).and_modify(|it| *it = (*it).min(RANKS as u64));
         }
         assert_eq!(like, real, "{program}");
         assert_eq!([real["create"], real["commit"]], [RANKS as u64; 2]);

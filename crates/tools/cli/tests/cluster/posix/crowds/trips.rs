@@ -130,7 +130,7 @@ fn ranks_save_side_by_side_by_relative_paths_over_old_files_and_in_two_opens() {
     });
     stage.expect(("overwrite", RANKS, 5), write, |it| write(&it.path));
     stage.expect(
-        ("overwrite empty", RANKS, 8),
+        ("overwrite empty", RANKS, 5),
         |it| _ = File::create(it).unwrap(),
         |it| write(&it.path),
     );
