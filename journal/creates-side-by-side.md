@@ -1,6 +1,6 @@
 # A plain mount's creates, side by side
 
-**In force,** from level 6 on. It ends looking ahead for creates, of [modelled mounts](like-mount.md). [The mount's design](../docs/design/mount.md#creates-side-by-side) has the rules.
+**In force,** from level 6 on. It ends looking ahead for creates, of [modelled mounts](like-mount.md). [The mount's design](../docs/design/mount.md#creates-side-by-side) has the rules. Overwrites and the closes of locked files [have since become cheaper](a-mounts-rank.md).
 
 **The problem.** Linux holds a directory's lock over each create, so a node's 21 ranks waited for 21 durable round trips in a row. At full scale plain mounts took 4 to 6 s where libraries took about 2 (a study's figures, of release 0.5).
 That study showed the cure: answer the kernel at once, and hold the caller in the permission check that follows. Its trial gave the kernel a stand-in number, and answered wrongly in two places. A file handle held the stand-in, and so meant nothing on another node. And `inotify` reported a create that then failed.

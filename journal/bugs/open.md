@@ -173,7 +173,7 @@ These could hide a bug, or fail by chance.
 | 0a6ecef9: 13 s in place of 5 s after a power cut | open |
 | 460a5eba: remapped files are not tried on Linux 6.1 | open |
 | 3a4621ed: only the quicker of two walks is timed | open |
-| d5a558b7: overwriting empty files may take 8 round trips in place of 5, and a real netCDF-4 crowd may send 20 more locks and writes than its model | open |
+| d5a558b7: overwriting empty files may take 8 round trips in place of 5, and a real netCDF-4 crowd may send 20 more locks and writes than its model | [both bounds are back](../a-mounts-rank.md) |
 | Any mount in the namespace clears the preload library's answers | open; only speed suffers, and [the test is fixed](flaky-request-counts.md) |
 | Counts that need every hint, or include refetches, in `posix::queue` and `library::listings` | open |
 | Limits of 1 or 3 s of wall time, in tests of mappings, readers and moves | open |
