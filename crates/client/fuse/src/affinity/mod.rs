@@ -5,9 +5,9 @@
 //! core, and the others wait outside the kernel's queue. The other threads that answer the caller follow too.
 //! `journal/lone-callers.md` has the gains.
 //!
-//! Invariant: a follower that is held up is freed within two [`TICK`]s, since a thread that takes no part in the
+//! Invariant: a follower that is held up is freed within two [`TICK`]s and a [`SECOND_LOOK`], since a thread that takes no part in the
 //! visit watches it. That thread waits for no lock, which a follower might hold. A visit whose reader is held up
-//! ends within two ticks of the next request.
+//! ends as soon after the next request.
 //!
 //! Invariant: some reader is always free of the look at a caller's core. That look waits for an `execve`, which on
 //! some kernels waits in turn for the answers to its closes.
@@ -38,6 +38,8 @@ use crate::notify::Channel;
 const TICK: Duration = Duration::from_millis(2);
 /// A visit ends after so many ticks without a request.
 const IDLE_TICKS: u32 = 4;
+/// A follower that still waits after so long has not merely just been woken.
+const SECOND_LOOK: Duration = Duration::from_micros(400);
 /// How often within a tick the watcher tries the lock, before it takes the holder to be held up.
 const LOCK_TRIES: u32 = 8;
 /// How long a reader stays awake for the next request of a caller that it cannot follow.
@@ -78,6 +80,8 @@ struct Visit {
     followers: Vec<Follower>,
     requests: u64,
     idle_ticks: u32,
+    /// The watcher has seen a follower wait, and no request has been taken since.
+    is_late: bool,
 }
 
 struct Follower {
@@ -111,7 +115,7 @@ impl Affinity {
             (Callers::One | Callers::Undecided, _) => {}
         }
         let (Some(visit), number) = (&mut state.visit, self.number.load(SeqCst)) else { return };
-        (visit.requests, visit.idle_ticks) = (visit.requests + 1, 0);
+        (visit.requests, visit.idle_ticks, visit.is_late) = (visit.requests + 1, 0, false);
         if visit.reader != this_thread() {
             return self.visit_has_ended.wait_while(&mut state, |_| self.is_under_way(number));
         }
@@ -131,7 +135,11 @@ impl Affinity {
             state.is_locating = true;
             let core = MutexGuard::unlocked(&mut state, || Core::of(caller));
             state.is_locating = false;
-            state.visit.iter_mut().zip(core).for_each(|(visit, core)| visit.note_core(now, core));
+            if let Some((visit, core)) = state.visit.as_mut().zip(core)
+                && visit.note_core(now, core)
+            {
+                state.crowding.note_departure(now);
+            }
         }
         self.follow(state);
     }
@@ -170,8 +178,13 @@ impl Affinity {
                     thread::park();
                 }
                 Some(visit) if visit.is_held_up(&channel) => {
-                    state.crowding.note_hold_up(now);
-                    self.end_visit(&mut state);
+                    if std::mem::replace(&mut visit.is_late, true) {
+                        state.crowding.note_hold_up(now);
+                        self.end_visit(&mut state);
+                    } else {
+                        drop(state);
+                        thread::sleep(SECOND_LOOK);
+                    }
                 }
                 Some(visit) if visit.idle_ticks >= IDLE_TICKS || visit.is_crowded != is_crowded => {
                     self.end_visit(&mut state)
@@ -249,17 +262,20 @@ impl Affinity {
 
 impl Visit {
     fn new(reader: Pid, is_crowded: bool) -> Self {
-        let (located, core, chase, followers, requests, idle_ticks) = Default::default();
-        Self { reader, is_crowded, located, core, chase, followers, requests, idle_ticks }
+        let (located, core, chase, followers, requests, idle_ticks, is_late) = Default::default();
+        Self { reader, is_crowded, located, core, chase, followers, requests, idle_ticks, is_late }
     }
 
-    fn note_core(&mut self, now: Instant, core: Core) {
+    /// Returns whether the caller has left the reader's core.
+    fn note_core(&mut self, now: Instant, core: Core) -> bool {
+        let has_left = self.core.is_some_and(|it| it != core);
         if self.core != Some(core) {
             self.core = (self.is_crowded || self.chase.note_departure(now)).then_some(core);
         }
         if self.core.is_none() {
             self.followers.iter_mut().for_each(Follower::release);
         }
+        has_left
     }
 
     /// The reader wants the core also while the caller computes, so for the reader only a waiting request tells.
