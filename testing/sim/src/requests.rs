@@ -329,3 +329,33 @@ fn opening_to_read_and_write_leaves_other_readers_their_caches_until_the_first_w
         client.run(cluster, async move |_| drop(file));
     });
 }
+
+#[test]
+fn a_client_keeps_the_attributes_that_it_has_set_until_another_changes_them() {
+    let chmod = |mode| SetAttr { mode: Some(mode), ..SetAttr::default() };
+    tell(|cluster, client, other| {
+        let counts = cost(cluster, other, |cluster| {
+            client.run(cluster, async move |client| {
+                let root = Caller::root();
+                let file = client.paths(&root).open("/copy", NEW_FILE).await.unwrap();
+                file.write(0, b"x").await.and(file.close().await).unwrap();
+                for mode in [0o600, 0o640, 0o444] {
+                    client.paths(&root).set_attr("/copy", chmod(mode)).await.unwrap();
+                    let attr = client.paths(&root).stat("/copy").await.unwrap();
+                    assert_eq!((attr.access.mode, attr.size), (mode, 1));
+                }
+            })
+        });
+        assert_eq!((counts["setattr"], counts.get("getattr")), (3, None), "{counts:?}");
+
+        for (mode, [setter, reader]) in
+            [(0o400, [other, client]), (0o604, [client, other]), (0o660, [other, client])]
+        {
+            setter.run(cluster, async move |it| {
+                it.paths(&Caller::root()).set_attr("/copy", chmod(mode)).await.unwrap()
+            });
+            let stat = async |it: &Client| it.paths(&Caller::root()).stat("/copy").await.unwrap();
+            assert_eq!(reader.run(cluster, stat).access.mode, mode);
+        }
+    });
+}
