@@ -147,6 +147,12 @@ impl<M: Machine> Replicas<M> {
             return;
         }
         self.run(group);
+        let worker = message.small_append().map(|_| self.running.read()[&group].worker.clone());
+        let message = match worker {
+            Some(worker) => worker.append_aside(from, message),
+            None => Some(message),
+        };
+        let Some(message) = message else { return };
         self.post(group, |mailbox| {
             if mailbox.message_bytes < QUEUED_MESSAGE_BYTES {
                 mailbox.message_bytes += message.weight();

@@ -104,11 +104,7 @@ impl MemoryDisk {
 
     /// Syncs every log write so far.
     pub fn sync(&self) {
-        self.0.lock().count_sync();
-        for group in self.0.lock().groups.values_mut().filter(|group| !group.unsynced.is_empty()) {
-            group.sync(group.unsynced.len());
-            group.waker.iter().for_each(Waker::wake_by_ref);
-        }
+        self.begin_sync().1();
     }
 
     /// Returns the size of the entries that wait, and a way to sync just those.
@@ -122,7 +118,10 @@ impl MemoryDisk {
             for (id, writes) in counts {
                 let mut group = disk.group(id);
                 group.sync(writes);
-                group.waker.iter().for_each(Waker::wake_by_ref);
+                // The waker may look at the log.
+                let waker = group.waker.clone().filter(|_| writes > 0);
+                drop(group);
+                waker.into_iter().for_each(Waker::wake);
             }
         };
         (bytes, finish)

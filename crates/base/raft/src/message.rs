@@ -56,6 +56,12 @@ impl Message {
         size_of::<Self>() + load
     }
 
+    /// An append with entries of no more than a small file's bytes.
+    pub(crate) fn small_append(&self) -> Option<&Raft> {
+        let Body::Raft(raft @ Raft { kind: Kind::Append, .. }) = &self.body else { return None };
+        (!raft.entries.is_empty() && self.weight() <= 10 << 10).then_some(raft)
+    }
+
     fn entries_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
         let entries =
             if let Body::Raft(raft) = &mut self.body { &mut raft.entries[..] } else { &mut [] };

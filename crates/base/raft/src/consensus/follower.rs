@@ -50,7 +50,7 @@ impl Consensus {
         }
     }
 
-    fn should_keep_up(&self) -> bool {
+    pub(super) fn should_keep_up(&self) -> bool {
         let is_following = self.leader().is_some_and(|leader| leader != self.me);
         let is_recovering = !self.is_whole() || self.incoming.is_some();
         is_following && !is_recovering && self.applied.membership.voters.contains(&self.me)

@@ -17,6 +17,7 @@ mod log;
 mod outbox;
 mod rejoin;
 mod reshape;
+mod routine;
 mod salvage;
 mod snapshot;
 mod space;
@@ -160,7 +161,7 @@ impl Consensus {
         table.unstage();
         let applied = table.recover();
         let (log, orphan) =
-            CachedLog::open(setup.disk.log(setup.group, setup.waker.clone()), &applied);
+            CachedLog::open(setup.disk.log(setup.group, setup.synced.clone()), &applied);
         let config = raft::Config {
             id: raft_id(setup.node),
             applied: applied.position.index,
@@ -311,14 +312,7 @@ impl Consensus {
 
     /// Takes in what the disk has synced, and acts on the time.
     pub fn tick(&mut self, now: Time) {
-        while let Some(write) = self.raft.mut_store().pop_synced() {
-            if let Some(index) = write.restart {
-                self.raft.on_persist_snap(index);
-            }
-            if let Some(Position { term, index }) = write.last_entry {
-                self.raft.on_persist_entries(index, term);
-            }
-        }
+        self.note_synced();
         if self.is_retired {
             return;
         }

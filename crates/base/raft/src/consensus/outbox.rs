@@ -35,6 +35,11 @@ impl Outbox {
         message.receiver == Some(self.me)
     }
 
+    /// Whether it has passed between the incarnations that know each other.
+    pub fn is_familiar(&self, from: NodeId, message: &Message) -> bool {
+        self.is_for_me(message) && self.peers.get(&from) == Some(&message.sender)
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied()
     }

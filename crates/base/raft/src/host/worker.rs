@@ -2,11 +2,12 @@
 //!
 //! The replica's own thread takes its turns. Between two turns, any thread that has a quick input handles it at once,
 //! and wakes nobody. One that finds the replica busy leaves the input, and the turn then ends early.
+//! Likewise the thread that reads a follower's small append logs it, and the log's thread acknowledges it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Waker;
+use std::sync::{Arc, Weak};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -71,6 +72,22 @@ struct State<M: Machine> {
     delays: Delays,
     leader: Option<NodeId>,
     reported: Time,
+    /// An append has been logged since the last turn.
+    has_logged_aside: bool,
+}
+
+/// What the log wakes after a sync.
+struct Synced<M: Machine> {
+    worker: Weak<Worker<M>>,
+    turn: Waker,
+}
+
+impl<M: Machine> Wake for Synced<M> {
+    fn wake(self: Arc<Self>) {
+        if !self.worker.upgrade().is_some_and(|it| it.acknowledge_aside()) {
+            self.turn.wake_by_ref();
+        }
+    }
 }
 
 impl<M: Machine> Worker<M> {
@@ -82,8 +99,15 @@ impl<M: Machine> Worker<M> {
         mailbox: Mailbox,
     ) -> Self {
         let limits = platform.limits().flood;
-        let (replica, delays, leader, reported, is_awaited) = Default::default();
-        let state = State { replica, inputs: Inputs::new(limits), delays, leader, reported };
+        let (replica, delays, leader, reported, has_logged_aside, is_awaited) = Default::default();
+        let state = State {
+            replica,
+            inputs: Inputs::new(limits),
+            delays,
+            leader,
+            reported,
+            has_logged_aside,
+        };
         let (mailbox, waiting, state) = (mailbox.into(), Inputs::new(limits).into(), state.into());
         Self { group, node, platform, owner, mailbox, waiting, is_awaited, state }
     }
@@ -134,6 +158,39 @@ impl<M: Machine> Worker<M> {
         wants_turn
     }
 
+    /// Gives the message back if it needs a turn, or must not overtake one that waits for a turn.
+    pub fn append_aside(&self, from: NodeId, message: Message) -> Option<Message> {
+        let Some(mut state) = self.lock_if_idle() else { return Some(message) };
+        let Some(replica) = &mut state.replica else { return Some(message) };
+        let declined = replica.append_aside(self.platform.env().now(), from, message);
+        if declined.is_none() {
+            state.has_logged_aside = true;
+            self.send_aside(state);
+        }
+        declined
+    }
+
+    /// Returns whether that was all that the sync called for.
+    fn acknowledge_aside(&self) -> bool {
+        let Some(mut state) = self.lock_if_idle().filter(|it| it.has_logged_aside) else {
+            return false;
+        };
+        state.replica.iter_mut().for_each(Replica::note_synced);
+        self.send_aside(state);
+        true
+    }
+
+    fn lock_if_idle(&self) -> Option<MutexGuard<'_, State<M>>> {
+        let (state, mailbox) = (self.state.try_lock()?, self.mailbox.lock());
+        (mailbox.messages.is_empty() && !mailbox.is_stopped).then_some(state)
+    }
+
+    fn send_aside(&self, mut state: MutexGuard<'_, State<M>>) {
+        let messages = Vec::from_iter(state.replica.iter_mut().flat_map(Replica::drain_messages));
+        drop(state);
+        messages.into_iter().for_each(|(to, message)| self.owner.send(to, message));
+    }
+
     /// Not under the replica's lock, since the owner writes to sockets.
     fn emit(&self, mut outputs: Vec<M::Output>) {
         if !outputs.is_empty() {
@@ -141,14 +198,18 @@ impl<M: Machine> Worker<M> {
         }
     }
 
-    pub fn turn(&self, waker: &Waker) -> Option<Time> {
+    pub fn turn(self: &Arc<Self>, waker: &Waker) -> Option<Time> {
         let (group, env) = (self.group, self.platform.env());
         self.serve_quick(self.state.lock());
         let mut state = self.state.lock();
-        let State { replica: opened, inputs, delays, leader, reported } = &mut *state;
+        let State { replica: opened, inputs, delays, leader, reported, has_logged_aside } =
+            &mut *state;
+        *has_logged_aside = false;
         let replica = opened.get_or_insert_with(|| {
             let (disk, limits) = (self.platform.disk(), self.platform.limits());
-            let setup = Setup { group, node: self.node, disk, waker: waker.clone(), limits };
+            let synced = Synced { worker: Arc::downgrade(self), turn: waker.clone() };
+            let (waker, synced) = (waker.clone(), Arc::new(synced).into());
+            let setup = Setup { group, node: self.node, disk, waker, synced, limits };
             Replica::open(env.now(), setup, env.random(), self.owner.machine(group))
         });
 

@@ -201,6 +201,7 @@ impl Cluster {
             node: NodeId(node as u32),
             disk: Arc::new(self.nodes[node].disk.clone()),
             waker: Waker::noop().clone(),
+            synced: Waker::noop().clone(),
             limits: self.limits,
         };
         let mut replica =

@@ -1,6 +1,7 @@
 //! Raft groups that carry a ledger: on a fake network and fake disks, and on real disks.
 
 mod ambush;
+mod aside;
 mod bids;
 mod catch_up;
 mod cluster;
