@@ -38,15 +38,28 @@ pub fn encode(object: &Object, bytes: &Bytes, members: &[Member]) -> Vec<Fragmen
     let needed = usize::from(object.placement.needed);
     let len = object.piece_bytes() as usize;
     let mut pieces: Vec<_> = (0..needed).map(|index| padded(bytes, index * len, len)).collect();
-    pieces.extend(parity(&pieces, usize::from(object.placement.fragments()) - needed));
+    let (count, block_len) =
+        (usize::from(object.placement.fragments()), object.block_len() as usize);
+    assert!(STRIPE_BYTES.is_multiple_of(block_len), "no block straddles two stripes");
+    // A short block at a piece's end may go on in the manifest.
+    let mut first_sums = vec![Vec::with_capacity(object.blocks() as usize); count];
+    let sum_whole_blocks = |index: usize, stripe: &[u8]| {
+        let (known, whole) = (&mut first_sums[index], stripe.len() / block_len * block_len);
+        known.extend(sums(object, index as u8, known.len() as u32, &stripe[..whole]));
+    };
+    pieces.extend(parity(&pieces, count - needed, sum_whole_blocks));
     let mut manifest = Vec::new();
     for member in members {
         manifest.put_u64_le(member.file.0);
         manifest.put_u32_le(member.len);
     }
     manifest.resize(object.fragment_bytes() as usize - len, 0);
-    let fragment = |(index, piece)| seal(object, index, 0, joined(piece, &manifest));
-    (0..).zip(pieces).map(fragment).collect()
+    let fragment = |(index, (piece, mut known)): (u8, (Bytes, Vec<u64>))| {
+        let bytes = joined(piece, &manifest);
+        known.extend(sums(object, index, known.len() as u32, &bytes[known.len() * block_len..]));
+        Fragment { sums: known, bytes }
+    };
+    (0..).zip(pieces.into_iter().zip(first_sums)).map(fragment).collect()
 }
 
 /// The blocks of each of a pack's fragments that have its manifest.
@@ -114,7 +127,8 @@ pub fn rebuild(
     let coded = (object.piece_bytes() as usize).saturating_sub(object.block_bytes(blocks).start);
     let (mut piece, manifest) = (restore(object, index, others), other.get(coded..));
     piece.truncate(coded);
-    seal(object, index, blocks.start, joined(piece, manifest.unwrap_or_default()))
+    let bytes = joined(piece, manifest.unwrap_or_default());
+    Fragment { sums: sums(object, index, blocks.start, &bytes).collect(), bytes }
 }
 
 /// The same blocks of fragment `index`, perhaps with noise in place of a manifest. `known` is as for [`rebuild`].
@@ -129,7 +143,8 @@ pub fn restore(object: &Object, index: u8, known: &BTreeMap<u8, Bytes>) -> Bytes
 }
 
 /// The library copies all that it encodes. A stripe at a time, those copies never leave the processor's cache.
-fn parity(data: &[Bytes], count: usize) -> Vec<Bytes> {
+/// Each stripe that is encoded, or results, is shown to `visit` while it is there, with its fragment's index.
+fn parity(data: &[Bytes], count: usize, mut visit: impl FnMut(usize, &[u8])) -> Vec<Bytes> {
     if data.len() == 1 || count == 0 {
         return vec![data[0].clone(); count];
     }
@@ -140,12 +155,14 @@ fn parity(data: &[Bytes], count: usize) -> Vec<Bytes> {
         for start in (0..len).step_by(STRIPE_BYTES) {
             let stripe = start..len.min(start + STRIPE_BYTES);
             encoder.reset(data.len(), count, stripe.len())?;
-            data.iter().try_for_each(|piece| encoder.add_original_shard(&piece[stripe.clone()]))?;
-            let coded = encoder.encode()?;
-            parity
-                .iter_mut()
-                .zip(coded.recovery_iter())
-                .for_each(|(all, new)| all.extend_from_slice(new));
+            for (index, piece) in data.iter().enumerate() {
+                encoder.add_original_shard(&piece[stripe.clone()])?;
+                visit(index, &piece[stripe.clone()]);
+            }
+            for (nth, coded) in encoder.encode()?.recovery_iter().enumerate() {
+                parity[nth].extend_from_slice(coded);
+                visit(data.len() + nth, coded);
+            }
         }
         Ok(())
     };
@@ -165,10 +182,6 @@ fn padded(bytes: &Bytes, start: usize, len: usize) -> Bytes {
 
 fn joined(piece: Bytes, manifest: &[u8]) -> Bytes {
     if manifest.is_empty() { piece } else { [&piece, manifest].concat().into() }
-}
-
-fn seal(object: &Object, index: u8, first_block: u32, bytes: Bytes) -> Fragment {
-    Fragment { sums: sums(object, index, first_block, &bytes).collect(), bytes }
 }
 
 /// Each checksum is seeded with its block's whole address, so that sound bytes from the wrong
@@ -213,6 +226,23 @@ mod tests {
             let all = Vec::from_iter(encode(&object, &bytes, &[]).into_iter().map(|it| it.bytes));
             let (data, parity) = all.split_at(needed.into());
             assert_eq!(reed_solomon_simd::encode(data.len(), parity.len(), data).unwrap(), parity);
+        }
+    }
+
+    #[test]
+    fn the_sums_that_are_taken_with_the_parity_are_those_that_a_reader_checks() {
+        let stripe = STRIPE_BYTES as u32;
+        for piece in [64, BLOCK_BYTES, stripe - 64, stripe, stripe + 64, 3 * stripe + BLOCK_BYTES] {
+            for (needed, count, members) in
+                [(1, 3, 0), (4, 4, 0), (8, 10, 0), (3, 5, 21), (1, 2, 2)]
+            {
+                let (object, bytes) = sample(piece * u32::from(needed), needed, count);
+                let object = Object { members, ..object };
+                let listed = vec![Member { file: FileId(9), len: 1 }; members.into()];
+                for (index, fragment) in (0..).zip(encode(&object, &bytes, &listed)) {
+                    assert_eq!(verify(&object, index, &(0..object.blocks()), &fragment), Ok(()));
+                }
+            }
         }
     }
 

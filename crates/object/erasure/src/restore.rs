@@ -56,7 +56,8 @@ fn learn(code: Placement, index: u8, inputs: &[(u8, &Bytes)]) -> Arc<[GfElement]
     let restored = reed_solomon_simd::decode(needed, count - needed, data, parity);
     pieces.extend(restored.expect("enough pieces of one length decode"));
     let data = Vec::from_iter(pieces.into_values().take(needed).map(Bytes::from));
-    let output = &[data.clone(), crate::parity(&data, count - needed)].concat()[usize::from(index)];
+    let output = &[data.clone(), crate::parity(&data, count - needed, |_, _| ())].concat()
+        [usize::from(index)];
     let log = &tables::get_exp_log().log;
     let weight = |nth: usize| {
         let symbol = u16::from_le_bytes([output[nth], output[32 + nth]]);
