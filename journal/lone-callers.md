@@ -20,7 +20,7 @@ The scheduler wakes a thread on an idle core if it can. A core that runs only `S
 - **A slow request brings a look at the caller's core,** where only a tick of 2 ms did.
 - **If six moves in a row are futile, the reader stays where it is for 50 ms, and polls for the next request** for up to 100 µs. That spares one of the two wake-ups, whatever the scheduler does.
 - **The watcher frees a follower that has not worked for a tick,** and waits for no lock that a follower may hold. A thread of that policy can wait a second for a busy core.
-- **If a follower waits a whole tick for the core, the core counts as crowded,** for 32 ms at first and for up to 2 s. Then only the reader follows, as a batch thread, and never polls.
+- **If a follower waits for the core at a tick, and still does 0.4 ms later, the core counts as crowded,** for 32 ms at first and for up to 2 s. Then only the reader follows, as a batch thread, and never polls. If the caller then leaves four times, some cores are idle, and the pause ends.
 
 ## Each change by itself
 
@@ -42,6 +42,31 @@ Medians of seven turns in µs, with the slowest turn in brackets, for a file fou
 The last two rows stand in for the idle machine: their followers were batch threads. So a caller that stays now takes its bound time, and **one that does not still takes twice that,** where it took four times.
 To tell which holds on a machine, run `benchmarks/everyday.py` with `TASKS=small_reads`. A daemon that polls uses as much CPU as the call takes.
 
+## A core that only seemed crowded
+
+At eec2ec36 an unbound `rm -r` on eight otherwise idle cores moved the reader twice for each file, at about 100 µs a move. A request that had just come after a slow one had passed for a hold-up, so the reader was a batch thread, and the scheduler woke the caller elsewhere.
+A test program with two threads showed the rule of this kernel. Beside a batch thread the caller left after 12 to 26% of its requests, and beside a `SCHED_IDLE` thread after 0.1 to 0.3%.
+
+Each variant had its own mount, and ran the same three turns of `stat`, `ls -l`, reads, `rm -r` and rsync. **The machine was very busy,** so that two mounts of one build differed by a quarter in time. Only the counts tell.
+
+| | hold-ups | moves as a batch thread |
+|---|---|---|
+| Only the reader's wait counts as a hold-up, and no longer another follower's | 60 | 922 |
+| That, with the second look | 7 | 26 |
+| That, and departures end the pause, with no second look | 28 | 52 |
+| **Both** | 10 | 8 |
+
+| µs a file, five names deep: median (slowest turn) | warm `stat` | `ls -l` | cold `stat` | cold read | cold numbered read |
+|---|---|---|---|---|---|
+| eec2ec36, unbound | 186 (192) | 416 (609) | 819 (827) | 1,969 (3,545) | 594 (612) |
+| Both, unbound | 164 (204) | 490 (508) | 693 (787) | 1,254 (1,291) | 535 (546) |
+| *Both, and bound* | 117 (163) | 422 (479) | 736 (982) | 906 (1,066) | 363 (396) |
+
+So an unbound caller still took up to 1.5 times its bound time there. It left the reader about 1,000 times in each variant, often as a server's thread was woken on its core. A node without servers has no such threads.
+
+**These variants all ignored a starving follower other than the reader, and that was put back.** At a load of 140 on 24 cores, a cold numbered read took 2,315 µs (3,380) with both changes against 1,615 (2,395) at eec2ec36, and an unlink 4,877 (5,259) against 3,015 (6,819).
+Our guess is that the client's thread starved unnoticed. The final form, with that test and both changes, has not been timed.
+
 ## What failed, or was left
 
 | option | outcome |
@@ -52,8 +77,6 @@ To tell which holds on a machine, run `benchmarks/everyday.py` with `TASKS=small
 | [A reader sends a lone message itself](crossings.md#fewer-wake-ups) | Not brought back. It spares one of a cold call's three wake-ups in the client. With the client's thread on the caller's core two go, and no connection changes. |
 | Binding the caller | Not built. Its cores are its own to choose, and its children would inherit ours. |
 
-A preloaded program's calls on the socket are not followed. So its cold numbered reads took 699 µs, where a plain program's took 405, in one run.
+A preloaded program's calls on the socket are not followed. So its cold numbered reads took 699 µs, where a plain program's took 405, in one run. A trial in which the client's thread followed there showed no gain beyond the noise of a busy machine. Its `ls -l` took 38 µs a file, where a plain one took 290 to 490.
 
-**A cold call and a lone change gained only a tenth.** Some 500 µs of each are a round trip through the servers' threads, and a change's sync.
-
-For each small file, rsync into a directory at the mount's root makes 40 FUSE requests, of which 25 are the kernel's lookups and checks. They lead to 11 requests of the servers, and six of those are changes that rsync waits for in turn. None of that was cut.
+[A lone change](lone-changes.md) has a page of its own.

@@ -35,4 +35,17 @@ Sharing the source's objects would copy no byte, but an object belongs to one fi
 
 ## Parity and one checksum in a single pass
 
-Not built. By `perf`, the parity took 3% of a writing daemon's CPU, the blocks' sums 5% and the frames' 3%. The study's single pass with the library's parity gained nothing. Its pass with GFNI saved 7 to 16% of the CPU, but no library that we know computes this code that way.
+The blocks' sums are taken in the loop that makes the parity, 64 KiB of each fragment at a time, while those bytes are in the processor's cache. The code and the sums are the same as before, by `reed-solomon-simd` and `twox-hash`, which choose their instructions for any processor.
+
+A small program with those libraries encoded objects of 8 MiB as 8+2. These are CPU-seconds for a GB, as medians of nine turns on a busy machine, and include 0.18 for a copy.
+
+| | median | range |
+|---|---|---|
+| Parity, sums and the frames' CRC in three passes | 0.55 | 0.45 to 1.12 |
+| **The sums with the parity** | 0.49 | 0.42 to 0.77 |
+| The CRC too, which was not built | 0.40 | 0.37 to 0.63 |
+
+That is about 4% of a writing daemon's CPU, and was not timed on a mount. The study's trial of this gained nothing there. The last row needs a frame whose sender supplies its payload's CRC.
+The study's pass with GFNI saved 7 to 16% of the CPU, but no library that we know computes this code that way.
+
+By `perf`, a writing daemon spends a third of its time on copies, a fifth on the kernel's clearing of pages, and a seventh on parity and both checksums.
