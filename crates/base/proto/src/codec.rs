@@ -3,7 +3,7 @@
 //! It is not self-describing, so an encoded type never changes, but for variants added at its end
 //! and [optional fields](crate::optional): see [`level`](crate::level).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use postcard::ser_flavors::{Flavor, Size};
@@ -19,6 +19,23 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(128);
     encode_into(value, &mut buffer);
     buffer
+}
+
+/// Shows `act` the bytes that stand for `value`, in a buffer that this thread uses again. That one is in the processor's
+/// cache, and a new one seldom is.
+pub fn with_encoded<T: Serialize + ?Sized, R>(value: &T, act: impl FnOnce(&[u8]) -> R) -> R {
+    const KEPT_BYTES: usize = 64 << 10;
+    thread_local! {
+        static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    }
+    let mut buffer = BUFFER.take();
+    buffer.clear();
+    encode_into(value, &mut buffer);
+    let outcome = act(&buffer);
+    if buffer.capacity() <= KEPT_BYTES {
+        BUFFER.set(buffer);
+    }
+    outcome
 }
 
 /// Appends the encoding of `value` to `buffer`.

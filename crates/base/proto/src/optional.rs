@@ -10,10 +10,12 @@ mod replay;
 use std::fmt;
 use std::marker::PhantomData;
 
+use postcard::ser_flavors::Flavor;
 use replay::Replay;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::codec;
 
@@ -105,7 +107,7 @@ pub trait OptionalFields: Sized {
 /// The optional fields of one struct that are set.
 #[derive(Default)]
 pub struct Encoded {
-    bytes: Vec<u8>,
+    bytes: SmallVec<[u8; 48]>,
     next_number: u8,
 }
 
@@ -113,10 +115,25 @@ impl Encoded {
     #[inline]
     pub fn push<T: Serialize + Default + PartialEq>(&mut self, field: &T) {
         if *field != T::default() {
-            let length = codec::encoded_len(field);
-            codec::encode_into(&(self.next_number, length, field), &mut self.bytes);
+            let field = (self.next_number, codec::encoded_len(field), field);
+            postcard::serialize_with_flavor(&field, &mut *self)
+                .expect("our types all have an encoding");
         }
         self.next_number += 1;
+    }
+}
+
+impl Flavor for &mut Encoded {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.bytes.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
@@ -127,7 +144,7 @@ pub fn serialize<T: OptionalFields, S: Serializer>(value: &T, to: S) -> Result<S
         return value.serialize_required(to);
     }
     let mut parts = to.serialize_tuple(2)?;
-    parts.serialize_element(&(MARKER, fields.bytes))?;
+    parts.serialize_element(&(MARKER, &fields.bytes[..]))?;
     parts.serialize_element(&Required(value))?;
     parts.end()
 }

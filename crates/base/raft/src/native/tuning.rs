@@ -18,7 +18,7 @@ pub fn options(disk_bytes: u64) -> Options {
     options.set_block_based_table_factory(&blocks);
     options.set_write_buffer_size(memtable_bytes as usize);
     options.set_max_write_buffer_number(4);
-    options.set_memtable_prefix_bloom_ratio(0.03);
+    options.set_memtable_prefix_bloom_ratio(0.01);
     options.set_memtable_whole_key_filtering(true);
     options.set_target_file_size_base(memtable_bytes);
     // A compaction frees nothing until it ends, so each must fit in what a full disk has left: twice
