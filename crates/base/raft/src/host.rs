@@ -19,7 +19,7 @@ use self::worker::{Mailbox, Worker};
 use crate::disk::Disk;
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::Queue;
-use crate::{GroupId, Limits, Message, Placement, Status, Vouch, Witness};
+use crate::{Crowd, GroupId, Limits, Message, Placement, Status, Vouch, Witness};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
@@ -198,6 +198,11 @@ impl<M: Machine> Replicas<M> {
     /// Has a follower ask its leader to hand over, as soon as it could go on at once. This is to be repeated.
     pub fn bid(&self, group: GroupId) {
         self.post(group, |mailbox| mailbox.is_bidding = true);
+    }
+
+    /// Has the replicas take this crowd's changes only on a beat, until the next call.
+    pub fn gather(&self, crowd: Option<Crowd>) {
+        self.running.read().values().for_each(|handle| handle.worker.gather(crowd));
     }
 
     /// Repeats the heartbeats of replicas that are late. Returns how soon to call again, which should be

@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_proto::flow::{Class, Flow, JobId};
-use shoal_proto::{HashMap, Time};
+use shoal_proto::{HashMap, Time, Timestamp};
 
+use crate::gathering::Gathering;
 use crate::log_window::{FloodLimits, LogWindow};
 use crate::shares::Shares;
 
@@ -72,15 +73,16 @@ pub struct Inputs<Input> {
     rota: VecDeque<(Queue, Option<Duration>)>,
     shares: Shares,
     window: LogWindow,
+    pub gathering: Gathering,
 }
 
 impl<Input> Inputs<Input> {
     pub fn new(limits: FloodLimits) -> Self {
-        let (queues, rota, shares) = Default::default();
-        Self { queues, rota, shares, window: LogWindow::new(limits) }
+        let (queues, rota, shares, gathering) = Default::default();
+        Self { queues, rota, shares, gathering, window: LogWindow::new(limits) }
     }
 
-    /// Says whether it is the first in its queue, or gives it back if that is full.
+    /// Says whether it needs a turn that is not yet due, or gives it back if its queue is full.
     pub fn push(&mut self, queue: Queue, input: Input) -> Result<bool, Input> {
         let rivals = if queue.flow().is_none() { 1 } else { self.rota.len().max(1) };
         let inputs = self.open(queue);
@@ -88,17 +90,29 @@ impl<Input> Inputs<Input> {
             return Err(input);
         }
         inputs.push_back(input);
-        Ok(inputs.len() == 1)
+        Ok(inputs.len() == 1 && !self.gathering.holds_back(queue))
     }
 
-    /// Takes a turn's worth of each queue from `waiting`.
+    /// Takes a turn's worth of each queue from `waiting`, but for those that are [being gathered](Gathering).
     pub fn refill(&mut self, waiting: &mut Self) {
         waiting.rota.retain(|(queue, _)| {
+            if waiting.gathering.holds_back(*queue) {
+                return true;
+            }
             let (batch, rest) = (self.open(*queue), waiting.queues.get_mut(queue));
             let rest = rest.expect("the rota names only queues that are there");
             batch.extend(rest.drain(..rest.len().min(BATCH - batch.len())));
             !rest.is_empty() || waiting.queues.remove(queue).is_none()
         });
+    }
+
+    /// As [`Self::refill`], at the start of a turn. If that takes all of a crowd's changes, the next ones are gathered.
+    pub fn begin_turn(&mut self, now: Time, wall: Timestamp, waiting: &mut Self) {
+        waiting.gathering.pass_time(now);
+        self.refill(waiting);
+        if waiting.rota.is_empty() && waiting.gathering.next_beat().is_none() {
+            waiting.gathering.begin(now, wall, self.rota.iter().map(|(queue, _)| *queue));
+        }
     }
 
     /// Whether [`Self::pop`] would give one.
@@ -183,6 +197,7 @@ impl<Input> Inputs<Input> {
 mod tests {
     use super::Queue::Control;
     use super::*;
+    use crate::Crowd;
 
     const READ: Queue = Queue::Read(Flow { class: Class::Batch, job: JobId(1) });
     const LONE: Queue = Queue::Write(Flow { class: Class::Interactive, job: JobId(1) });
@@ -209,6 +224,58 @@ mod tests {
             assert_eq!(waiting.push(late, late), Ok(true));
             batch.refill(&mut waiting);
             assert_eq!(drain(&mut batch, true)[..2], [FLOOD, late]);
+        }
+    }
+
+    /// A crowd's change comes every 100 µs for a second, and `other` with every hundredth. The replica takes a turn only when it is
+    /// woken or due. Returns how many turns it took, and the longest waits of the crowd's changes and of the others.
+    fn gather(sessions: usize, other: Option<Queue>) -> (usize, [Duration; 2]) {
+        let [mut waiting, mut inputs] = [(); 2].map(|()| Inputs::new(FloodLimits::default()));
+        waiting.gathering.crowd = Crowd::of(JobId(1), sessions, 32);
+        let (mut turns, mut waits, mut left) = (0, [Duration::ZERO; 2], 0);
+        for step in 0..11_000 {
+            let now = Time(step * Duration::from_micros(100));
+            let mut is_due = waiting.gathering.next_beat().is_some_and(|beat| beat <= now);
+            let arrivals =
+                [Some([FLOOD, COMMIT][step as usize % 2]), other.filter(|_| step % 100 == 7)];
+            for queue in arrivals.into_iter().flatten().filter(|_| step < 10_000) {
+                is_due |= waiting.push(queue, now).unwrap();
+                left += 1;
+            }
+            if is_due {
+                turns += 1;
+                inputs.begin_turn(now, Timestamp::default() + now.0, &mut waiting);
+                while let Some((queue, came)) = inputs.pop(true) {
+                    let longest = &mut waits[usize::from(Some(queue) == other)];
+                    (*longest, left) = ((now - came).max(*longest), left - 1);
+                }
+            }
+        }
+        assert_eq!((left, waiting.gathering.next_beat()), (0, None));
+        (turns, waits)
+    }
+
+    #[test]
+    fn a_crowds_changes_share_a_turn_on_each_beat_and_nobody_else_waits_for_that() {
+        assert_eq!(gather(31, None), (10_000, [Duration::ZERO; 2]));
+        for (sessions, millis) in [(32, 5), (64, 10), (600, 20)] {
+            let (turns, [wait, _]) = gather(sessions, None);
+            assert!(turns <= 1000 / millis + 2, "{turns}");
+            assert!(wait < Duration::from_millis(millis as u64), "{wait:?}");
+        }
+        for other in [LONE, OTHER_JOB, READ, Control] {
+            let (turns, [_, wait]) = gather(600, Some(other));
+            assert!(turns <= 152 && wait.is_zero(), "{other:?}: {turns}, {wait:?}");
+        }
+    }
+
+    #[test]
+    fn a_backlog_waits_for_no_beat() {
+        let (mut waiting, mut inputs) = (queued(&[FLOOD; 3 * BATCH]), queued(&[]));
+        waiting.gathering.crowd = Crowd::of(JobId(1), 600, 32);
+        for _ in 0..3 {
+            inputs.begin_turn(Time::default(), Timestamp::default(), &mut waiting);
+            assert_eq!(drain(&mut inputs, true).len(), BATCH);
         }
     }
 

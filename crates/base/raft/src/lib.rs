@@ -13,6 +13,7 @@
 mod consensus;
 mod digest;
 pub mod disk;
+mod gathering;
 mod group;
 mod heartbeat_repeater;
 mod host;
@@ -27,6 +28,7 @@ mod shares;
 mod status;
 
 pub use consensus::{Limits, Witness};
+pub use gathering::Crowd;
 pub use group::{GroupId, Placement, Vouch};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
 pub use inputs::Queue;

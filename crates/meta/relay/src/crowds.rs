@@ -52,7 +52,31 @@ impl Crowds {
         wave.is_some_and(|wave| wave.sessions.get(&session) == Some(&true))
     }
 
+    /// The job of the largest crowd, and how many sessions that has here. Its data takes longer than its creates, so
+    /// a crowd counts for three times as long. After that its job is a steady load.
+    pub fn largest(&self, now: Time) -> Option<(JobId, usize)> {
+        let lasts = |wave: &Wave| now < wave.ends + 2 * SESSION_TIME * wave.sessions.len() as u32;
+        let crowds = self.0.iter().filter(|(_, wave)| lasts(wave));
+        crowds.map(|(job, wave)| (*job, wave.sessions.len())).max_by_key(|(_, sessions)| *sessions)
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.0.retain(|_, wave| now < wave.ends.max(wave.last_create + LONG_PAUSE));
     }
+}
+
+#[test]
+fn the_largest_crowd_ends_even_if_its_job_goes_on() {
+    let (mut crowds, at) = (Crowds::default(), |millis| Time(Duration::from_millis(millis)));
+    let mut largest_after = |millis, job, sessions| {
+        (0..sessions).for_each(|it| crowds.note_create(at(millis), JobId(job), SessionId(it)));
+        crowds.largest(at(millis))
+    };
+    assert_eq!(largest_after(5000, 1, 1), None);
+    assert_eq!(largest_after(5000, 2, 100), Some((JobId(2), 100)));
+    assert_eq!(largest_after(5000, 3, 10), Some((JobId(2), 100)));
+    assert_eq!(
+        [5900, 6700, 6900].map(|now| largest_after(now, 2, 100).is_some()),
+        [true, true, false]
+    );
 }

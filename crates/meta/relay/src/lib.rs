@@ -29,7 +29,7 @@ mod wiring;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_proto::flow::Flow;
+use shoal_proto::flow::{Flow, JobId};
 use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::lock::{Recall, Releases, Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences};
@@ -146,6 +146,11 @@ impl Relay {
     /// Each shard's leader, and how far it has come with this relay's creates and commits. In no order.
     pub fn backlogs(&self) -> Vec<(ShardId, NodeId, Backlog)> {
         self.driver.turn(|router, _| router.backlogs().collect())
+    }
+
+    /// The job of which most sessions here have begun to write together, and how many they are.
+    pub fn largest_crowd(&self) -> Option<(JobId, usize)> {
+        self.driver.turn(|router, now| router.credit().crowds.largest(now))
     }
 
     /// How many commits wait at this server's shards, up to `most`.

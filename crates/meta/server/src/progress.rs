@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_proto::level::Level;
-use shoal_raft::Replicas;
+use shoal_raft::{Crowd, Replicas};
 use shoal_session::Gossip;
 use shoal_shard::{Shard, Thresholds};
 use tokio::time::sleep;
@@ -32,6 +32,10 @@ pub async fn watch(
         let waiting = waiting.max(host.relay.commits_at_shards(thresholds.burst_requests));
         let is_in_burst = burst.note(now, waiting >= thresholds.burst_requests);
         disk.set_in_burst(is_in_burst);
+        let crowd = host.relay.largest_crowd();
+        replicas.gather(
+            crowd.and_then(|(job, sessions)| Crowd::of(job, sessions, thresholds.burst_requests)),
+        );
         let wanted = planner.look(now, is_in_burst, &backlogs);
         host.relay.set_behind(planner.is_behind());
         if !wanted.is_empty() && gossip.map().is_some_and(|map| map.has_level(Level::SIX)) {

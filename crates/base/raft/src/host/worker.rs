@@ -18,7 +18,7 @@ use shoal_state_machine::{Aside, Machine};
 use super::{Owner, Platform};
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::{GroupId, Message, Placement, Replica, Setup, Status, Vouch};
+use crate::{Crowd, GroupId, Message, Placement, Replica, Setup, Status, Vouch};
 
 /// A turn takes no more inputs after this long, so that no load can delay a heartbeat.
 const TURN: Duration = Duration::from_millis(2);
@@ -112,7 +112,11 @@ impl<M: Machine> Worker<M> {
         Self { group, node, platform, owner, mailbox, waiting, is_awaited, state }
     }
 
-    /// Says whether it is the first in its queue, or gives it back if that is full.
+    pub fn gather(&self, crowd: Option<Crowd>) {
+        self.waiting.lock().gathering.crowd = crowd;
+    }
+
+    /// Says whether it needs a turn that is not yet due, or gives it back if its queue is full.
     pub fn push(&self, queue: Queue, input: M::Input) -> Result<bool, M::Input> {
         let input = (self.platform.env().now(), input);
         self.waiting.lock().push(queue, input).map_err(|(_, input)| input)
@@ -213,7 +217,7 @@ impl<M: Machine> Worker<M> {
             Replica::open(env.now(), setup, env.random(), self.owner.machine(group))
         });
 
-        inputs.refill(&mut self.waiting.lock());
+        inputs.begin_turn(env.now(), env.wall(), &mut self.waiting.lock());
         let mut mailbox = self.mailbox.lock();
         if mailbox.is_stopped {
             drop(mailbox);
@@ -257,8 +261,11 @@ impl<M: Machine> Worker<M> {
             *reported = now;
         }
         inputs.end_turn(env.now(), replica.unapplied());
-        inputs.refill(&mut self.waiting.lock());
-        let next = if inputs.has_next(replica.has_room()) { now } else { deadline };
+        let mut waiting = self.waiting.lock();
+        inputs.refill(&mut waiting);
+        let due = waiting.gathering.next_beat().map_or(deadline, |beat| beat.min(deadline));
+        drop(waiting);
+        let next = if inputs.has_next(replica.has_room()) { now } else { due };
         let outputs = Vec::from_iter(replica.drain_outputs());
         drop(state);
 
