@@ -6,7 +6,6 @@ use bytes::Bytes;
 use shoal_proto::HashMap;
 use shoal_proto::load::{Delays, WaitKind};
 use shoal_proto::meta::{Report, Request};
-use smallvec::SmallVec;
 
 /// With more jobs than this, their counts start again.
 const MAX_JOBS: usize = 4096;
@@ -16,7 +15,7 @@ const MAX_JOB_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Tally {
     requests: HashMap<&'static str, u64>,
-    jobs: HashMap<(u32, SmallVec<[u8; 32]>), u64>,
+    jobs: HashMap<(u32, Bytes), u64>,
     pub creates: u64,
     recalls: u64,
     pub splits: u64,
@@ -30,8 +29,9 @@ impl Tally {
         if self.jobs.len() > MAX_JOBS {
             self.jobs.clear();
         }
-        let job = &caller.job[..caller.job.len().min(MAX_JOB_BYTES)];
-        *self.jobs.entry((caller.uid, job.into())).or_default() += 1;
+        let clipped = caller.job.get(..MAX_JOB_BYTES).map(Bytes::copy_from_slice);
+        let job = clipped.unwrap_or_else(|| caller.job.clone());
+        *self.jobs.entry((caller.uid, job)).or_default() += 1;
     }
 
     pub fn count_verb(&mut self, verb: &'static str) {
@@ -56,11 +56,7 @@ impl Tally {
                 .iter()
                 .map(|(verb, count)| (verb.to_string(), *count))
                 .collect(),
-            jobs: self
-                .jobs
-                .iter()
-                .map(|((uid, job), count)| (*uid, Bytes::copy_from_slice(job), *count))
-                .collect(),
+            jobs: self.jobs.iter().map(|((uid, job), count)| (*uid, job.clone(), *count)).collect(),
             creates: self.creates,
             recalls: self.recalls,
             splits: self.splits,

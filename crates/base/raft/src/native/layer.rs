@@ -118,16 +118,9 @@ impl Layer {
 
     /// In order, so that in RocksDB each lands beside the one before.
     pub fn sorted_writes(&self) -> Vec<(&[u8], Write<'_>)> {
-        // Most comparisons then read no key. Numbers are in the order of the keys that they begin.
-        let lead = |key: &[u8]| {
-            let (mut lead, len) = ([0; 32], key.len().min(32));
-            lead[..len].copy_from_slice(&key[..len]);
-            let (halves, _) = lead.as_chunks();
-            (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
-        };
-        let mut writes = Vec::from_iter(self.writes().map(|write| (lead(write.0), write)));
-        writes.sort_by_key(|&(lead, (key, _))| (lead, key));
-        writes.into_iter().map(|(_, write)| write).collect()
+        let mut writes = Vec::from_iter(self.writes());
+        writes.sort_unstable_by_key(|(key, _)| *key);
+        writes
     }
 
     pub fn order<'a>(&'a self, range: (&'a [u8], &'a [u8])) -> Order<'a> {
