@@ -12,6 +12,7 @@ use crate::inputs::Queue;
 
 /// Each period divides the longer ones and a second, so servers that differ in theirs still share beats.
 const SHORTEST_PERIOD: Duration = Duration::from_millis(5);
+const FEWEST_SESSIONS: usize = 32;
 const MOST_DOUBLINGS: u32 = 2;
 
 /// A job of which many sessions have begun to write together.
@@ -23,10 +24,10 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    /// A job with so many `sessions` at this server, unless they are under the `fewest`. The larger a crowd is,
+    /// A job with so many `sessions` at this server, unless they are too few. The larger a crowd is,
     /// the longer its changes take anyway.
-    pub fn of(job: JobId, sessions: usize, fewest: usize) -> Option<Self> {
-        let doublings = sessions.checked_div(fewest)?.checked_ilog2()?.min(MOST_DOUBLINGS);
+    pub fn of(job: JobId, sessions: usize) -> Option<Self> {
+        let doublings = (sessions / FEWEST_SESSIONS).checked_ilog2()?.min(MOST_DOUBLINGS);
         Some(Self { job, period: SHORTEST_PERIOD * (1 << doublings) })
     }
 }

@@ -231,7 +231,7 @@ mod tests {
     /// woken or due. Returns how many turns it took, and the longest waits of the crowd's changes and of the others.
     fn gather(sessions: usize, other: Option<Queue>) -> (usize, [Duration; 2]) {
         let [mut waiting, mut inputs] = [(); 2].map(|()| Inputs::new(FloodLimits::default()));
-        waiting.gathering.crowd = Crowd::of(JobId(1), sessions, 32);
+        waiting.gathering.crowd = Crowd::of(JobId(1), sessions);
         let (mut turns, mut waits, mut left) = (0, [Duration::ZERO; 2], 0);
         for step in 0..11_000 {
             let now = Time(step * Duration::from_micros(100));
@@ -272,7 +272,7 @@ mod tests {
     #[test]
     fn a_backlog_waits_for_no_beat() {
         let (mut waiting, mut inputs) = (queued(&[FLOOD; 3 * BATCH]), queued(&[]));
-        waiting.gathering.crowd = Crowd::of(JobId(1), 600, 32);
+        waiting.gathering.crowd = Crowd::of(JobId(1), 600);
         for _ in 0..3 {
             inputs.begin_turn(Time::default(), Timestamp::default(), &mut waiting);
             assert_eq!(drain(&mut inputs, true).len(), BATCH);

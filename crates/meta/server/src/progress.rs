@@ -33,9 +33,7 @@ pub async fn watch(
         let is_in_burst = burst.note(now, waiting >= thresholds.burst_requests);
         disk.set_in_burst(is_in_burst);
         let crowd = host.relay.largest_crowd();
-        replicas.gather(
-            crowd.and_then(|(job, sessions)| Crowd::of(job, sessions, thresholds.burst_requests)),
-        );
+        replicas.gather(crowd.and_then(|(job, sessions)| Crowd::of(job, sessions)));
         let wanted = planner.look(now, is_in_burst, &backlogs);
         host.relay.set_behind(planner.is_behind());
         if !wanted.is_empty() && gossip.map().is_some_and(|map| map.has_level(Level::SIX)) {
