@@ -20,7 +20,7 @@ Each bug has a page too. [The open bugs](bugs/open.md) are listed by component, 
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | | |
 | File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md), [seeks and CPU for a GB](cost-of-a-gb.md) | [Fragments on a disk](object-store.md), [writing and reading](data-path.md) | |
 | Operations | [Several networks](several-networks.md), [Jobs' figures, and a brake](jobs-and-limits.md), [the change feed](change-feed.md), [killed programs, rootless containers and incremental backups](ordinary-programs.md), [Installing and monitoring](operations.md), [upgrades](upgrades.md), [what the cures of 0.4 cost](costs-of-level-4.md), [what the cures of 0.5 cost](costs-of-level-5.md), [and those of 0.6](costs-of-level-6.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | [Level 4 and optional fields](level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [jobs, networks, kernels and NFS](site.md) | |
-| Space | [Draining a directory](draining.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
+| Space | [Draining a directory](draining.md), [unlinks by name](unlinks.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
 | An old, large file system | [Listings](listings.md) | [What grew with age](age.md), [scans](scan.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md), [where a checkpoint's time goes](where-the-time-goes.md) | | |
 | Testing | [The simulator](simulator.md), [running the suite side by side](quicker-tests.md), [the simulator's checkpoint](main-job.md), [old leases in the simulator](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | | |

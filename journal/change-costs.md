@@ -56,6 +56,6 @@ The requests that it spares would all go to one server, which one machine hides.
 - **An unlink that removes the inode at once.** Opens are not logged, so the inode must stay readable for the grace. Moving it into a row for the whole entry would have every reader of inodes look in two places.
 - **One row of `UNLINKED` for an entry.** It would spare two of a deletion's six rows, perhaps 15 µs. A file that is held, or linked and unlinked again, must then leave its list.
 - **A compact record for a create.** Its second copy of the attributes costs under 2 µs, by the profile.
-- **Recalling a directory's locks ahead of a crowd that unlinks.** In these runs the creators' leases had lapsed. Under the target's load they live, so each unlink waits for a recall.
+- **Recalling a directory's locks ahead of a crowd that unlinks.** In these runs the creators' leases had lapsed. Under the target's load they live, so each unlink waits for a recall. [Clients now give those locks back](unlinks.md).
 
 The wrong guess was that rows and encodings make most of a rank's cost. They are about a quarter of it on the shards' threads, and the rest is cold memory, wake-ups and packets.
