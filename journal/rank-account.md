@@ -1,6 +1,6 @@
 # Where a rank's CPU goes, and the crowd's beat
 
-**In force:** [the beat](../docs/design/flow-control.md#a-crowds-beat). **The aim of half of release 0.5's CPU is missed.** The changes here take about 7% off.
+**In force:** [the beat](../docs/design/flow-control.md#a-crowds-beat). **The aim of half of release 0.5's CPU is missed.** The changes here take 5 to 7% off.
 
 ## The problem
 
@@ -60,7 +60,7 @@ On eight servers page faults were 6%, while the processes still grew.
 | A stack of freed blocks for each thread, before mimalloc | 235, 235 | Not kept. The allocator's samples fell by a third, and as much showed elsewhere. |
 | The C library's allocator | 235, 351 | Far worse, with a page fault for each rank. |
 | **Rows and optional fields are encoded without the allocator, and the memtable's filter is a third as large** | 169, 180 and 335, 330 | Kept, though no total shows it. By the profile, applying fell by 7% and the memtable's inserts by a fifth, which is about 2% of a rank. |
-| Sorting a saved layer by numbers, and counting jobs without a `Bytes` | | Not kept: under 0.3% by the profile. |
+| Sorting a saved layer by numbers, and counting jobs without a `Bytes` (in e657df7b) | | Not kept: under 0.3% by the profile. |
 
 The beat cannot follow the number of requests that wait, as the relay's lingers do. That number is the rate times the delay, so it stays small unless the server is behind anyway.
 Nor can it follow the rate, or it would hold a closed loop of creates to one for each beat. So it follows the crowd, which ends by itself.
