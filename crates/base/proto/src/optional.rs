@@ -107,7 +107,7 @@ pub trait OptionalFields: Sized {
 /// The optional fields of one struct that are set.
 #[derive(Default)]
 pub struct Encoded {
-    bytes: SmallVec<[u8; 48]>,
+    bytes: SmallVec<[u8; 64]>,
     next_number: u8,
 }
 
