@@ -42,3 +42,12 @@ A release build with the first two changes ran after eec2ec36 on eight cores of 
 At full scale that was one rank in ten in quiet rounds, and a third beside analysis. A library's exclusive create has no such call. A shard could add to the lease the time for which it has held the request. That is not built, as we do not know how much of the wait lies there, and how much in sockets.
 
 **The forecast stays,** as it is what lets a lookup bring the mode and the stripes. So do the batches of misses. They sent 9 and 14 lookups for 21 trial opens on a small cluster, though they saved nothing over 64 shards.
+
+## On Linux 6.1
+
+These ran in the emulator, on a host at a load of 50 to 220.
+
+- **The study's `corners.py` had printed nothing because its mount never came up.** That emulated machine lacked the `loop` module, which a writable mount needs, and the script then hung in its exit. `testing/kernel/boot` has the module.
+- There 19 corners were right, and **three differed:** a `stat`, a rename and an unlink of a pending name gave `ENOENT`. The script takes a create to have begun after 33 ms, which we suspect it had not. `a_call_on_a_name_or_a_directory_waits_for_the_creates_that_the_kernel_has_let_in` waits for the mount's counter instead, and passed there. On Linux 7.3 all 23 were right.
+  The script's own sign of an early answer is the trial's stand-in number, so it shows nothing now.
+- **The test of round trips failed there.** 21 exclusive ranks took 3 to 7, but 128 took 6 to 12 in each of 23 trials in two runs, where 4 are allowed. The other calls were not reached. The cause was not traced. The emulated ranks may be too slow to count as one crowd.
