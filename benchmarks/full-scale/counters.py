@@ -17,7 +17,7 @@ from pathlib import Path
 PERIOD_S = 0.1
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 
-# Counts since some earlier moment, in seconds or bytes.
+# Counts since some earlier moment, in seconds, bytes or packets.
 Sample = dict[str, float]
 
 
@@ -29,7 +29,8 @@ def read_machine() -> Sample:
     links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     return {"at": time.time(), **{name: count * TICK_S for name, count in ticks.items()},
             **{f"disk {it[2]}": int(it[12]) / 1e3 for it in disks if int(it[7])},
-            **{f"sent {it[0]}": int(it[9]) for it in links if it[0] != "lo"}}
+            **{f"sent {it[0]}": int(it[9]) for it in links if it[0] != "lo"},
+            **{f"packets {it[0]}": int(it[2]) + int(it[10]) for it in links if it[0] != "lo"}}
 
 
 def read_server(pid: int) -> Sample:

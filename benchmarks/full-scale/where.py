@@ -34,7 +34,7 @@ class Record:
         return {key: before[key] + weight * (after[key] - before[key]) for key in before.keys() & after.keys()}
 
     def use(self, began: float, seconds: float) -> Counter[str]:
-        """Percent of the machine's cores, but percent of the time for its disks, and MB a second for its links."""
+        """Percent of the machine's cores, but percent of the time for its disks, and MB and thousands of packets a second for its links."""
         before, after = self._at(began), self._at(began + seconds)
         used = {key: max(0, after[key] - before[key]) for key in before.keys() & after.keys()}
         core_s = sum(used[state] for state in CORE_STATES)
@@ -43,7 +43,8 @@ class Record:
             return max((count for key, count in used.items() if key.startswith(kind)), default=0) / seconds
 
         shares = {key: 100 * count / core_s for key, count in used.items()}
-        return Counter({key: round(it) for key, it in (shares | {"disk": 100 * most("disk"), "sent": most("sent") / 1e6}).items()})
+        rates = {"disk": 100 * most("disk"), "sent": most("sent") / 1e6, "packets": most("packets") / 1e3}
+        return Counter({key: round(it) for key, it in (shares | rates).items()})
 
 
 def quantile(values: Iterable[float], share: float) -> float:
@@ -120,7 +121,7 @@ def main() -> None:
                 ([number, *phases(it)] for number, it in enumerate(rounds, 1)))
     threads = [f"{state} {kind}" for kind in ("network", "express", "gathering", "group", "log", "rocksdb")
                for state in ("ran", "queued")]
-    keys = [*CORE_STATES, "disk", "sent", "server user", "server kernel", *threads]
+    keys = [*CORE_STATES, "disk", "sent", "packets", "server user", "server kernel", *threads]
     machines = {"median server": (servers, 0.5), "least idle server": (servers, 0),
                 "median machine of clients": (clients, 0.5), "least idle one": (clients, 0)}
     columns = [shares(rounds, among, keys, idlest) for among, idlest in machines.values()]
