@@ -66,9 +66,6 @@ pub(crate) struct Wire {
     /// Taken from the outbox, and not yet written.
     writing: VecDeque<Bytes>,
     gathering: Gathering,
-    lane: Lane,
-    first_write: Option<Instant>,
-    last_write: Instant,
     cork: Option<Pin<Box<Sleep>>>,
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
@@ -117,7 +114,7 @@ impl Endpoint {
         let peer = Identity::Server(server);
         let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
         let liveness = Liveness::dialer(patience, lane == Lane::Session);
-        let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted, lane) };
+        let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted) };
         let connection = Connection::new(peer, wire);
         if lane.lets_senders_write() {
             connection.let_senders_write();
@@ -141,10 +138,9 @@ impl Connection {
         inbox: Inbox,
         seat: Seat,
         counted: Counted,
-        lane: Lane,
     ) -> Self {
         let outbox = seat.outbox().clone();
-        let wire = Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted, lane) };
+        let wire = Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted) };
         let connection = Self::new(peer, wire);
         connection.let_senders_write();
         connection
@@ -215,9 +211,8 @@ impl Connection {
 }
 
 impl Wire {
-    fn new(stream: Box<dyn Stream>, outbox: Outbox, counted: Counted, lane: Lane) -> Self {
+    fn new(stream: Box<dyn Stream>, outbox: Outbox, counted: Counted) -> Self {
         Self {
- lane, first_write: None, last_write: Instant::now(),
             stream,
             inbox: Inbox::new(None),
             outbox,
@@ -238,7 +233,7 @@ impl Wire {
     ///
     /// Only while a tick is due, since that is what has the task judge the silence that follows.
     pub(crate) fn write_at_once(&mut self) -> bool {
-        if !self.is_ticking || !self.writing.is_empty() || self.held_until().is_some() {
+        if !self.is_ticking || !self.writing.is_empty() {
             return false;
         }
         self.writing = self.outbox.take();
@@ -259,8 +254,6 @@ impl Wire {
         loop {
             let frames = ready!(self.inbox.poll_read(cx, &mut *self.stream))?;
             self.liveness.heard();
-            self.first_write = None;
- crate::trial::WRITES[self.lane as usize][2 + usize::from(self.seat.is_some())].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             self.note_use();
             if let Some(frames) = frames {
                 if frames.has_ping {
@@ -281,7 +274,7 @@ impl Wire {
             if orders.is_closed {
                 return Err(Closed::Dismissed);
             }
-            let is_due = (orders.is_due || orders.is_corked) && self.is_uncorked(cx);
+            let is_due = orders.is_due || orders.is_corked && self.is_uncorked(cx);
             if is_due && self.writing.is_empty() && self.has_gathered(cx) {
                 (self.writing, self.cork) = (self.outbox.take(), None);
             }
@@ -306,21 +299,7 @@ impl Wire {
     }
 
     fn is_uncorked(&mut self, cx: &mut Context<'_>) -> bool {
-        let Some(until) = self.held_until() else { return true };
-        let cork = self.cork.get_or_insert_with(|| Box::pin(sleep(CORK)));
-        cork.as_mut().reset(until);
-        cork.as_mut().poll(cx).is_ready()
-    }
-
-    fn held_until(&self) -> Option<Instant> {
-        use crate::trial::knob;
-        let pace = match self.lane {
-            Lane::Session if self.seat.is_none() => ((self.last_write - self.first_write?) * knob("nagle") as u32).min(Duration::from_millis(knob("cap"))),
-            Lane::RaftEntries | Lane::Receipt => Duration::from_millis(knob("raft")),
-            Lane::Control => Duration::from_millis(knob("control")),
-            _ => return None,
-        };
-        Some(self.last_write + pace).filter(|it| *it > Instant::now())
+        self.cork.get_or_insert_with(|| Box::pin(sleep(CORK))).as_mut().poll(cx).is_ready()
     }
 
     fn has_gathered(&mut self, cx: &mut Context<'_>) -> bool {
@@ -349,8 +328,6 @@ impl Wire {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
             self.liveness.spoke();
- self.last_write = Instant::now(); self.first_write.get_or_insert(self.last_write);
- crate::trial::WRITES[self.lane as usize][usize::from(self.seat.is_some())].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             self.note_use();
             while let Some(done) = self.writing.pop_front_if(|chunk| chunk.len() <= written) {
                 written -= done.len();

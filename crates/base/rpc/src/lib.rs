@@ -28,7 +28,6 @@ mod system;
 mod tests;
 mod threads;
 mod tls;
-pub mod trial;
 mod turnstile;
 
 pub use call::{CallError, Remote};

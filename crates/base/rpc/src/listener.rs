@@ -131,7 +131,7 @@ async fn greet(
     seat.note_proven(identity, key);
     let door = lanes.lock()[&lane].clone();
     let inbox = Inbox::new(Some(door.memory));
-    let connection = Connection::accepted(stream, identity, inbox, seat, counted, lane);
+    let connection = Connection::accepted(stream, identity, inbox, seat, counted);
     // If the lane's owner has gone, closing the connection is all there is to do.
     let _ = door.connections.send(connection).await;
 }

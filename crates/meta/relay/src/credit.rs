@@ -103,7 +103,7 @@ impl Credit {
 
     /// Whether this session must ask before it moves the job's data.
     pub fn is_needed(&self, now: Time, job: JobId, session: SessionId) -> bool {
-        shoal_rpc::trial::knob("window") == 0 && (self.lines.contains_key(&job) || self.crowds.contain(now, job, session))
+        self.lines.contains_key(&job) || self.crowds.contain(now, job, session)
     }
 
     pub fn level(&self) -> CreditLevel {

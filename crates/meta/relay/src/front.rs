@@ -184,7 +184,6 @@ impl Front {
         self.latency.record(now - held.since);
         let batch = || self.sessions.get(&(key.0, Class::Batch)).map_or(0, |it| it.requests);
         let linger = match (self.bursts.contains_key(&held.burst), held.class()) {
-            (false, _) if shoal_rpc::trial::knob("session") > 0 && !held.is_express && Class::ALL.iter().any(|it| (shoal_rpc::trial::knob("session") == 2 || (*it == Class::Bulk) == (held.class() == Class::Bulk)) && self.sessions.contains_key(&(key.0, *it))) => Some(Linger::Gather),
             (false, Class::Interactive) => None,
             (false, _) => (batch() >= DEEP).then_some(Linger::Company),
             (true, _) => Some(Linger::Gather),

@@ -10,7 +10,7 @@ use shoal_proto::flow::Class;
 
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
-use shoal_rpc::trial::knob;
+const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
 /// A request that comes alone takes so much longer to serve: it has a packet to itself, each way.
 const LINGER_PER_LONE_REQUEST: Duration = Duration::from_micros(16);
 const SHORTEST: Duration = Duration::from_millis(1);
@@ -43,19 +43,19 @@ impl Linger {
 
     /// `None` if the server is so idle that the message goes at once.
     pub fn under(self, load: usize) -> Option<Self> {
-        (load >= BUSY.min(knob("busy") as usize)).then_some(self)
+        (load >= BUSY).then_some(self)
     }
 
     /// `lone` is how many of this relay's requests are interactive.
     pub fn span(self, load: usize, lone: usize) -> Duration {
-        let proportional = Duration::from_micros(knob("per") * load as u64).min(Duration::from_millis(knob("longest")));
-        let brief = (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST.max(Duration::from_millis(knob("longest"))));
+        let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
+        let brief = (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST);
         let batch = proportional.max(brief);
         match self {
             Self::Brief => brief,
             Self::Batch => batch,
-            Self::Company => (proportional * COMPANY_FACTOR).min(Duration::from_millis(60)),
-            Self::Gather => (batch * GATHER_FACTOR).min(Duration::from_millis(10 * knob("gather"))),
+            Self::Company => proportional * COMPANY_FACTOR,
+            Self::Gather => batch * GATHER_FACTOR,
         }
     }
 }
