@@ -34,15 +34,16 @@ def cpu_s(nodes: list[Json]) -> float:
 
 
 def meter(servers: list[Json]) -> Counter[str]:
-    """Microseconds of CPU and the times that threads were run, by the threads' names, and TCP segments."""
+    """Microseconds of CPU and the times that threads were run, by the threads' names, and packets."""
     reading = Counter({"cpu_us": int(cpu_s(servers) * 1e6), "time_us": time.monotonic_ns() // 1000})
     for task in (task for server in servers for task in Path(f"/proc/{server['pid']}/task").iterdir()):
         with contextlib.suppress(OSError):
             name = (task / "comm").read_text().strip().split("-")[0]
             ran_ns, _, runs = map(int, (task / "schedstat").read_text().split())
             reading.update({f"{name}_us": ran_ns // 1000, "runs": runs})
-    names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
-    reading["packets"] = int(counts[names.index("OutSegs")])
+    lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    for names, counts in zip(lines[::2], lines[1::2]):
+        reading["packets"] += sum(int(count) for name, count in zip(names, counts) if name in ("OutSegs", "OutDatagrams"))
     return reading
 
 

@@ -1,6 +1,6 @@
 # The way of a read
 
-**In force.** [The architecture](../docs/design/architecture.md#the-way-of-one-read) and [flow control](../docs/design/flow-control.md#lookups) describe it.
+**In force.** [The architecture](../docs/design/architecture.md#the-way-of-one-read) and [flow control](../docs/design/flow-control.md#lookups) describe it. The gathering thread now serves [datagrams](packets.md#lookups-as-datagrams) in place of connections.
 
 **The problem.** At full scale [analysis alone took 40% of every server](where-the-time-goes.md#analysis-did-not-keep-up). Beside a checkpoint its median took 0.1 s, its p99 took 45 to 102 s, and 3,764 operations failed.
 
@@ -62,5 +62,4 @@ The last row lost. The likely cause is that the deletion's recalls and releases 
 ## Not built
 
 - **Access times in rows of their own.** A second's worth already share one record, but each replica rewrites each inode. Rows for whole batches would only put that off, and every listing, change and purge would have to consult them. All work of the shards' threads is now 7 to 11 µs of an operation, which bounds the gain.
-- **Fewer packets.** An operation still takes 0.79 requests and 2.25 packets. At full scale a client asks each server only two or three times a second, so no request or acknowledgment finds another to share a packet with. Datagrams would spare the acknowledgment, which is a third.
 - **Reading from the disk between turns,** while it seems quick. A disk that hangs would then take the network's threads with it.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::env::Counted;
 use crate::frame::{ALIVE, Corrupt, Header, Inbox, PING};
+use crate::handshake::Introduced;
 use crate::liveness::{self, Activity, Liveness, TICK, Verdict};
 use crate::seats::Seat;
 use crate::{
@@ -24,8 +25,6 @@ use crate::{
 
 /// The most pieces handed to one write.
 const WRITE_CHUNKS: usize = 128;
-/// How long a corked outbox waits for another frame.
-const CORK: Duration = Duration::from_millis(1);
 
 /// Why a connection has ended.
 #[derive(Debug, thiserror::Error)]
@@ -66,7 +65,6 @@ pub(crate) struct Wire {
     /// Taken from the outbox, and not yet written.
     writing: VecDeque<Bytes>,
     gathering: Gathering,
-    cork: Option<Pin<Box<Sleep>>>,
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
@@ -109,8 +107,9 @@ impl Endpoint {
                 settled => settled,
             }
         });
-        let (stream, server) =
+        let Introduced { stream, server, track } =
             liveness::within(patience, attempts).await.ok_or(DialError::Silent)??;
+        track.into_iter().for_each(|track| outbox.lay(track));
         let peer = Identity::Server(server);
         let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
         let liveness = Liveness::dialer(patience, lane == Lane::Session);
@@ -218,7 +217,6 @@ impl Wire {
             outbox,
             writing: VecDeque::new(),
             gathering: Gathering::Never,
-            cork: None,
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
@@ -274,9 +272,8 @@ impl Wire {
             if orders.is_closed {
                 return Err(Closed::Dismissed);
             }
-            let is_due = orders.is_due || orders.is_corked && self.is_uncorked(cx);
-            if is_due && self.writing.is_empty() && self.has_gathered(cx) {
-                (self.writing, self.cork) = (self.outbox.take(), None);
+            if orders.is_due && self.writing.is_empty() && self.has_gathered(cx) {
+                self.writing = self.outbox.take();
             }
             let had_work = !self.writing.is_empty();
             if self.poll_write(cx)?.is_ready() && had_work {
@@ -296,10 +293,6 @@ impl Wire {
                 Verdict::Dead => return Err(Closed::Silent),
             }
         }
-    }
-
-    fn is_uncorked(&mut self, cx: &mut Context<'_>) -> bool {
-        self.cork.get_or_insert_with(|| Box::pin(sleep(CORK))).as_mut().poll(cx).is_ready()
     }
 
     fn has_gathered(&mut self, cx: &mut Context<'_>) -> bool {

@@ -8,10 +8,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use shoal_proto::{Time, Timestamp};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 
 use crate::threads::Thread;
@@ -33,6 +34,35 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn move_here(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    /// `None` if no datagram may go beside it.
+    fn path(&self) -> Option<Path> {
+        None
+    }
+}
+
+/// The way that a stream takes.
+#[derive(Clone, Copy)]
+pub struct Path {
+    pub peer: SocketAddr,
+    /// The most that one packet carries on it.
+    pub packet_bytes: usize,
+}
+
+/// UDP sockets, or a simulator's.
+pub trait Datagrams: Send + Sync {
+    /// Never waits, and may be called from any thread.
+    fn send(&self, datagram: &[u8], to: Sender) -> io::Result<()>;
+
+    fn poll_receive(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<Sender>;
+}
+
+/// The way back for a datagram's answer.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub address: SocketAddr,
+    /// Which of our sockets it came to.
+    pub socket: usize,
 }
 
 /// TCP, or a simulator's network.
@@ -41,6 +71,16 @@ pub trait Net: Send + Sync {
 
     /// Connects to `HOST:PORT`. May never return: the caller sets the limit.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
+
+    /// For the datagrams of a server that listens at `address`.
+    fn bind(&self, _address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// For those of a client, which asks `server` and its like.
+    fn bind_for(&self, _server: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// How many connections this process can afford.
     fn connection_limit(&self) -> usize;

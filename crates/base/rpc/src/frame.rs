@@ -92,6 +92,10 @@ pub fn framed(body: &[u8]) -> Vec<u8> {
 pub struct Frame(Bytes);
 
 impl Frame {
+    pub(crate) fn new(verified: Bytes) -> Self {
+        Self(verified)
+    }
+
     /// The head, and the payload behind it.
     pub fn open<Head: DeserializeOwned>(mut self) -> Result<(Head, Bytes), Malformed> {
         let (head, payload) = codec::decode_prefix(&self.0)?;

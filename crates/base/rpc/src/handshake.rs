@@ -15,6 +15,7 @@
 //! a release that knows of none does not look. So the check needs no level.
 
 use std::io;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ use shoal_proto::level::Levels;
 use shoal_proto::{NodeId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::datagrams::Track;
 use crate::keyring::Keys;
 use crate::tls::{self, Binding};
 use crate::turnstile::Turnstile;
@@ -128,6 +130,14 @@ pub(crate) struct Admitted {
     pub lane: Lane,
     pub identity: Identity,
     pub key: Fingerprint,
+    pub track: Option<Arc<Track>>,
+}
+
+/// A server that has done so.
+pub(crate) struct Introduced {
+    pub stream: Box<dyn Stream>,
+    pub server: NodeId,
+    pub track: Option<Arc<Track>>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -158,15 +168,25 @@ impl Transcript<'_> {
     fn is_proven(&self, by: End, key: &Key, proof: &[u8]) -> bool {
         key.tag(&self.claim(by)) == *proof
     }
+
+    /// For the datagrams of a session, as this `end` has them. Their key is never sent.
+    fn track(&self, end: End, key: &Key, stream: &dyn Stream) -> Option<Arc<Track>> {
+        let path = (self.hello.lane == Lane::Session).then(|| stream.path())??;
+        let key = key.tag(&codec::encode(&("datagrams", self))).into();
+        Some(match end {
+            End::Dialer => Track::new(key, Identity::Server(self.challenge.server), path, true),
+            End::Acceptor => Track::new(key, self.hello.identity, path, false),
+        })
+    }
 }
 
-/// The dialer's part. Returns the stream to go on with, and the server that answered.
+/// The dialer's part.
 pub(crate) async fn introduce(
     mut stream: Box<dyn Stream>,
     endpoint: &Endpoint,
     lane: Lane,
     expected: Option<NodeId>,
-) -> Result<(Box<dyn Stream>, NodeId), DialError> {
+) -> Result<Introduced, DialError> {
     let (keys, identity) = (endpoint.party.keyring.current(), endpoint.identity());
     let (cluster, nonce) = (endpoint.party.cluster, endpoint.env().draw());
     let levels = endpoint.levels(identity);
@@ -209,7 +229,8 @@ pub(crate) async fn introduce(
         endpoint.pledge.assume(formation);
     }
     send(&mut *stream, &transcript.proof(End::Dialer, &key)).await?;
-    Ok((stream, challenge.server))
+    let track = transcript.track(End::Dialer, &key, &*stream);
+    Ok(Introduced { stream, server: challenge.server, track })
 }
 
 /// The acceptor's part.
@@ -282,8 +303,9 @@ pub(crate) async fn admit(
     if hello.lane.is_raft() {
         endpoint.pledge.raise(hello.levels.oldest).await?;
     }
+    let track = transcript.track(End::Acceptor, &key, &*stream);
     let Hello { lane, identity, .. } = hello;
-    Ok(Admitted { stream, lane, identity, key: fingerprint })
+    Ok(Admitted { stream, lane, identity, key: fingerprint, track })
 }
 
 /// The key of this generation that `dialer` must hold.

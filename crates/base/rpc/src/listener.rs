@@ -37,6 +37,7 @@ pub struct ListenError {
 
 /// Accepts connections until it is dropped.
 pub struct Listener {
+    address: SocketAddr,
     lanes: Lanes,
     _task: AbortOnDropHandle<()>,
 }
@@ -57,11 +58,15 @@ impl Endpoint {
         Corrupt::counter().increment(0);
         let lanes = Lanes::default();
         let task = tokio::spawn(accept(self.clone(), socket, lanes.clone()));
-        Ok(Listener { lanes, _task: AbortOnDropHandle::new(task) })
+        Ok(Listener { address, lanes, _task: AbortOnDropHandle::new(task) })
     }
 }
 
 impl Listener {
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
     /// Until a lane is opened, those who dial it are turned away.
     pub fn open(&self, lane: Lane) -> Incoming {
         let (connections, incoming) = mpsc::channel(64);
@@ -122,13 +127,14 @@ async fn greet(
         () = seat.outbox().closed() => None,
         outcome = liveness::within(HANDSHAKE_TIMEOUT, handshake) => outcome,
     };
-    let Admitted { stream, lane, identity, key } = match outcome {
+    let Admitted { stream, lane, identity, key, track } = match outcome {
         Some(Ok(admitted)) => admitted,
         // Strangers must not be able to fill the log. An honest dialer is told, and reports it.
         Some(Err(error)) => return tracing::debug!(%error, "turned a connection away"),
         None => return,
     };
     seat.note_proven(identity, key);
+    track.into_iter().for_each(|track| seat.outbox().lay(track));
     let door = lanes.lock()[&lane].clone();
     let inbox = Inbox::new(Some(door.memory));
     let connection = Connection::accepted(stream, identity, inbox, seat, counted);

@@ -1,7 +1,7 @@
 //! The bounded queue of frames that wait for a connection.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::Waker;
 use std::{mem, slice};
 
@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::connection::Wire;
+use crate::datagrams::Track;
 use crate::frame::{HEADER_BYTES, Header, MAX_FRAME_BYTES};
 
 /// A payload up to this long is cheaper to copy than to pass to the kernel apart.
@@ -43,6 +44,7 @@ struct Shared {
     queue: Mutex<Queue>,
     /// Told when the queue is emptied or closed.
     changed: Notify,
+    track: OnceLock<Arc<Track>>,
 }
 
 #[derive(Default)]
@@ -53,8 +55,6 @@ struct Queue {
     bytes: usize,
     limit: usize,
     is_due: bool,
-    /// It falls due within a moment. See [`Outbox::send_soon`].
-    is_corked: bool,
     is_expecting: bool,
     is_closed: bool,
     connection: Option<Waker>,
@@ -135,7 +135,6 @@ impl Queue {
 /// What a connection finds when it looks at its outbox.
 pub(crate) struct Orders {
     pub is_due: bool,
-    pub is_corked: bool,
     pub is_expecting: bool,
     pub is_closed: bool,
 }
@@ -145,7 +144,7 @@ impl Outbox {
     /// may hold as much again while it writes.
     pub fn new(limit: usize) -> Self {
         let queue = Mutex::new(Queue { limit, ..Queue::default() });
-        Self(Arc::new(Shared { queue, changed: Notify::new() }))
+        Self(Arc::new(Shared { queue, changed: Notify::new(), track: OnceLock::new() }))
     }
 
     pub fn set_limit(&self, limit: usize) {
@@ -188,11 +187,24 @@ impl Outbox {
         self.0.queue.lock().append(head, &payload)
     }
 
-    /// As [`Self::hold`], but for a millisecond or two at most.
-    pub fn send_soon(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
-        self.hold(head, payload)?;
-        self.tell_connection(|queue| queue.is_corked = queue.bytes > 0);
-        Ok(())
+    /// Sends a message that may be lost, if an [`Exchange`](crate::Exchange) has adopted this outbox. Returns false
+    /// if it is too long, or datagrams are not known to arrive.
+    pub fn send_datagram(&self, head: &impl Serialize, payload: &[u8]) -> bool {
+        self.track().is_some_and(|track| track.send(head, payload))
+    }
+
+    /// An answer is missing, so a dialer sends no more datagrams until one has come.
+    pub fn distrust_datagrams(&self) {
+        self.track().into_iter().for_each(|track| track.distrust());
+    }
+
+    pub(crate) fn track(&self) -> Option<&Arc<Track>> {
+        self.0.track.get()
+    }
+
+    /// Only for a queue that serves a single connection.
+    pub(crate) fn lay(&self, track: Arc<Track>) {
+        self.0.track.get_or_init(|| track);
     }
 
     pub fn flush(&self) {
@@ -257,8 +269,8 @@ impl Outbox {
         if !queue.connection.as_ref().is_some_and(|known| known.will_wake(connection)) {
             queue.connection = Some(connection.clone());
         }
-        let Queue { is_due, is_corked, is_expecting, is_closed, .. } = *queue;
-        Orders { is_due, is_corked, is_expecting, is_closed }
+        let Queue { is_due, is_expecting, is_closed, .. } = *queue;
+        Orders { is_due, is_expecting, is_closed }
     }
 
     /// Unless there are orders, the connection is not woken for any until it has asked again. Returns whether so.
@@ -273,7 +285,7 @@ impl Outbox {
         let mut queue = self.0.queue.lock();
         let was_full = queue.bytes >= queue.limit || queue.is_closed;
         queue.seal_tail();
-        (queue.bytes, queue.is_due, queue.is_corked) = (0, false, false);
+        (queue.bytes, queue.is_due) = (0, false);
         let chunks = mem::take(&mut queue.chunks);
         drop(queue);
         if was_full {

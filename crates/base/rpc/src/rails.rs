@@ -22,8 +22,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Stream;
 use crate::system::{HEAD_START, connect_on, first_of};
+use crate::{Path, Stream};
 
 /// How often a connection with unacknowledged bytes is looked at.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -232,7 +232,11 @@ impl Drop for Watched {
     }
 }
 
-impl Stream for Watched {}
+impl Stream for Watched {
+    fn path(&self) -> Option<Path> {
+        self.socket.lock().stream.path()
+    }
+}
 
 impl AsyncRead for Watched {
     fn poll_read(

@@ -61,6 +61,9 @@ impl Seats {
     pub fn sweep(&self, accepted: &[Fingerprint]) {
         let now = self.second.fetch_add(1, Relaxed) + 1;
         for occupant in self.taken.lock().occupants.values() {
+            if occupant.outbox.track().is_some_and(|track| track.take_heard()) {
+                occupant.last_used.store(now, Relaxed);
+            }
             let is_revoked = occupant.proven.get().is_some_and(|(_, key)| !accepted.contains(key));
             if is_revoked || now - occupant.last_used.load(Relaxed) > IDLE_SECONDS {
                 occupant.outbox.close();

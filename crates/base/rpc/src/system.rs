@@ -3,29 +3,33 @@
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 use std::vec::IntoIter;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::time::ClockId;
 use shoal_config::Network;
 use shoal_proto::{Time, Timestamp};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::rails::Rails;
-use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, threads};
+use crate::{Accept, BoxFuture, Clock, Datagrams, Env, Net, Path, Sender, Stream, threads};
 
 /// The fewest files left for a store, a log and the like, out of what the process may open.
 const RESERVED_FILES: u64 = 700;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+/// Datagrams that find no room are lost. The kernel lowers this to `net.core.rmem_max`.
+const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 /// How long an address has to itself, before a connection is also tried at the next.
 pub(crate) const HEAD_START: Duration = Duration::from_millis(100);
 
@@ -44,7 +48,7 @@ impl Env {
         let rails = Arc::new(Rails::new(source, networks, fallbacks));
         let files = allowed_files();
         let connection_limit = (files - reserved_files()) as usize;
-        let (net, seed) = (Tcp { rails, connection_limit }, shoal_config::random_bytes());
+        let (net, seed) = (Tcp { source, rails, connection_limit }, shoal_config::random_bytes());
         Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), threads::handle, seed)
     }
 }
@@ -75,6 +79,7 @@ impl Clock for KernelClock {
 }
 
 struct Tcp {
+    source: Option<IpAddr>,
     rails: Arc<Rails>,
     connection_limit: usize,
 }
@@ -126,6 +131,24 @@ async fn connect_from(source: Option<IpAddr>, address: SocketAddr) -> io::Result
     undelayed(socket.connect(address).await?)
 }
 
+impl Tcp {
+    /// Opens a socket at `address`, and one at its counterpart on each other network.
+    fn on_each_network<T>(
+        &self,
+        address: SocketAddr,
+        open: impl Fn(SocketAddr) -> io::Result<T>,
+    ) -> io::Result<Vec<T>> {
+        let mut sockets = vec![open(address)?];
+        let others = self.rails.networks().iter().map(|it| it.socket(address));
+        for other in BTreeSet::from_iter(others.filter(|it| *it != address)) {
+            let name =
+                |cause| io::Error::other(format!("{other}, its address by `networks`: {cause}"));
+            sockets.push(open(other).map_err(name)?);
+        }
+        Ok(sockets)
+    }
+}
+
 impl Net for Tcp {
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Accept>> {
         let listen = |address| {
@@ -134,14 +157,20 @@ impl Net for Tcp {
             socket.bind(address)?;
             socket.listen(BACKLOG)
         };
-        let mut listeners = vec![listen(address)?];
-        let others = self.rails.networks().iter().map(|it| it.socket(address));
-        for other in BTreeSet::from_iter(others.filter(|it| *it != address)) {
-            let name =
-                |cause| io::Error::other(format!("{other}, its address by `networks`: {cause}"));
-            listeners.push(listen(other).map_err(name)?);
-        }
-        Ok(Box::new(listeners))
+        Ok(Box::new(self.on_each_network(address, listen)?))
+    }
+
+    fn bind(&self, address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        Ok(Box::new(self.on_each_network(address, bind_datagrams)?))
+    }
+
+    fn bind_for(&self, server: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        let any = if server.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        Ok(Box::new(vec![bind_datagrams((self.source.unwrap_or(any), 0).into())?]))
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
@@ -170,6 +199,41 @@ impl Stream for TcpStream {
     fn move_here(&mut self) -> io::Result<()> {
         *self = Self::from_std(self.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
+    }
+
+    fn path(&self) -> Option<Path> {
+        let packet_bytes = getsockopt(self, sockopt::TcpMaxSeg).ok()? as usize;
+        Some(Path { peer: self.peer_addr().ok()?, packet_bytes })
+    }
+}
+
+/// Watched only for what comes. Else each datagram that leaves would wake the runtime.
+fn bind_datagrams(address: SocketAddr) -> io::Result<AsyncFd<UdpSocket>> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    setsockopt(&socket, sockopt::RcvBuf, &DATAGRAM_BUFFER_BYTES)?;
+    // SAFETY: the socket owns its descriptor, and nothing takes that from it.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
+}
+
+impl Datagrams for Vec<AsyncFd<UdpSocket>> {
+    fn send(&self, datagram: &[u8], to: Sender) -> io::Result<()> {
+        self[to.socket].get_ref().send_to(datagram, to.address).map(drop)
+    }
+
+    fn poll_receive(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<Sender> {
+        for (number, socket) in self.iter().enumerate() {
+            while let Poll::Ready(Ok(mut ready)) = socket.poll_read_ready(cx) {
+                match socket.get_ref().recv_from(buffer.initialize_unfilled()) {
+                    Ok((length, address)) => {
+                        buffer.advance(length);
+                        return Poll::Ready(Sender { address, socket: number });
+                    }
+                    Err(_) => ready.clear_ready(),
+                }
+            }
+        }
+        Poll::Pending
     }
 }
 

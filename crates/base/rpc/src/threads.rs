@@ -11,41 +11,37 @@ use std::time::{Duration, Instant};
 use nix::libc;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Of one kind. Few cores get fewer, so that a flood of reads leaves some for all else.
+/// Of the express kind. Few cores get fewer, so that a flood of reads leaves some for all else.
 const MOST_THREADS: usize = 4;
 /// For how long a gathering thread lets packets collect.
-pub const GATHERING_TIME: Duration = Duration::from_millis(1);
+const GATHERING_TIME: Duration = Duration::from_millis(1);
 
-/// Any number names one of its kind.
+/// Any number names an express thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thread {
     Heartbeats,
     /// Runs what must pass a burst.
     Express(u64),
-    /// The same, but while it is busy it wakes only once in a [`GATHERING_TIME`] (interrupt moderation). To wake a
+    /// The same, but while it is busy it wakes only once in a millisecond (interrupt moderation). To wake a
     /// thread, and to fill its core's caches again, costs more than to answer a lookup.
-    Gathering(u64),
+    Gathering,
 }
 
 /// Started when it is first wanted. Failing that, the caller's runtime has to do.
 pub(crate) fn handle(thread: Thread) -> Handle {
     static HEARTBEATS: LazyLock<Option<Runtime>> =
         LazyLock::new(|| start("heartbeats", -20, |it| it));
-    static EXPRESS: LazyLock<Vec<Option<Runtime>>> =
-        LazyLock::new(|| one_for_each(2, || start("express", -10, |it| it)));
-    static GATHERING: LazyLock<Vec<Option<Runtime>>> =
-        LazyLock::new(|| one_for_each(8, || start("gathering", -10, gather)));
+    static EXPRESS: LazyLock<Vec<Option<Runtime>>> = LazyLock::new(|| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (0..(cores / 2).clamp(1, MOST_THREADS)).map(|_| start("express", -10, |it| it)).collect()
+    });
+    static GATHERING: LazyLock<Option<Runtime>> = LazyLock::new(|| start("gathering", -10, gather));
     let runtime = match thread {
         Thread::Heartbeats => &HEARTBEATS,
         Thread::Express(number) => &EXPRESS[number as usize % EXPRESS.len()],
-        Thread::Gathering(number) => &GATHERING[number as usize % GATHERING.len()],
+        Thread::Gathering => &GATHERING,
     };
     runtime.as_ref().map_or_else(Handle::current, |runtime| runtime.handle().clone())
-}
-
-fn one_for_each<T>(cores: usize, start: impl Fn() -> T) -> Vec<T> {
-    let all_cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (0..(all_cores / cores).clamp(1, MOST_THREADS)).map(|_| start()).collect()
 }
 
 /// Has a thread that is out of work sleep before it looks for more, unless it had to wait for the last.

@@ -16,8 +16,11 @@ use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, EVICTION_TIMEOUT};
 use shoal_proto::{NodeId, SessionId, Time};
-use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
+use shoal_rpc::{
+    Closed, Connection, DialError, Endpoint, Exchange, Frame, Identity, Lane, Outbox, Target,
+};
 use smallvec::SmallVec;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -59,6 +62,9 @@ pub struct Connections {
     shared: Weak<Shared>,
     notices: mpsc::Sender<Notice>,
     lines: SmallVec<[Line; 1]>,
+    /// With the task that reads it, from the first datagram on.
+    exchange: Option<(Arc<Exchange>, AbortOnDropHandle<()>)>,
+    runtime: Handle,
     unreported: u64,
 }
 
@@ -99,6 +105,8 @@ impl Shared {
             shared: Arc::downgrade(&shared),
             notices,
             lines: SmallVec::new(),
+            exchange: None,
+            runtime: Handle::current(),
             unreported: 0,
         };
         // Locked first, since the retrier's connections start to report at once.
@@ -272,6 +280,22 @@ impl Connections {
         }
     }
 
+    fn open_exchange(&self, outbox: &Outbox) -> Option<(Arc<Exchange>, AbortOnDropHandle<()>)> {
+        let (shared, _entered) = (self.shared.upgrade()?, self.runtime.enter());
+        let env = shared.endpoint.env();
+        let exchange =
+            env.has_spare_connections().then(|| Exchange::beside(env, outbox).ok())??;
+        let read = exchange.clone();
+        let task = tokio::spawn(async move {
+            read.receive(|peer, frame| {
+                let Identity::Server(server) = peer else { return };
+                let _as_if_lost = shared.take(server, frame);
+            })
+            .await;
+        });
+        Some((exchange, AbortOnDropHandle::new(task)))
+    }
+
     fn outbox(&self, server: NodeId) -> Option<&Outbox> {
         self.lines.iter().find(|line| line.server == server).map(|line| &line.outbox)
     }
@@ -325,6 +349,19 @@ impl Wires for Connections {
         let is_sent = self.outbox(server).is_some_and(|outbox| outbox.send(&head, payload).is_ok());
         self.unreported += u64::from(is_sent);
         is_sent
+    }
+
+    fn send_datagram(&mut self, server: NodeId, head: ToRelay, payload: &Bytes) -> bool {
+        let Some(outbox) = self.outbox(server).cloned() else { return false };
+        self.exchange = self.exchange.take().or_else(|| self.open_exchange(&outbox));
+        self.exchange.iter().for_each(|(exchange, _)| exchange.adopt(&outbox));
+        let is_sent = outbox.send_datagram(&head, payload);
+        self.unreported += u64::from(is_sent);
+        is_sent
+    }
+
+    fn distrust_datagrams(&mut self, server: NodeId) {
+        self.outbox(server).into_iter().for_each(Outbox::distrust_datagrams);
     }
 
     fn set_expecting(&mut self, server: NodeId, is_expecting: bool) {

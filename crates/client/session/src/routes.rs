@@ -79,6 +79,11 @@ impl Routes {
         (self.calls_in_a_row > LONE_CALLS || self.has_backlog) && !self.is_always_direct()
     }
 
+    /// Whether the session's calls come at their own pace, and so each in a packet of its own.
+    pub fn is_at_leisure(&self) -> bool {
+        self.clustering <= MOST_CLUSTERING / 2
+    }
+
     /// The server to send to instead of the relay, if there is a connection to it.
     pub fn shortcut(&self, shard: ShardId, map: &ClusterMap) -> Option<NodeId> {
         let intended = || map.shards.get(usize::from(shard.0))?.first().copied();
@@ -91,8 +96,7 @@ impl Routes {
         let Call { shard, first_sent, .. } = *call;
         (self.last_answer, self.calls_in_a_row) = (now, 0);
         let is_saturated = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
-        self.has_backlog =
-            is_saturated && (call.window.is_none() || self.clustering > MOST_CLUSTERING / 2);
+        self.has_backlog = is_saturated && (call.window.is_none() || !self.is_at_leisure());
         let streak = self.streaks.entry(leader).or_default();
         let is_steady = streak.extend(now, first_sent) && !self.has_backlog;
         self.leaders.insert(shard, leader);

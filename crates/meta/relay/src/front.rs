@@ -32,10 +32,30 @@ pub struct Held {
     pub place: Place,
     /// The requests that went along with this one.
     pub riders: Vec<Key>,
-    /// Requests of one class that came in one read are a burst. Their replies go back together.
-    burst: u64,
+    pub way: Way,
+    burst: Burst,
     since: Time,
     is_express: bool,
+}
+
+/// How a request has come from its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Plain,
+    /// It is a lookup of a steady reader.
+    Express,
+    /// It is a lookup that came as a datagram.
+    Datagram,
+}
+
+/// Requests whose replies go back together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Burst {
+    /// A kernel lets a node's ranks through one by one, so their creates and commits come in many reads.
+    Creates(SessionId),
+    Commits(SessionId),
+    /// The others of one class that came in one read.
+    Read(u64, Class),
 }
 
 impl Held {
@@ -95,8 +115,8 @@ pub struct Front {
     sessions: HashMap<(SessionId, Class), Tally>,
     classes: [Tally; Class::ALL.len()],
     /// How many requests of each burst are unanswered.
-    bursts: HashMap<u64, usize>,
-    last_burst: u64,
+    bursts: HashMap<Burst, usize>,
+    reads: u64,
     /// How many of `held` are express.
     express: usize,
     backlogs: Backlogs,
@@ -105,9 +125,9 @@ pub struct Front {
 
 impl Front {
     pub fn new() -> Self {
-        let (held, sessions, classes, bursts, last_burst, backlogs) = Default::default();
+        let (held, sessions, classes, bursts, reads, backlogs) = Default::default();
         let latency = histogram!("shoal_request_seconds", "kind" => "metadata");
-        Self { held, sessions, classes, bursts, last_burst, express: 0, backlogs, latency }
+        Self { held, sessions, classes, bursts, reads, express: 0, backlogs, latency }
     }
 
     pub fn len(&self) -> usize {
@@ -133,19 +153,26 @@ impl Front {
         now: Time,
         session: SessionId,
         arrivals: Vec<(Envelope, Bytes)>,
-        is_express: bool,
+        way: Way,
+        has_express_lane: bool,
     ) -> (Vec<RequestSeq>, Vec<RequestSeq>) {
         // The sender of a burst's first requests could not know that the others would follow.
         let may_batch = |(it, _): &&(Envelope, _)| it.flow.class <= Class::Batch;
         let is_batch = arrivals.iter().filter(may_batch).count() > 1;
         let (mut taken, mut refused) = (Vec::with_capacity(arrivals.len()), Vec::new());
-        self.last_burst += Class::ALL.len() as u64;
+        self.reads += 1;
+        let is_express = way != Way::Plain && has_express_lane;
         for (mut envelope, request) in arrivals {
-            let Envelope { seq, flow: Flow { class, .. }, .. } = &mut envelope;
+            let Envelope { seq, flow: Flow { class, .. }, is_create, .. } = &mut envelope;
             if is_batch {
                 *class = Class::Batch.max(*class);
             }
-            let (seq, burst) = (*seq, self.last_burst + *class as u64);
+            let burst = match *class {
+                Class::Bulk => Burst::Commits(session),
+                _ if *is_create => Burst::Creates(session),
+                class => Burst::Read(self.reads, class),
+            };
+            let seq = *seq;
             self.remove((session, seq));
             if self.take_room(session, *class, &request) {
                 *self.bursts.entry(burst).or_default() += 1;
@@ -156,6 +183,7 @@ impl Front {
                     request,
                     place,
                     riders: Vec::new(),
+                    way,
                     burst,
                     since: now,
                     is_express,
@@ -194,7 +222,7 @@ impl Front {
     /// Oldest first.
     pub fn select(&self, wanted: impl Fn(SessionId, &Held) -> bool) -> Vec<Key> {
         let found = self.held.iter().filter(|((session, _), held)| wanted(*session, held));
-        let mut found: Vec<_> = found.map(|(key, held)| (held.burst, *key)).collect();
+        let mut found: Vec<_> = found.map(|(key, held)| (held.since, *key)).collect();
         found.sort_unstable();
         found.into_iter().map(|(_, key)| key).collect()
     }

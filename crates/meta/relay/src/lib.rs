@@ -4,7 +4,7 @@
 //! holds their requests, passes them to the shards' leaders in batches, and passes them again when
 //! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
 //! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
-//! The driver serves a session that keeps `reading` on an express thread, past any burst.
+//! The driver serves datagrams, and a session that keeps `reading`, on threads that no burst uses.
 //! A relay also grants its sessions `credit` for their file data, batches their `renewals`, and has a
 //! crowd that asks one question `sharing` one request.
 //!
@@ -118,7 +118,7 @@ impl Relay {
         credit_window: u64,
         lone_askers: usize,
     ) -> Self {
-        let driver = Driver::new(endpoint, shards, credit_window, lone_askers);
+        let driver = Driver::new(endpoint, listener, shards, credit_window, lone_askers);
         let task = AbortOnDropHandle::new(tokio::spawn(driver.clone().run(listener)));
         Self { driver, _task: Arc::new(task) }
     }

@@ -15,6 +15,9 @@ const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
 const LINGER_PER_LONE_REQUEST: Duration = Duration::from_micros(16);
 const SHORTEST: Duration = Duration::from_millis(1);
 const LONGEST: Duration = Duration::from_millis(10);
+/// Each so many peers make a batch's linger as long again, up to the second number of times. Else a server's
+/// packets would grow with its peers.
+const PEERS: (usize, u32) = (8, 4);
 /// How much longer a reply waits for others to a client that has many requests under way.
 const COMPANY_FACTOR: u32 = 6;
 /// How much longer a part of a client's replies waits for the rest.
@@ -47,13 +50,14 @@ impl Linger {
     }
 
     /// `lone` is how many of this relay's requests are interactive.
-    pub fn span(self, load: usize, lone: usize) -> Duration {
+    pub fn span(self, load: usize, lone: usize, peers: usize) -> Duration {
         let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
         let brief = (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST);
         let batch = proportional.max(brief);
+        let spread = (peers.div_ceil(PEERS.0) as u32).clamp(1, PEERS.1);
         match self {
             Self::Brief => brief,
-            Self::Batch => batch,
+            Self::Batch => brief.max(proportional * spread),
             Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,
         }

@@ -36,6 +36,7 @@ pub struct Wiring {
 #[derive(Default)]
 pub struct Leftovers {
     pub flushes: Vec<Outbox>,
+    pub datagrams: Vec<(Outbox, FromRelay, Bytes)>,
     pub deliveries: Vec<(ShardId, Sender, Bytes)>,
     /// The kinds of linger whose first message has been queued.
     pub begun: Vec<Linger>,
@@ -147,6 +148,11 @@ impl Wires for Wiring {
         linger: Option<Linger>,
     ) {
         self.queue(Port::Client(session), &head, payload, linger);
+    }
+
+    fn answer_datagram(&mut self, session: SessionId, head: FromRelay, payload: &Bytes) {
+        let outbox = self.outboxes.get(&Port::Client(session));
+        self.leftovers.datagrams.extend(outbox.map(|it| (it.clone(), head, payload.clone())));
     }
 
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {

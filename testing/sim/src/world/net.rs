@@ -1,6 +1,8 @@
 //! Connections that behave as TCP's do: each keeps its order, and a cut only holds its bytes up.
 //! Each has delays of its own, so messages on different ones overtake each other.
 
+mod datagrams;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -14,10 +16,11 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use fastrand::Rng;
 use parking_lot::Mutex;
-use shoal_rpc::{Accept, BoxFuture, Net, Stream};
+use shoal_rpc::{Accept, BoxFuture, Datagrams, Net, Path, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::datagrams::Post;
 use super::{Host, Millis};
 
 /// The most that one packet carries, where that matters.
@@ -34,6 +37,9 @@ pub enum Impairment {
     LargerThan(usize),
     /// So many packets in a hundred are dropped.
     Loss(u8),
+    /// Only connections pass, as through a firewall.
+    #[cfg(test)]
+    NoDatagrams,
 }
 
 #[derive(Clone)]
@@ -65,6 +71,7 @@ struct State {
     next_pipe: PipeId,
     arrivals: BTreeSet<(Millis, PipeId)>,
     listeners: BTreeMap<String, Backlog>,
+    post: Post,
     /// Senders and receivers between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
     impairments: BTreeMap<(Host, Host), Impairment>,
@@ -141,7 +148,7 @@ impl State {
         match self.impairments.get(&(from, to)) {
             Some(Impairment::LargerThan(most)) => bytes > *most,
             Some(Impairment::Loss(percent)) => self.rng.u8(..100) < *percent,
-            None => false,
+            _ => false,
         }
     }
 
@@ -191,6 +198,7 @@ impl Network {
             next_pipe: 0,
             arrivals: BTreeSet::new(),
             listeners: BTreeMap::new(),
+            post: Post::default(),
             cuts: BTreeSet::new(),
             impairments: BTreeMap::new(),
             caps: BTreeMap::new(),
@@ -274,8 +282,9 @@ impl Network {
     pub(super) fn deliver(&self) -> Vec<Host> {
         /// How often a sender tries again across a cut.
         const RETRANSMISSION: Millis = 100;
-        let (state, mut receivers) = (&mut *self.0.lock(), Vec::new());
+        let state = &mut *self.0.lock();
         let now = state.now.load(Relaxed);
+        let mut receivers = state.deliver_datagrams(now);
         while let Some(&(turn_at, id)) = state.arrivals.first().filter(|(due, _)| *due <= now) {
             state.arrivals.pop_first();
             let Some(pipe) = state.pipes.get(&id) else { continue };
@@ -376,6 +385,14 @@ impl Net for Port {
         })
     }
 
+    fn bind(&self, address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        Ok(datagrams::Socket::bind(&self.network, self.host, Some(address)))
+    }
+
+    fn bind_for(&self, _: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        Ok(datagrams::Socket::bind(&self.network, self.host, None))
+    }
+
     fn connection_limit(&self) -> usize {
         20_000
     }
@@ -399,7 +416,12 @@ struct Socket {
     incoming: PipeId,
 }
 
-impl Stream for Socket {}
+impl Stream for Socket {
+    fn path(&self) -> Option<Path> {
+        let peer = self.network.0.lock().pipes.get(&self.incoming)?.from;
+        Some(Path { peer: peer.address().parse().ok()?, packet_bytes: PACKET_BYTES })
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod corruption;
+mod datagrams;
 mod traffic;
 
 use std::net::{IpAddr, SocketAddr};

@@ -181,21 +181,3 @@ async fn a_server_that_dials_a_manager_behind_a_crowd_of_clients_is_served_befor
     let ahead = world.served().iter().take_while(|caller| **caller == Identity::Guest).count();
     assert!(ahead < CLIENTS / 4, "{ahead} clients came first");
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_corked_frame_leaves_with_the_next_or_after_a_moment() {
-    let world = World::new();
-    let (_listener, mut arrivals) = world.collect_numbers(Lane::Forward);
-    let link = Link::new(&world.server(2), target(SERVER), Lane::Forward, 1000);
-    link.send(&0u32, Bytes::new()).unwrap();
-    assert_eq!(arrivals.recv().await, Some(0));
-
-    let began = Instant::now();
-    link.outbox().send_soon(&1u32, &Bytes::new()).unwrap();
-    assert_eq!(arrivals.recv().await, Some(1));
-    let alone = began.elapsed();
-    link.outbox().send_soon(&2u32, &Bytes::new()).unwrap();
-    link.send(&3u32, Bytes::new()).unwrap();
-    assert_eq!([arrivals.recv().await, arrivals.recv().await], [Some(2), Some(3)]);
-    assert_eq!(alone - (began.elapsed() - alone), Duration::from_millis(1));
-}
