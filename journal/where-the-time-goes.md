@@ -140,3 +140,8 @@ Each cell has the median and the range of nine rounds. The host withheld cores i
 
 **A steady analysis operation costs 112, 126 and 117 µs, against 132, 124 and 145** (`benchmarks/analysis-cost.py`, four servers). That is nine tenths, where [a busy machine](reads.md) had shown six.
 Three quarters of it is now on the one `gathering` thread. One of the three runs had a p99 of 144 ms, where the others and 0.5 had 3 to 5.
+
+## After the second redesigns
+
+**The question for separate machines:** with unlinks that recall nothing, datagrams, a beat for a crowd's changes and a new planner, how far is the close from a third of release 0.5's under the target's load, and what is analysis's p99?
+Only the full scale has as many chances of a starved server. We start 42 machines of clients, and use the 32 that do the most work in a test of 12 s, for both builds. No server is chosen or replaced.
