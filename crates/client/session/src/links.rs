@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_proto::timeouts::CONNECTION_TIMEOUT;
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, RESEND_PERIOD};
 use shoal_proto::{NodeId, Time};
 use smallvec::SmallVec;
 
@@ -28,9 +28,20 @@ pub struct Link {
     /// When its server last showed that it hears us, and since when it has been asked to.
     pub answered: Time,
     pub challenged: Option<Time>,
+    /// About the longest that its server has lately taken over a lookup.
+    lookup_time: Duration,
 }
 
 impl Link {
+    pub fn note_lookup(&mut self, took: Duration) {
+        self.lookup_time = took.max(self.lookup_time * 3 / 4);
+    }
+
+    /// How long a datagram's answer may take. A server that is behind must not be asked everything twice.
+    pub fn datagram_patience(&self) -> Duration {
+        (self.lookup_time * 4).clamp(RESEND_PERIOD, CONNECTION_TIMEOUT)
+    }
+
     pub fn is_idle(&self, now: Time) -> bool {
         self.waiting == 0 && now - self.last_used >= IDLE
     }
@@ -91,6 +102,7 @@ impl Links {
                 last_used,
                 answered,
                 challenged: None,
+                lookup_time: Duration::ZERO,
             });
         }
         is_new
