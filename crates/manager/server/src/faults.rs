@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::time::Duration;
 
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Heartbeat, Report, Resource, Wait, Waits};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_LINK_WAIT, SLOW_WAIT};
+use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_LINK_WAIT, SLOW_WAIT, scale};
 
 use crate::watch::Watch;
 
@@ -19,6 +20,8 @@ use crate::watch::Watch;
 const ONE_IN: usize = 3;
 /// A slow server waits so many times as long as the median one. So load on all alike makes none.
 const SLOW_FACTOR: u32 = 4;
+/// A server that has waited so long for its CPU may have made probes late by that alone.
+const STARVED_WAIT: Duration = scale(SLOW_WAIT, 1, 4);
 
 /// What is wrong among the servers that are up.
 pub struct Faults {
@@ -44,14 +47,16 @@ impl Faults {
             Report::Meta(report) => Some((it.id, report.waits)),
             _ => None,
         });
-        let slow = slow_servers(map, &Vec::from_iter(waits));
+        let waits = Vec::from_iter(waits);
+        let slow = slow_servers(map, &waits);
         let is_sound = |id| map.is_up(id) && !slow.contains_key(&id);
         let pairs = reports.iter().flat_map(|it| it.suspects.iter().map(|&peer| (it.id, peer)));
         // A restart mends no link, so it frees nobody who is stood down.
         let is_excused = |id| watch.has_just_restarted(id) && !map.stood_down.contains(&id);
         let is_bad = |&(a, b): &_| a != b && is_sound(a) && is_sound(b) && !is_excused(b);
-        let bad_links = pairs.filter(is_bad).collect();
-        Self { slow, bad_links: BadLinks(bad_links) }
+        let mut bad_links = BadLinks(pairs.filter(is_bad).collect());
+        bad_links.excuse_starved(map, &waits);
+        Self { slow, bad_links }
     }
 
     /// Who should be stood down from now on. One that is down stays as it is, or a server that the
@@ -72,6 +77,22 @@ impl Faults {
 }
 
 impl BadLinks {
+    /// A starved server answers probes late over sound links. Its own probes are all late alike, so it suspects
+    /// nobody. A link that is bad delays the probes of both its ends, and a bad port those of most peers.
+    fn excuse_starved(&mut self, map: &ClusterMap, servers: &[(NodeId, Waits)]) {
+        for &(server, waits) in servers {
+            let accusers = self.0.iter().filter(|(_, suspect)| *suspect == server).count();
+            if waits[Resource::Cpu as usize].peak >= STARVED_WAIT
+                && 2 * accusers < servers.len()
+                && !map.stood_down.contains(&server)
+            {
+                let accused =
+                    BTreeSet::from_iter(self.0.iter().filter(|it| it.0 == server).map(|it| it.1));
+                self.0.retain(|(accuser, suspect)| *suspect != server || accused.contains(accuser));
+            }
+        }
+    }
+
     /// Few servers that between them have an end of every link: a greedy vertex cover. Of two with
     /// as many links, one that is stood down stays so, and then the more suspected is blamed.
     pub fn culprits(self, map: &ClusterMap) -> Vec<Culprit> {
@@ -129,8 +150,6 @@ fn slow_servers(map: &ClusterMap, servers: &[(NodeId, Waits)]) -> BTreeMap<NodeI
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use shoal_proto::NameKey;
     use shoal_proto::map::Node;
 
@@ -188,6 +207,24 @@ mod tests {
         assert_eq!(stood_down(&[4], [(1, 4), (4, 1)]), [4]);
         assert_eq!(stood_down(&[4], [(4, 1)]), [4]);
         assert_eq!(stood_down(&[4], []), []);
+    }
+
+    #[test]
+    fn a_starved_server_is_blamed_for_a_link_only_if_it_agrees_or_half_of_all_suspect_it() {
+        let left = |so_far: &[u32], stalled_ms, suspicions: &[(u32, u32)]| {
+            let peak = |id| Duration::from_millis(if id == 4 { stalled_ms } else { 0 });
+            let waits = |id| [Wait { peak: peak(id), ..Wait::default() }; 3];
+            let servers = Vec::from_iter((0..6).map(|id| (NodeId(id), waits(id))));
+            let mut links =
+                BadLinks(suspicions.iter().map(|&(a, b)| (NodeId(a), NodeId(b))).collect());
+            links.excuse_starved(&map(so_far), &servers);
+            links.0.len()
+        };
+        assert_eq!(left(&[], 400, &[(1, 4), (2, 4)]), 0);
+        assert_eq!(left(&[], 100, &[(1, 4)]), 1);
+        assert_eq!(left(&[], 400, &[(1, 4), (4, 1), (2, 4)]), 2);
+        assert_eq!(left(&[], 400, &[(1, 4), (2, 4), (3, 4)]), 3);
+        assert_eq!(left(&[4], 400, &[(1, 4)]), 1);
     }
 
     #[test]
